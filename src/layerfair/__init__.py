@@ -1,0 +1,41 @@
+"""Fair, fault-tolerant federated training.
+
+Public names load on first use, so that importing the client loads no server or solver code.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from layerfair.aggregator import FairAggregator, MemberUpdate
+    from layerfair.client import Client, Model, Receipt
+    from layerfair.errors import InvalidUpdateError, LayerfairError
+    from layerfair.evaluation import Evaluation
+
+__all__ = [
+    "Client",
+    "Evaluation",
+    "FairAggregator",
+    "InvalidUpdateError",
+    "LayerfairError",
+    "MemberUpdate",
+    "Model",
+    "Receipt",
+]
+
+_MODULE_BY_NAME = {
+    "Client": "client",
+    "Evaluation": "evaluation",
+    "FairAggregator": "aggregator",
+    "InvalidUpdateError": "errors",
+    "LayerfairError": "errors",
+    "MemberUpdate": "aggregator",
+    "Model": "client",
+    "Receipt": "client",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULE_BY_NAME:
+        raise AttributeError(f"module 'layerfair' has no attribute {name!r}")
+    return getattr(import_module(f"layerfair.{_MODULE_BY_NAME[name]}"), name)

@@ -1,0 +1,21 @@
+"""Exceptions shared by the client, the server and the command line."""
+
+
+class LayerfairError(Exception):
+    """Base class. The message is complete enough to show to a user without a traceback."""
+
+
+class InvalidUpdateError(LayerfairError, ValueError):
+    """An update or evaluation was refused before acknowledgement."""
+
+
+class InvalidModelError(LayerfairError, ValueError):
+    """A model file or its layer grouping cannot be used."""
+
+
+class ConfigurationError(LayerfairError, ValueError):
+    """A setting, kit or member list is invalid."""
+
+
+class UnavailableError(LayerfairError):
+    """Too few servers responded. The outcome of a write is unknown, and a retry is safe."""
