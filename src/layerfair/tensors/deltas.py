@@ -1,0 +1,127 @@
+"""Compute, validate and apply the difference between two sets of weights."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.errors import InvalidUpdateError
+from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, TensorSpec
+
+# The square of this, summed over a block of 16384 columns, still fits in float32.
+MAX_DELTA_MAGNITUDE = 1e15
+
+
+def check_delta_layout(
+    expected_shapes: ModelSchema | Mapping[str, tuple[int, ...]],
+    received_shapes: Mapping[str, tuple[int, ...]],
+) -> None:
+    """Raise InvalidUpdateError unless the tensor names and shapes match exactly."""
+    if isinstance(expected_shapes, ModelSchema):
+        expected_shapes = {tensor.name: tensor.shape for tensor in expected_shapes.tensors}
+    if expected_shapes == received_shapes:
+        return
+    missing = [name for name in expected_shapes if name not in received_shapes]
+    unexpected = [name for name in received_shapes if name not in expected_shapes]
+    if missing or unexpected:
+        problems = [
+            f"{len(names)} {kind} tensor(s): {', '.join(f'{name!r:.200}' for name in names[:8])}"
+            for kind, names in (("missing", missing), ("unexpected", unexpected))
+            if names
+        ]
+        raise InvalidUpdateError(
+            f"expected the model's {len(expected_shapes)} tensors, "
+            f"received {len(received_shapes)} with {' and '.join(problems)}"
+        )
+    name = next(name for name, shape in expected_shapes.items() if received_shapes[name] != shape)
+    raise InvalidUpdateError(
+        f"tensor {name!r}: expected shape {expected_shapes[name]}, "
+        f"received {received_shapes[name]!s:.200}"
+    )
+
+
+def check_delta_values(name: str, values: NDArray[Any]) -> None:
+    """Raise InvalidUpdateError if the float array holds NaN, infinity or an extreme value."""
+    if not values.size:
+        return
+    for extreme in (float(values.min()), float(values.max())):
+        if not abs(extreme) <= MAX_DELTA_MAGNITUDE:
+            raise InvalidUpdateError(
+                f"tensor {name!r} changes by {extreme:g}; every change must be finite "
+                f"and at most {MAX_DELTA_MAGNITUDE:g} in magnitude"
+            )
+
+
+def convert_to_array(name: str, value: Any) -> NDArray[Any]:
+    """Return `value` as an array of a supported dtype, or raise InvalidUpdateError."""
+    try:
+        array = np.asarray(value)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise InvalidUpdateError(f"tensor {name!r} is not an array: {error}") from error
+    if array.dtype.newbyteorder("<") not in CODE_BY_DTYPE and array.dtype not in CODE_BY_DTYPE:
+        raise InvalidUpdateError(f"tensor {name!r} has unsupported dtype {array.dtype}")
+    return array
+
+
+def copy_delta_values(name: str, values: NDArray[Any], out: NDArray[np.float32]) -> None:
+    """Convert `values` into the float32 array `out` of the same shape, and validate them."""
+    if values.dtype == np.float64:
+        check_delta_values(name, values)  # Before the conversion, which would report 1e300 as inf.
+    np.copyto(out, values, casting="unsafe")
+    check_delta_values(name, out)
+
+
+def flatten_delta(
+    schema: ModelSchema, delta: Mapping[str, Any], out: NDArray[np.float32] | None = None
+) -> NDArray[np.float32]:
+    """Validate `delta` and return it as one float32 vector in coordinate order."""
+    arrays = {name: convert_to_array(name, value) for name, value in delta.items()}
+    check_delta_layout(schema, {name: array.shape for name, array in arrays.items()})
+    vector = np.empty(schema.coordinate_count, np.float32) if out is None else out
+    for tensor in schema.tensors:
+        destination = vector[tensor.start : tensor.stop].reshape(tensor.shape)
+        copy_delta_values(tensor.name, arrays[tensor.name], destination)
+    return vector
+
+
+def compute_delta(name: str, trained: NDArray[Any], base: NDArray[Any]) -> NDArray[np.float32]:
+    """Return the validated float32 difference `trained - base` of two arrays of equal shape."""
+    is_narrow = all(a.dtype.itemsize <= 4 and a.dtype.kind not in "iu" for a in (trained, base))
+    with np.errstate(over="ignore", invalid="ignore"):
+        difference = np.asarray(
+            np.subtract(
+                trained, base, dtype=np.float32 if is_narrow else np.float64, casting="unsafe"
+            )
+        )
+    check_delta_values(name, difference)
+    return difference.astype(np.float32, copy=False)
+
+
+def apply_step(
+    tensor: TensorSpec, base: NDArray[Any], direction: NDArray[np.float32], step: float
+) -> NDArray[Any]:
+    """Return `base + step * direction` in the tensor's dtype, for vectors of equal length.
+
+    The result is finite, is bit-identical to `base` where the change is zero, and uses only
+    correctly rounded operations, so that every server computes the same bytes.
+    """
+    if tensor.dtype_code in FLOAT_CODES:
+        working_dtype = np.float64 if tensor.dtype_code == "F64" else np.float32
+        limit = float(ml_dtypes.finfo(tensor.dtype).max)
+        with np.errstate(over="ignore"):
+            change = np.multiply(direction, step, dtype=working_dtype)
+            values = base.astype(working_dtype, copy=False) + change
+        np.clip(values, -limit, limit, out=values)
+    else:
+        change = np.rint(np.multiply(direction, step, dtype=np.float64))
+        bounds = ml_dtypes.iinfo(np.uint8 if tensor.dtype_code == "BOOL" else tensor.dtype)
+        maximum = 1 if tensor.dtype_code == "BOOL" else min(bounds.max, 2**62)
+        values = np.clip(base.astype(np.float64) + change, bounds.min, maximum)
+    is_unchanged = change == 0
+    if tensor.is_variance:
+        is_unchanged |= values < 0
+    result: NDArray[Any] = values.astype(tensor.dtype, copy=False)
+    np.copyto(result, base, where=is_unchanged)
+    return result

@@ -1,0 +1,119 @@
+"""Derive a schema from initial weights: which tensors are buffers, and which form a layer."""
+
+import re
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from fnmatch import fnmatchcase
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from layerfair.errors import InvalidModelError
+from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, Layer, ModelSchema, TensorSpec
+
+STATISTICS_LAYER = "(float buffers)"
+COUNTERS_LAYER = "(integer buffers)"
+_STATISTIC_PATTERN = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$")
+_VARIANCE_PATTERN = re.compile(r"(^|[._/])(var|variance)(:\d+)?$")
+
+
+def build_schema(
+    weights: Mapping[str, NDArray[Any]],
+    layers: Mapping[str, Sequence[str]] | None = None,
+    buffers: Sequence[str] = (),
+    tied_names: Sequence[Sequence[str]] | None = None,
+) -> ModelSchema:
+    """Group tensors by module, except those matched by a glob pattern in `layers` or `buffers`.
+
+    Each group in `tied_names` shares a layer, so that equal tensors stay equal. By default,
+    tensors with identical, non-constant contents are taken to be tied.
+    """
+    _check_weights(weights)
+    names = sorted(weights)
+    layer_by_tensor = {name: re.sub(r"(?<=.)[./][^./]*$", "", name) for name in names}
+    for layer_name, patterns in (layers or {}).items():
+        layer_by_tensor |= dict.fromkeys(_match_names(names, patterns), layer_name)
+    buffer_names = _match_names(names, buffers) | set(filter(_STATISTIC_PATTERN.search, names))
+    for name in names:
+        if CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
+            buffer_names.add(name)
+            layer_by_tensor[name] = COUNTERS_LAYER
+        elif name in buffer_names:
+            layer_by_tensor[name] = STATISTICS_LAYER
+
+    trainable = {name: weights[name] for name in names if name not in buffer_names}
+    for group in _find_tied_names(trainable) if tied_names is None else tied_names:
+        merged = {layer_by_tensor[name] for name in group if name in trainable}
+        for name in trainable:
+            if layer_by_tensor[name] in merged:
+                layer_by_tensor[name] = min(merged)
+
+    names_by_layer = defaultdict(list)
+    for name in names:
+        names_by_layer[layer_by_tensor[name]].append(name)
+    model_layers = sorted(
+        (
+            Layer(
+                layer, tuple(group), sum(weights[n].size for n in group), group[0] in buffer_names
+            )
+            for layer, group in names_by_layer.items()
+        ),
+        key=lambda layer: (layer.is_buffer, _get_natural_sort_key(layer.name)),
+    )
+    index_by_layer = {layer.name: index for index, layer in enumerate(model_layers)}
+    tensors: list[TensorSpec] = []
+    for name in names:
+        tensors.append(
+            TensorSpec(
+                name=name,
+                dtype_code=CODE_BY_DTYPE[weights[name].dtype],
+                shape=weights[name].shape,
+                start=tensors[-1].stop if tensors else 0,
+                layer_index=index_by_layer[layer_by_tensor[name]],
+                is_variance=name in buffer_names and bool(_VARIANCE_PATTERN.search(name)),
+            )
+        )
+    return ModelSchema(tuple(tensors), tuple(model_layers))
+
+
+def _check_weights(weights: Mapping[str, NDArray[Any]]) -> None:
+    for name, array in weights.items():
+        if not isinstance(name, str) or not isinstance(array, np.ndarray | np.generic):
+            raise InvalidModelError(
+                f"weights must map names to NumPy arrays, received {name!r}: {type(array).__name__}"
+            )
+        if array.dtype not in CODE_BY_DTYPE:
+            raise InvalidModelError(f"tensor {name!r} has unsupported dtype {array.dtype}")
+        if not np.isfinite(array).all():
+            value = np.asarray(array)[~np.isfinite(array)].flat[0]
+            raise InvalidModelError(f"tensor {name!r} holds the non-finite value {value}")
+    if not any(array.size for array in weights.values()):
+        raise InvalidModelError("the model has no parameters")
+
+
+def _match_names(names: Sequence[str], patterns: Sequence[str]) -> set[str]:
+    matched: set[str] = set()
+    for pattern in [patterns] if isinstance(patterns, str) else patterns:
+        matches = [name for name in names if name == pattern or fnmatchcase(name, pattern)]
+        if not matches:
+            raise InvalidModelError(f"pattern {pattern!r} matches no tensor of the model")
+        matched.update(matches)
+    return matched
+
+
+def _find_tied_names(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
+    names_by_content = defaultdict(list)
+    for name, array in weights.items():
+        values = np.ascontiguousarray(array).reshape(-1)
+        if values.size and (values != values[0]).any():
+            content_hash = xxhash.xxh3_128_digest(values.view(np.uint8).data)
+            names_by_content[array.dtype, array.shape, content_hash].append(name)
+    return [names for names in names_by_content.values() if len(names) > 1]
+
+
+def _get_natural_sort_key(name: str) -> list[int | str]:
+    """Order "block.2" before "block.10", so that adjacent layers are neighbours in the model."""
+    parts = re.split(r"([0-9]+)", name)
+    return [int(part) if index % 2 else part for index, part in enumerate(parts)]

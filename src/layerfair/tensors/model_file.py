@@ -1,0 +1,81 @@
+"""Whole models as safetensors files."""
+
+import json
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.errors import InvalidModelError
+from layerfair.tensors.grouping import build_schema
+from layerfair.tensors.header import (
+    LENGTH_PREFIX_BYTES,
+    Header,
+    SafetensorsError,
+    encode_header,
+    get_header_size,
+    parse_header,
+)
+from layerfair.tensors.schema import CODE_BY_DTYPE, ModelSchema, Weights
+
+# Optional safetensors metadata of an initial model, each value a JSON list.
+TIED_METADATA_KEY = "layerfair.tied"
+BUFFERS_METADATA_KEY = "layerfair.buffers"
+_MAX_HEADER_BYTES = 100_000_000
+
+
+def get_model_header(schema: ModelSchema) -> Header:
+    """Return the header that every published version of the model starts with."""
+    return encode_header((t.name, t.dtype_code, t.shape) for t in schema.tensors)
+
+
+def view_weights(content: NDArray[np.uint8]) -> tuple[Weights, Header]:
+    """Return the tensors of a safetensors file as views of `content`."""
+    max_size = min(len(content), _MAX_HEADER_BYTES)
+    header_size = get_header_size(content[:LENGTH_PREFIX_BYTES].tobytes(), max_size)
+    header = parse_header(content[:header_size].tobytes())
+    if header.file_size != len(content):
+        raise SafetensorsError(
+            f"the safetensors header describes {header.file_size} bytes, received {len(content)}"
+        )
+    weights = {
+        name: content[location.start : location.stop].view(location.dtype).reshape(location.shape)
+        for name, location in header.locations.items()
+    }
+    return weights, header
+
+
+def write_model(
+    weights: Mapping[str, NDArray[Any]], path: Path, metadata: dict[str, str] | None = None
+) -> None:
+    header = encode_header(
+        ((name, CODE_BY_DTYPE[array.dtype], array.shape) for name, array in weights.items()),
+        metadata,
+    )
+    with path.open("wb") as file:
+        file.write(header.encoded)
+        for name in header.locations:
+            file.write(np.ascontiguousarray(weights[name]).reshape(-1).view(np.uint8).data)
+
+
+def import_model(
+    source_path: Path,
+    destination_path: Path,
+    layers: Mapping[str, Sequence[str]] | None = None,
+    buffers: Sequence[str] = (),
+) -> ModelSchema:
+    """Validate a user's model file, write it in the published layout and return its schema."""
+    try:
+        weights, header = view_weights(np.asarray(np.memmap(source_path, np.uint8, mode="r")))
+        schema = build_schema(
+            weights,
+            layers,
+            [*buffers, *json.loads(header.metadata.get(BUFFERS_METADATA_KEY, "[]"))],
+            json.loads(header.metadata.get(TIED_METADATA_KEY, "null")),
+        )
+    except (OSError, ValueError) as error:
+        raise InvalidModelError(f"cannot use model file {source_path}: {error}") from error
+    write_model(weights, destination_path)
+    return schema
