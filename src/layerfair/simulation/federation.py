@@ -1,0 +1,124 @@
+"""A scenario's simulated members. Every result is a function of the scenario and the seed."""
+
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.simulation.network import Float32Array, IndexArray, Network
+from layerfair.simulation.scenarios import Scenario, get_scenario
+from layerfair.simulation.weights import Weights, flatten_weights, unflatten_weights
+
+Split = Literal["validation", "test"]
+FloatArray = NDArray[np.float64]
+
+
+class ScenarioFederation:
+    """Members are addressed by index. Round r trains on version r - 1, starting from round 1."""
+
+    def __init__(self, scenario: Scenario, seed: int) -> None:
+        self.scenario, self.seed = scenario, seed
+        data_generator, weight_generator = np.random.default_rng(seed).spawn(2)
+        data = scenario.data
+        self.dataset = data.generate_dataset(data_generator, len(scenario.shift_rounds) + 1)
+        self.network = Network(
+            data.feature_count,
+            scenario.width,
+            scenario.block_count,
+            data.class_count,
+            scenario.positive_weight,
+        )
+        self.initial_weights: Weights = self.network.initialize_weights(weight_generator)
+        self.row_counts = self.dataset.row_counts
+        self.is_minority: NDArray[np.bool_] = self.dataset.groups > 0
+        self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self.row_counts))]
+        self.is_attacker = np.zeros(len(self.row_counts), np.bool_)
+        if scenario.attack is not None:
+            self.is_attacker[5 : 5 + scenario.attack.member_count] = True
+        self._row_offsets = np.cumsum(self.row_counts) - self.row_counts
+        self._presence = self._draw_presence(scenario.round_count)
+
+    def get_present_indices(self, round_number: int) -> IndexArray:
+        """Return the members that report in `round_number`, which may exceed the run length."""
+        if round_number > len(self._presence):
+            self._presence = self._draw_presence(2 * round_number)
+        return np.flatnonzero(self._presence[round_number - 1] | self.is_attacker)
+
+    def train_member(
+        self, weights: Weights, member_index: int, round_number: int
+    ) -> dict[str, NDArray[Any]]:
+        """Return one member's trained weights."""
+        delta = self.train_members(weights, np.array([member_index]), round_number)[0]
+        parameters = flatten_weights(weights, self.initial_weights)
+        return unflatten_weights(parameters + delta, self.initial_weights)
+
+    def evaluate_member(
+        self, weights: Weights, member_index: int, round_number: int, split: Split = "validation"
+    ) -> tuple[float, float, int]:
+        """Return one member's loss, accuracy and number of evaluated rows."""
+        indices = np.array([member_index])
+        losses, accuracies = self.evaluate_members(weights, indices, round_number, split)
+        return float(losses[0]), float(accuracies[0]), self._get_split(split)[0].shape[1]
+
+    def train_members(
+        self, weights: Weights, member_indices: IndexArray, round_number: int
+    ) -> Float32Array:
+        """Return one flattened update (trained minus base weights) per member."""
+        shape = (len(self.member_ids), self.scenario.local_step_count, self.scenario.batch_size)
+        # Drawing for all members makes a member's batches independent of who else trains.
+        draws = np.random.default_rng((self.seed, 1, round_number)).random(shape)[member_indices]
+        deltas = self.network.train_members(
+            flatten_weights(weights, self.initial_weights),
+            *self.select_training_rows(member_indices[:, None, None], draws, round_number),
+            self.scenario.learning_rate,
+        )
+        is_attacker, attack = self.is_attacker[member_indices], self.scenario.attack
+        if attack is not None:
+            uses_mean = attack.source == "mean" and not is_attacker.all()
+            source = deltas[~is_attacker].mean(axis=0) if uses_mean else deltas[is_attacker]
+            deltas[is_attacker] = attack.scale * source
+        return deltas
+
+    def evaluate_members(
+        self, weights: Weights, member_indices: IndexArray, round_number: int, split: Split
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return each member's loss and accuracy."""
+        features, all_labels = self._get_split(split)
+        labels = all_labels[self._get_phase(round_number), member_indices].ravel()
+        logits = self.network.compute_logits(
+            flatten_weights(weights, self.initial_weights),
+            features[member_indices].reshape(len(labels), -1),
+        )
+        shape = (len(member_indices), -1)
+        losses = self.network.compute_losses(logits, labels).reshape(shape).mean(1, np.float64)
+        if self.scenario.attack is not None:
+            losses[self.is_attacker[member_indices]] *= self.scenario.attack.loss_scale
+        return losses, (self.network.predict_labels(logits) == labels).reshape(shape).mean(1)
+
+    def select_training_rows(
+        self, member_indices: IndexArray, quantiles: FloatArray, round_number: int
+    ) -> tuple[Float32Array, IndexArray]:
+        """Return the features and labels at `quantiles` in [0, 1) of the members' rows."""
+        offsets = (quantiles * self.row_counts[member_indices]).astype(np.int64)
+        rows = self._row_offsets[member_indices] + offsets
+        labels = self.dataset.train_labels[self._get_phase(round_number)]
+        return self.dataset.train_features[rows], labels[rows]
+
+    def _get_split(self, split: Split) -> tuple[Float32Array, IndexArray]:
+        if split == "test":
+            return self.dataset.test_features, self.dataset.test_labels
+        return self.dataset.validation_features, self.dataset.validation_labels
+
+    def _get_phase(self, round_number: int) -> int:
+        return sum(round_number > shift_round for shift_round in self.scenario.shift_rounds)
+
+    def _draw_presence(self, round_count: int) -> NDArray[np.bool_]:
+        generator = np.random.default_rng((self.seed, 2))
+        return self.scenario.attendance.draw_presence(generator, self.dataset.groups, round_count)
+
+
+def build_federation(scenario: str | Scenario, seed: int = 0) -> ScenarioFederation:
+    """Generate the members of `scenario`, given by name or as a `Scenario`."""
+    return ScenarioFederation(
+        get_scenario(scenario) if isinstance(scenario, str) else scenario, seed
+    )

@@ -1,0 +1,153 @@
+"""A residual multilayer perceptron in NumPy, with local SGD batched over members.
+
+Parameters are one flat float32 vector. Each layer stores its weight (inputs x outputs) directly
+before its bias, so one matrix product with a constant input of 1 applies both.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import expit, log_softmax, softmax
+
+Float32Array = NDArray[np.float32]
+IndexArray = NDArray[np.int64]
+
+# Batches are sized so that their parameters and activations fit in a 1 MiB L2 cache.
+_CACHED_VALUE_COUNT = 120_000
+_INFERENCE_ROW_COUNT = 1024
+
+
+@dataclass(frozen=True)
+class Network:
+    """features -> width, `block_count` layers of h + relu(h) W + b, then relu -> outputs."""
+
+    feature_count: int
+    width: int
+    block_count: int
+    class_count: int = 2
+    positive_weight: float = 1.0
+    """Loss weight of a positive row relative to a negative row, for binary labels."""
+
+    @cached_property
+    def layer_shapes(self) -> dict[str, tuple[int, int]]:
+        """(input count, output count) by layer name, in forward order."""
+        output_count = 1 if self.class_count == 2 else self.class_count
+        blocks = {
+            f"layer{index + 1:02d}": (self.width, self.width) for index in range(self.block_count)
+        }
+        return {
+            "layer00": (self.feature_count, self.width),
+            **blocks,
+            f"layer{self.block_count + 1:02d}": (self.width, output_count),
+        }
+
+    def initialize_weights(self, generator: np.random.Generator) -> dict[str, Float32Array]:
+        weights = {}
+        for index, (name, shape) in enumerate(self.layer_shapes.items()):
+            is_block = 0 < index <= self.block_count
+            # Dividing by the depth keeps the residual stream's variance independent of it.
+            variance = 1 / shape[0] / (2 * self.block_count if is_block else 1)
+            weights[f"{name}.weight"] = generator.normal(0, variance**0.5, shape).astype(np.float32)
+            weights[f"{name}.bias"] = np.zeros(shape[1], np.float32)
+        return weights
+
+    def compute_logits(self, parameters: Float32Array, features: Float32Array) -> Float32Array:
+        """Return logits of shape (outputs, rows) for `features` of shape (rows, features)."""
+        layers = self._split_layers(parameters[None])
+        chunks = (
+            features[None, start : start + _INFERENCE_ROW_COUNT]
+            for start in range(0, len(features), _INFERENCE_ROW_COUNT)
+        )
+        return np.concatenate([_run_forward(layers, chunk)[0][0] for chunk in chunks], axis=1)
+
+    def compute_losses(self, logits: Float32Array, labels: IndexArray) -> Float32Array:
+        """Return each row's cross-entropy."""
+        if self.class_count == 2:
+            losses = np.logaddexp(0, np.where(labels == 1, -logits[0], logits[0]))
+            return np.asarray(losses * self._get_row_weights(labels), np.float32)
+        return np.asarray(-log_softmax(logits, axis=0)[labels, np.arange(len(labels))], np.float32)
+
+    def predict_labels(self, logits: Float32Array) -> IndexArray:
+        return np.asarray(logits[0] > 0 if self.class_count == 2 else logits.argmax(0), np.int64)
+
+    def train_members(
+        self,
+        parameters: Float32Array,
+        features: Float32Array,
+        labels: IndexArray,
+        learning_rate: float,
+    ) -> Float32Array:
+        """Run SGD from `parameters` for each member and return trained minus base parameters.
+
+        `features` has shape (members, steps, batch, features), `labels` (members, steps, batch).
+        """
+        deltas = np.empty((len(features), len(parameters)), np.float32)
+        chunk_size = max(8, _CACHED_VALUE_COUNT // len(parameters))
+        for start in range(0, len(features), chunk_size):
+            chunk = slice(start, start + chunk_size)
+            deltas[chunk] = parameters
+            layers = self._split_layers(deltas[chunk])
+            for step in range(features.shape[1]):
+                self._apply_step(layers, features[chunk, step], labels[chunk, step], learning_rate)
+            deltas[chunk] -= parameters
+        return deltas
+
+    def _split_layers(self, parameters: Float32Array) -> list[Float32Array]:
+        """Return views of shape (members, inputs + 1, outputs) into `parameters`."""
+        layers, start = [], 0
+        for input_count, output_count in self.layer_shapes.values():
+            stop = start + (input_count + 1) * output_count
+            layers.append(parameters[:, start:stop].reshape(-1, input_count + 1, output_count))
+            start = stop
+        return layers
+
+    def _get_row_weights(self, labels: IndexArray) -> Float32Array:
+        return np.where(labels == 1, np.float32(self.positive_weight), np.float32(1))
+
+    def _apply_step(
+        self,
+        layers: list[Float32Array],
+        features: Float32Array,
+        labels: IndexArray,
+        learning_rate: float,
+    ) -> None:
+        logits, inputs = _run_forward(layers, features)
+        if self.class_count == 2:
+            error = (expit(logits) - labels[:, None]) * self._get_row_weights(labels[:, None])
+        else:
+            error = softmax(logits, axis=1) - (
+                labels[:, None] == np.arange(self.class_count)[:, None]
+            )
+        error = (error * (learning_rate / labels.shape[1])).astype(np.float32)
+        for index in reversed(range(len(layers))):
+            gradient = inputs[index] @ error.transpose(0, 2, 1)
+            if index > 0:
+                propagated = layers[index][:, :-1] @ error
+                propagated *= inputs[index][:, :-1] > 0
+                if index < len(layers) - 1:
+                    propagated += error
+                error = propagated
+            layers[index] -= gradient
+
+
+def _run_forward(
+    layers: list[Float32Array], features: Float32Array
+) -> tuple[Float32Array, list[Float32Array]]:
+    """Return the logits and each layer's input, both of shape (members, units, rows)."""
+    inputs: list[Float32Array] = []
+    hidden = features.transpose(0, 2, 1)
+    for index, layer in enumerate(layers):
+        layer_input = np.empty((len(features), layer.shape[1], features.shape[1]), np.float32)
+        layer_input[:, -1] = 1
+        if index == 0:
+            layer_input[:, :-1] = hidden
+        else:
+            np.maximum(hidden, 0, out=layer_input[:, :-1])
+        output = layer.transpose(0, 2, 1) @ layer_input
+        if 0 < index < len(layers) - 1:
+            output += hidden
+        hidden = output
+        inputs.append(layer_input)
+    return hidden, inputs
