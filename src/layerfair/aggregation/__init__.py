@@ -1,0 +1,61 @@
+"""Fair aggregation from per-layer Gram matrices and scalars, with no I/O.
+
+A round runs these steps. Only the two kernels read tensor data.
+
+1. `plan_round` selects the rows (live updates, stored updates, previous direction).
+2. `accumulate_gram` builds each layer's Gram matrix from blocks of those rows.
+3. `summarize_layers` and `assess_round` make the decisions that span layers.
+4. `solve_layers` computes row coefficients for each range of `partition_layers`.
+5. `finish_round` returns the step of each layer, the reports and the next state.
+6. `combine_rows` computes the direction: next weights = base + step * direction.
+"""
+
+from layerfair.aggregation.assessment import assess_round, summarize_layers
+from layerfair.aggregation.kernels import accumulate_gram, combine_rows
+from layerfair.aggregation.layers import partition_layers, solve_layers
+from layerfair.aggregation.planning import finish_round, plan_round
+from layerfair.aggregation.records import (
+    AggregatorState,
+    Assessment,
+    EvaluationSummary,
+    LayerReport,
+    LayerShape,
+    LayerSolution,
+    RoundInputs,
+    RoundOutcome,
+    RoundPlan,
+    Row,
+    UpdateSummary,
+)
+from layerfair.aggregation.scores import (
+    AccuracySummary,
+    compute_confidence_interval,
+    summarize_accuracies,
+)
+from layerfair.aggregation.settings import AggregationSettings
+
+__all__ = [
+    "AccuracySummary",
+    "AggregationSettings",
+    "AggregatorState",
+    "Assessment",
+    "EvaluationSummary",
+    "LayerReport",
+    "LayerShape",
+    "LayerSolution",
+    "RoundInputs",
+    "RoundOutcome",
+    "RoundPlan",
+    "Row",
+    "UpdateSummary",
+    "accumulate_gram",
+    "assess_round",
+    "combine_rows",
+    "compute_confidence_interval",
+    "finish_round",
+    "partition_layers",
+    "plan_round",
+    "solve_layers",
+    "summarize_accuracies",
+    "summarize_layers",
+]

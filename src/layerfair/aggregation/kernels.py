@@ -1,0 +1,40 @@
+"""The two operations that read tensor data, on float32 blocks of shape [rows, columns]."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.aggregation.records import FloatArray
+
+# Bounds the float32 rounding error of a Gram entry, and keeps sums of 1e15 ** 2 finite.
+MAX_BLOCK_COLUMNS = 16384
+
+
+def accumulate_gram(gram: FloatArray, block: NDArray[np.float32], first_new_row: int = 0) -> None:
+    """Add `block[first_new_row:] @ block.T` to `gram[first_new_row:, :]`."""
+    if block.shape[1] > MAX_BLOCK_COLUMNS:
+        raise ValueError(f"block has {block.shape[1]} columns, maximum is {MAX_BLOCK_COLUMNS}")
+    new_rows = block[first_new_row:]
+    # NumPy calls syrk, at half the cost of gemm, when both operands are views of one matrix.
+    gram[first_new_row:, first_new_row : len(block)] += new_rows @ new_rows.T
+    if first_new_row:
+        gram[first_new_row:, :first_new_row] += new_rows @ block[:first_new_row].T
+
+
+def combine_rows(
+    coefficients: Sequence[float] | NDArray[np.floating], block: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return `coefficients @ block`. Equal columns give bit-identical results in any block.
+
+    BLAS gemv rounds the last columns of a block differently, which would separate tied tensors.
+    einsum adds the rows in order with the same operations for every column.
+    """
+    column_count = block.shape[1]
+    if column_count == 1:
+        # einsum would switch to an unrolled dot product, which has another summation order.
+        block = np.repeat(block, 2, axis=1)
+    combined: NDArray[np.float32] = np.einsum(
+        "r,rc->c", np.asarray(coefficients, dtype=np.float32), block
+    )
+    return combined[:column_count]

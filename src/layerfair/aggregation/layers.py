@@ -1,0 +1,191 @@
+"""Per-layer solutions: merging of small layers, the bound on history, and buffer averages."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+
+from layerfair.aggregation.geometry import (
+    clip_norms,
+    compute_cosines,
+    compute_length,
+    compute_norms,
+    invert_norms,
+    verify_direction,
+)
+from layerfair.aggregation.min_norm import solve_min_norm
+from layerfair.aggregation.problem import LayerProblem
+from layerfair.aggregation.projected import solve_projected
+from layerfair.aggregation.records import (
+    Assessment,
+    BoolArray,
+    FloatArray,
+    LayerReport,
+    LayerShape,
+    LayerSolution,
+    RoundPlan,
+)
+
+_STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
+# Keeps the share of the float32 direction within the limit too.
+_HISTORY_SHARE_SLACK = 1e-4
+
+
+@dataclass(frozen=True)
+class _Group:
+    """Indices of the layers that were solved as one."""
+
+    indices: list[int]
+    solution: LayerSolution
+
+    @property
+    def status(self) -> str | None:
+        return self.solution.report.status if self.solution.report else None
+
+
+def partition_layers(layers: Sequence[LayerShape], row_count: int) -> list[range]:
+    """Split `layers` into contiguous ranges that can be solved independently.
+
+    A layer with fewer parameters than rows may have to merge. It shares the range of the previous
+    larger trainable layer, or of the first one.
+    """
+    large_indices = [
+        index
+        for index, layer in enumerate(layers)
+        if not layer.is_buffer and layer.size >= row_count
+    ]
+    boundaries = [0, *large_indices[1:], len(layers)]
+    return [range(start, stop) for start, stop in pairwise(boundaries) if stop > start]
+
+
+def solve_layers(
+    plan: RoundPlan,
+    assessment: Assessment,
+    layers: Sequence[LayerShape],
+    grams: Sequence[FloatArray],
+) -> list[LayerSolution]:
+    """Solve one range of `partition_layers`, given each layer's symmetric Gram matrix."""
+    is_live = np.array(
+        [
+            row.kind == "live" and row.member_id not in assessment.outlier_member_ids
+            for row in plan.rows
+        ],
+        dtype=bool,
+    )
+
+    def solve_group(indices: list[int]) -> _Group:
+        gram = sum((grams[index] for index in indices[1:]), start=grams[indices[0]])
+        group_layers = [layers[index] for index in indices]
+        return _Group(indices, _solve_trainable(plan, assessment, is_live, group_layers, gram))
+
+    solutions = {}
+    groups = []
+    for index, layer in enumerate(layers):
+        if layer.is_buffer:
+            solutions[index] = _average_buffer(plan, is_live, layer, grams[index])
+        elif (group := solve_group([index])).status == "frozen":
+            # Merging would let history and momentum change a frozen layer.
+            solutions[index] = group.solution
+        else:
+            groups.append(group)
+
+    position = 0
+    while len(groups) > 1 and position < len(groups):
+        group = groups[position]
+        is_small = any(layers[index].size < is_live.sum() for index in group.indices)
+        if group.status == "blocked" and is_small:
+            position = max(0, position - 1)
+            left, right = groups[position : position + 2]
+            groups[position : position + 2] = [solve_group(left.indices + right.indices)]
+        else:
+            position += 1
+    solutions.update({index: group.solution for group in groups for index in group.indices})
+    return [solutions[index] for index in range(len(layers))]
+
+
+def _solve_trainable(
+    plan: RoundPlan,
+    assessment: Assessment,
+    is_live: BoolArray,
+    layers: Sequence[LayerShape],
+    gram: FloatArray,
+) -> LayerSolution:
+    settings = plan.settings
+    report = LayerReport(
+        layer_names=tuple(layer.name for layer in layers),
+        status="frozen",
+        relaxed_member_ids=assessment.outlier_member_ids,
+    )
+    zeros = (0.0,) * len(plan.rows)
+    norms = compute_norms(gram, sum(layer.size for layer in layers))
+    is_constraint = is_live & (norms > 0)
+    if not is_constraint.any():
+        return LayerSolution(zeros, report)
+
+    cosines = compute_cosines(gram, norms)
+    problem = LayerProblem(
+        settings=settings,
+        cosines=cosines,
+        clipped_norms=clip_norms(norms * assessment.norm_scales, is_live, settings.max_norm_ratio),
+        loss_ratios=np.array(assessment.loss_ratios),
+        priorities=np.array(assessment.priorities),
+        fades=np.array(assessment.fades),
+        is_live=is_live,
+        is_constraint=is_constraint,
+        is_direction=np.array([row.kind == "direction" for row in plan.rows]),
+    )
+    mean_products = cosines @ problem.compute_fair_mean(use_history=False)
+    report = replace(report, conflict_count=int((mean_products[is_constraint] < 0).sum()))
+
+    solve_strategy = _STRATEGIES[settings.strategy]
+    live_direction = solve_strategy(problem, None)
+    if live_direction is None:
+        return LayerSolution(zeros, replace(report, status="blocked"))
+    coefficients, history_share = live_direction.coefficients, 0.0
+    is_fallback = live_direction.is_fallback
+    if settings.max_history_share > 0 and problem.fades.any():
+        full_direction = solve_strategy(problem, live_direction)
+        if full_direction is None:
+            is_fallback = True
+        else:
+            coefficients, history_share = _limit_history(
+                problem, live_direction.coefficients, full_direction.coefficients
+            )
+    lowest_product = (cosines @ coefficients)[is_constraint].min()
+    report = replace(
+        report,
+        status="fallback" if is_fallback else "solved",
+        min_cosine=min(1.0, float(lowest_product) / compute_length(cosines, coefficients)),
+        history_share=history_share,
+    )
+    return LayerSolution(tuple((coefficients * invert_norms(norms)).tolist()), report)
+
+
+def _limit_history(
+    problem: LayerProblem, live: FloatArray, full: FloatArray
+) -> tuple[FloatArray, float]:
+    """Interpolate from `full` toward `live` until the history share is within its limit."""
+    live_length = compute_length(problem.cosines, live)
+    distance = compute_length(problem.cosines, full - live)
+    max_share = problem.settings.max_history_share * (1 - _HISTORY_SHARE_SLACK)
+    max_distance = live_length * max_share / (1 - max_share)
+    fraction = max_distance / max(distance, max_distance)
+    coefficients = live + fraction * (full - live)
+    if not verify_direction(problem.cosines, problem.is_constraint, coefficients):
+        return live, 0.0
+    return coefficients, fraction * distance / (live_length + fraction * distance)
+
+
+def _average_buffer(
+    plan: RoundPlan, is_live: BoolArray, layer: LayerShape, gram: FloatArray
+) -> LayerSolution:
+    """Average the freshest live updates. The weight that clipping removes stays on the base."""
+    if not plan.rows:
+        return LayerSolution((), None)
+    base_versions = np.full(len(plan.rows), -1)
+    base_versions[: len(plan.updates)] = [update.base_version for update in plan.updates]
+    is_included = is_live & (base_versions == base_versions[is_live].max())
+    norms = compute_norms(gram, layer.size)
+    scales = clip_norms(norms, is_live, plan.settings.max_norm_ratio) * invert_norms(norms)
+    return LayerSolution(tuple((scales * is_included / is_included.sum()).tolist()), None)

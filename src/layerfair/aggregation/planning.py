@@ -1,0 +1,135 @@
+"""The first and last step of a round: select its rows, and derive the next state."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+from layerfair.aggregation.history import advance_history, select_stored_members
+from layerfair.aggregation.priorities import clamp_loss, record_losses
+from layerfair.aggregation.records import (
+    AggregatorState,
+    Assessment,
+    LayerSolution,
+    RoundInputs,
+    RoundOutcome,
+    RoundPlan,
+    Row,
+    UpdateSummary,
+)
+from layerfair.aggregation.regression import detect_regression, discard_versions, is_discarded
+from layerfair.aggregation.settings import AggregationSettings
+from layerfair.aggregation.step_size import adapt_step_size
+
+
+def plan_round(
+    settings: AggregationSettings, state: AggregatorState, inputs: RoundInputs
+) -> RoundPlan:
+    """Plan the round that produces `state.version + 1`. The order of the inputs has no effect."""
+    _validate_inputs(state, inputs)
+    removed_ids = set(inputs.removed_member_ids)
+    state = _remove_members(state, removed_ids)
+    updates = []
+    rejections = {}
+    for update in sorted(inputs.updates, key=lambda update: update.member_id):
+        if reason := _find_rejection(state, update, removed_ids):
+            rejections[update.member_id] = reason
+        else:
+            updates.append(update)
+
+    reports = {
+        update.member_id: (update.base_version, clamp_loss(update.loss)) for update in updates
+    }
+    for member_id in sorted(inputs.evaluations.keys() - removed_ids):
+        reports[member_id] = (state.version, clamp_loss(inputs.evaluations[member_id].loss))
+    latest_losses = {
+        member_id: loss
+        for member_id, (version, loss) in reports.items()
+        if version == state.version
+    }
+    regression = detect_regression(settings, state, latest_losses)
+    step_size = adapt_step_size(settings, state, latest_losses, regression is not None)
+
+    if inputs.restore_version is not None:
+        base_version = inputs.restore_version
+        restore_reason = f"an administrator restored the weights of version {base_version}"
+    elif regression:
+        base_version, restore_reason = state.last_good_version, regression
+    else:
+        state = replace(state, losses=record_losses(state.losses, reports))
+        rows = _select_rows(settings, state, updates)
+        return RoundPlan(
+            settings, state, rows, tuple(updates), state.version, step_size, rejections
+        )
+
+    rejections.update({update.member_id: restore_reason for update in updates})
+    state = discard_versions(state, base_version)
+    return RoundPlan(settings, state, (), (), base_version, step_size, rejections, restore_reason)
+
+
+def finish_round(
+    plan: RoundPlan, assessment: Assessment, solutions: Sequence[LayerSolution]
+) -> RoundOutcome:
+    """Conclude the round. `solutions` has one entry per layer of the model, in order."""
+    version = plan.state.version + 1
+    state = replace(
+        plan.state,
+        version=version,
+        last_good_version=version if plan.restore_reason else plan.base_version,
+        step_size=plan.step_size,
+        has_direction=bool(plan.rows),
+        history=advance_history(plan, assessment),
+        typical_agreement=assessment.typical_agreement,
+    )
+    return RoundOutcome(
+        # A step above 1 would take a buffer outside the convex hull of the members' values.
+        steps=tuple(plan.step_size if solution.report else 1.0 for solution in solutions),
+        state=state,
+        layers=tuple(dict.fromkeys(solution.report for solution in solutions if solution.report)),
+        step_size=plan.step_size,
+        outlier_member_ids=assessment.outlier_member_ids,
+    )
+
+
+def _validate_inputs(state: AggregatorState, inputs: RoundInputs) -> None:
+    if len({update.member_id for update in inputs.updates}) < len(inputs.updates):
+        raise ValueError("inputs.updates must contain at most one update per member_id")
+    if inputs.restore_version is not None and not 0 <= inputs.restore_version <= state.version:
+        raise ValueError(
+            f"restore_version must be in [0, {state.version}], received {inputs.restore_version}"
+        )
+
+
+def _remove_members(state: AggregatorState, removed_ids: set[str]) -> AggregatorState:
+    if not removed_ids:
+        return state
+    return replace(
+        state,
+        losses={key: value for key, value in state.losses.items() if key not in removed_ids},
+        history={key: value for key, value in state.history.items() if key not in removed_ids},
+    )
+
+
+def _find_rejection(
+    state: AggregatorState, update: UpdateSummary, removed_ids: set[str]
+) -> str | None:
+    if update.member_id in removed_ids:
+        return f"member {update.member_id!r} was removed"
+    if not 0 <= update.base_version <= state.version:
+        return f"base_version must be in [0, {state.version}], received {update.base_version}"
+    if is_discarded(state, update.base_version):
+        return (
+            f"base_version {update.base_version} was discarded when earlier weights were restored"
+        )
+    return None
+
+
+def _select_rows(
+    settings: AggregationSettings, state: AggregatorState, updates: Sequence[UpdateSummary]
+) -> tuple[Row, ...]:
+    if not updates:
+        return ()
+    stored_ids = select_stored_members(settings, state, {update.member_id for update in updates})
+    rows = [Row("live", update.member_id) for update in updates]
+    rows += [Row("stored", member_id) for member_id in stored_ids]
+    if state.has_direction and settings.strategy == "projected" and settings.momentum > 0:
+        rows.append(Row("direction"))
+    return tuple(rows)

@@ -1,0 +1,48 @@
+"""Fairness statistics over the members' accuracies."""
+
+import math
+import statistics
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+_Z_95_PERCENT = statistics.NormalDist().inv_cdf(0.975)
+
+
+@dataclass(frozen=True)
+class AccuracySummary:
+    # Jain's index, which is cos(fairness_angle) ** 2.
+    fairness_score: float
+    # Radians between the accuracy vector and the all-ones vector (Pan et al., AAAI 2024).
+    fairness_angle: float
+    standard_deviation: float
+    mean: float
+    # Mean of the lowest ceil(n / 10) values.
+    worst_decile: float
+
+
+def summarize_accuracies(values: Iterable[float]) -> AccuracySummary:
+    """Summarize one or more accuracies. The score is 1 when all are equal, zero included."""
+    ordered = sorted(map(float, values))
+    if not ordered:
+        raise ValueError("values must contain at least one accuracy")
+    mean = statistics.fmean(ordered)
+    standard_deviation = statistics.pstdev(ordered)
+    angle = math.atan2(standard_deviation, mean)
+    return AccuracySummary(
+        fairness_score=math.cos(angle) ** 2,
+        fairness_angle=angle,
+        standard_deviation=standard_deviation,
+        mean=mean,
+        worst_decile=statistics.fmean(ordered[: math.ceil(len(ordered) / 10)]),
+    )
+
+
+def compute_confidence_interval(accuracy: float, sample_count: int) -> tuple[float, float]:
+    """Return the 95% Wilson score interval, which is (0, 1) without samples."""
+    if sample_count == 0:
+        return 0.0, 1.0
+    correction = _Z_95_PERCENT**2 / sample_count
+    center = (accuracy + correction / 2) / (1 + correction)
+    radius = math.sqrt(correction * (accuracy * (1 - accuracy) + correction / 4)) / (1 + correction)
+    # The exact interval contains `accuracy`; rounding must not exclude it at 0 and 1.
+    return max(0.0, min(accuracy, center - radius)), min(1.0, max(accuracy, center + radius))

@@ -1,0 +1,72 @@
+"""Aggregation settings and their valid ranges."""
+
+from dataclasses import dataclass
+from numbers import Real
+from typing import Literal, get_args
+
+from layerfair.errors import ConfigurationError
+
+Strategy = Literal["projected", "min-norm"]
+
+# Inclusive (minimum, maximum) of every numeric setting.
+_RANGES = {
+    "initial_step_size": (1e-6, 1e3),
+    "min_step_size": (1e-6, 1e3),
+    "max_step_size": (1e-6, 1e3),
+    "momentum": (0, 0.99),
+    "priority_exponent": (0, 8),
+    "max_priority_ratio": (1, 1e3),
+    "max_norm_ratio": (1, 1e3),
+    "staleness_half_life": (0.1, 1e6),
+    "history_half_life": (0.1, 1e6),
+    "max_history_age": (0, 1e6),
+    "max_history_share": (0, 0.49),
+    "regression_loss_ratio": (1.01, 1e30),
+}
+
+
+@dataclass(frozen=True)
+class AggregationSettings:
+    """Half-lives and ages are in rounds."""
+
+    strategy: Strategy = "projected"
+    initial_step_size: float = 1.0
+    # The step size adapts within these bounds. Equal bounds fix it.
+    min_step_size: float = 0.01
+    max_step_size: float = 20.0
+    # Weight of the previous direction in the target of the `projected` strategy.
+    momentum: float = 0.7
+    # priority = (loss / median live loss) ** priority_exponent
+    priority_exponent: float = 2.0
+    # Upper bound on a priority, relative to the mean live priority.
+    max_priority_ratio: float = 10.0
+    # Upper bound on the norm of a row, relative to the median live norm.
+    max_norm_ratio: float = 10.0
+    staleness_half_life: float = 3.0
+    history_half_life: float = 40.0
+    # A stored update expires after this age. Zero disables history.
+    max_history_age: int = 280
+    max_history_share: float = 1 / 3
+    # A version is discarded when most members' losses grow by more than this factor.
+    regression_loss_ratio: float = 2.0
+
+    def __post_init__(self) -> None:
+        if self.strategy not in get_args(Strategy):
+            raise ConfigurationError(
+                f"strategy must be one of {get_args(Strategy)}, received {self.strategy!r}"
+            )
+        for name, (minimum, maximum) in _RANGES.items():
+            value = getattr(self, name)
+            is_number = isinstance(value, Real) and not isinstance(value, bool)
+            if not (is_number and minimum <= value <= maximum):
+                raise ConfigurationError(
+                    f"{name} must be a number in [{minimum:g}, {maximum:g}], received {value!r}"
+                )
+        if self.max_history_age % 1:
+            raise ConfigurationError(
+                f"max_history_age must be an integer, received {self.max_history_age!r}"
+            )
+        if self.min_step_size > self.max_step_size:
+            raise ConfigurationError(
+                f"min_step_size={self.min_step_size} exceeds max_step_size={self.max_step_size}"
+            )
