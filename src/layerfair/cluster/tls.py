@@ -1,0 +1,66 @@
+"""TLS contexts of a server. Only servers hold certificates signed by the deployment's CA."""
+
+import asyncio
+import logging
+import ssl
+from typing import NoReturn
+from weakref import WeakKeyDictionary
+
+from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError
+
+RELOAD_INTERVAL_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+_configs_by_context: WeakKeyDictionary[ssl.SSLContext, ServerConfig] = WeakKeyDictionary()
+
+
+def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    try:
+        context.load_cert_chain(config.identity_path)
+        context.load_verify_locations(config.ca_path)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load {config.identity_path} and {config.ca_path}: {error}"
+        ) from error
+    _configs_by_context[context] = config
+    return context
+
+
+def create_api_context(config: ServerConfig) -> ssl.SSLContext:
+    """For the API port. Members authenticate with a credential, not a certificate."""
+    return _create_context(config, ssl.PROTOCOL_TLS_SERVER)
+
+
+def create_peer_server_context(config: ServerConfig) -> ssl.SSLContext:
+    context = _create_context(config, ssl.PROTOCOL_TLS_SERVER)
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+def create_peer_client_context(config: ServerConfig) -> ssl.SSLContext:
+    return _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
+
+
+async def reload_certificates(config: ServerConfig) -> NoReturn:
+    """Apply a renewed certificate to every context that this process created from `config`.
+
+    Run one such task in each process. Established connections are unaffected.
+    """
+    loaded_identity = b""
+    while True:
+        try:
+            identity = config.identity_path.read_bytes()
+            if identity != loaded_identity:
+                # A failed load leaves a context unusable, so try a partly copied file elsewhere.
+                ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(config.identity_path)
+                for context, context_config in list(_configs_by_context.items()):
+                    if context_config.identity_path == config.identity_path:
+                        context.load_cert_chain(config.identity_path)
+                loaded_identity = identity
+        except OSError as error:
+            logger.warning("cannot reload %s: %s", config.identity_path, error)
+        await asyncio.sleep(RELOAD_INTERVAL_SECONDS)

@@ -1,0 +1,21 @@
+"""A small compare-and-swap interface over etcd (several servers) or SQLite (one server)."""
+
+from layerfair.metadata.store import (
+    MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_OPERATIONS,
+    Entry,
+    MetadataStore,
+    Range,
+    Snapshot,
+    Transaction,
+)
+
+__all__ = [
+    "MAX_TRANSACTION_BYTES",
+    "MAX_TRANSACTION_OPERATIONS",
+    "Entry",
+    "MetadataStore",
+    "Range",
+    "Snapshot",
+    "Transaction",
+]

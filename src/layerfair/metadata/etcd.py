@@ -1,0 +1,183 @@
+"""The metadata store of a cluster, on one etcd member."""
+
+import asyncio
+from base64 import b64decode, b64encode
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import aclosing
+
+from layerfair.errors import UnavailableError
+from layerfair.metadata.batching import Batcher
+from layerfair.metadata.changes import ChangeNotifier
+from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
+from layerfair.metadata.store import (
+    MAX_TRANSACTION_OPERATIONS,
+    Entry,
+    Range,
+    RangeResult,
+    Snapshot,
+    Transaction,
+    normalize_ranges,
+)
+
+READ_TIMEOUT_SECONDS = 3.5
+"""Covers a leader election. A read that takes longer is reported as unavailable."""
+LARGE_READ_TIMEOUT_SECONDS = 60.0
+RETRY_DELAY_SECONDS = 0.1
+MAX_READ_ATTEMPTS = 3
+MAX_BATCHED_RANGES = 32
+MIN_COMMIT_BYTES_PER_SECOND = 2**20
+MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
+
+# etcd answers a transaction with no operations from local state, without consulting the leader.
+# One range operation makes it linearizable.
+_LINEARIZING_RANGE = Range("cluster/", count_only=True)
+
+
+def _encode_bytes(data: bytes) -> str:
+    return b64encode(data).decode()
+
+
+def _encode_bounds(key_range: Range) -> Json:
+    start, end = key_range.encode_bounds()
+    if key_range.is_prefix:
+        return {"key": _encode_bytes(start), "range_end": _encode_bytes(end)}
+    return {"key": _encode_bytes(start)}
+
+
+def _encode_range(key_range: Range) -> Json:
+    request = _encode_bounds(key_range)
+    if key_range.keys_only:
+        request["keys_only"] = True
+    if key_range.count_only:
+        request["count_only"] = True
+    return {"request_range": request}
+
+
+def _decode_range(key_range: Range, response: Json) -> RangeResult:
+    if key_range.count_only:
+        return int(response.get("count", 0))
+    return [
+        Entry(
+            b64decode(kv["key"]).decode(), b64decode(kv.get("value", "")), int(kv["mod_revision"])
+        )
+        for kv in response.get("kvs", ())
+    ]
+
+
+def _encode_transaction(transaction: Transaction) -> Json:
+    comparisons = [
+        {"key": _encode_bytes(key.encode()), "target": "MOD", "mod_revision": revision}
+        for key, revision in transaction.expected_revisions.items()
+    ]
+    deletes: list[Json] = [
+        {"request_delete_range": _encode_bounds(item)} for item in transaction.list_deleted_ranges()
+    ]
+    puts: list[Json] = [
+        {"request_put": {"key": _encode_bytes(key.encode()), "value": _encode_bytes(value)}}
+        for key, value in transaction.puts.items()
+    ]
+    operations = deletes + puts or [_encode_range(_LINEARIZING_RANGE)]
+    return {"compare": comparisons, "success": operations}
+
+
+class EtcdStore:
+    """Implements `MetadataStore`. Concurrent small reads of a process share one request."""
+
+    def __init__(self, gateway: EtcdGateway) -> None:
+        self.gateway = gateway
+        self._small_reads = Batcher(
+            self._read_batch, MAX_TRANSACTION_OPERATIONS // MAX_BATCHED_RANGES
+        )
+        self._notifier = ChangeNotifier(self._stream_changes)
+
+    async def read(self, *ranges: Range | str) -> Snapshot:
+        requested = normalize_ranges(ranges) or [_LINEARIZING_RANGE]
+        if len(requested) > MAX_BATCHED_RANGES or any(
+            item.is_prefix and not item.count_only for item in requested
+        ):
+            return await self._read_large(requested)
+        return await self._read_small(requested)
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        transaction.validate()
+        timeout = (
+            REQUEST_TIMEOUT_SECONDS
+            + transaction.count_bytes() / MIN_COMMIT_BYTES_PER_SECOND
+            + transaction.count_operations() / MIN_COMMIT_OPERATIONS_PER_SECOND
+        )
+        reply = await self.gateway.call("kv/txn", _encode_transaction(transaction), timeout)
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+
+    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
+        await self._notifier.wait_for_change(prefix, after_revision, timeout)
+
+    async def get_size_bytes(self) -> int:
+        return int((await self.gateway.call("maintenance/status", {}))["dbSizeInUse"])
+
+    async def close(self) -> None:
+        for resource in (self._notifier, self._small_reads, self.gateway):
+            await resource.close()
+
+    async def _read_small(self, ranges: list[Range]) -> Snapshot:
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                for _ in range(MAX_READ_ATTEMPTS - 1):
+                    try:
+                        return await self._small_reads.submit(ranges)
+                    except UnavailableError:
+                        await asyncio.sleep(RETRY_DELAY_SECONDS)
+                return await self._small_reads.submit(ranges)
+        except TimeoutError:
+            raise UnavailableError(
+                f"no majority of servers confirmed a read in {READ_TIMEOUT_SECONDS} s"
+            ) from None
+
+    async def _read_large(self, ranges: list[Range]) -> Snapshot:
+        """Wait for a slow read as long as small reads show that a quorum exists."""
+        try:
+            return await self._read_with_probes(ranges)
+        except _ReadFailedError:
+            await self._read_small([_LINEARIZING_RANGE])
+            return await self._read_with_probes(ranges)
+
+    async def _read_with_probes(self, ranges: list[Range]) -> Snapshot:
+        task = asyncio.create_task(self._read_batch([ranges], LARGE_READ_TIMEOUT_SECONDS))
+        try:
+            while not (await asyncio.wait([task], timeout=REQUEST_TIMEOUT_SECONDS / 3))[0]:
+                await self._read_small([_LINEARIZING_RANGE])
+        finally:
+            if not task.cancel():
+                task.exception()  # Marks a failure as retrieved if the probe failed too.
+        try:
+            return task.result()[0]
+        except UnavailableError as error:
+            raise _ReadFailedError(str(error)) from error
+
+    async def _read_batch(
+        self, requests: Sequence[list[Range]], timeout: float = REQUEST_TIMEOUT_SECONDS
+    ) -> list[Snapshot]:
+        unique_ranges = list({item for ranges in requests for item in ranges})
+        body = {"success": [_encode_range(item) for item in unique_ranges]}
+        reply = await self.gateway.call("kv/txn", body, timeout)
+        results = {
+            item: _decode_range(item, response["response_range"])
+            for item, response in zip(unique_ranges, reply["responses"], strict=True)
+        }
+        revision = int(reply["header"]["revision"])
+        return [Snapshot(revision, {item: results[item] for item in ranges}) for ranges in requests]
+
+    async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[int, None]:
+        request = _encode_bounds(Range(prefix, is_prefix=True)) | {"start_revision": revision + 1}
+        async with aclosing(self.gateway.stream("watch", {"create_request": request})) as stream:
+            async for message in stream:
+                result = message.get("result", {"canceled": True})
+                if "events" in result:
+                    yield int(result["events"][-1]["kv"]["mod_revision"])
+                if "compact_revision" in result:  # Changes before it can no longer be listed.
+                    yield int(result["compact_revision"])
+                if result.get("canceled"):
+                    return
+
+
+class _ReadFailedError(UnavailableError):
+    """The read request itself failed, as it does when the leader changes, so a retry may work."""

@@ -1,0 +1,69 @@
+"""HTTP transport to the JSON gateway of one etcd member.
+
+The gateway omits fields that have their default value and encodes int64 as a string.
+"""
+
+import json
+import ssl
+from collections.abc import AsyncGenerator
+from typing import Any
+
+import aiohttp
+
+from layerfair.errors import UnavailableError
+
+# A request sent just after the leader died would otherwise block for 7 s.
+REQUEST_TIMEOUT_SECONDS = 1.5
+MAX_CONNECTIONS = 128
+
+Json = dict[str, Any]
+
+
+class EtcdGateway:
+    def __init__(self, url: str, context: ssl.SSLContext) -> None:
+        self.url = url
+        self._context = context
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call(self, path: str, body: Json, timeout: float = REQUEST_TIMEOUT_SECONDS) -> Json:
+        """Send one request, once. Raises UnavailableError for every kind of failure."""
+        try:
+            async with self._post(path, body, timeout) as response:
+                content = await response.read()
+        except TimeoutError:
+            raise UnavailableError(f"etcd at {self.url} did not reply in {timeout:.1f} s") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd at {self.url} is unreachable: {error}") from error
+        if response.status != 200:
+            reason = content[:300].decode(errors="replace")
+            raise UnavailableError(f"etcd at {self.url} refused {path}: {reason}")
+        reply: Json = json.loads(content)
+        return reply
+
+    async def stream(self, path: str, body: Json) -> AsyncGenerator[Json, None]:
+        """Yield the messages of a streaming call, which are separated by newlines."""
+        buffer = bytearray()
+        try:
+            async with self._post(path, body, None) as response:
+                async for chunk in response.content.iter_any():
+                    buffer += chunk
+                    if b"\n" in chunk:
+                        *lines, buffer = buffer.split(b"\n")
+                        for line in filter(None, lines):
+                            yield json.loads(line)
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            raise UnavailableError(f"etcd at {self.url} ended a stream: {error}") from error
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    def _post(
+        self, path: str, body: Json, timeout: float | None
+    ) -> "aiohttp.client._BaseRequestContextManager[aiohttp.ClientResponse]":
+        if self._session is None:  # A session can only be created inside the event loop.
+            connector = aiohttp.TCPConnector(ssl=self._context, limit=MAX_CONNECTIONS)
+            self._session = aiohttp.ClientSession(connector=connector)
+        return self._session.post(
+            f"{self.url}/v3/{path}", json=body, timeout=aiohttp.ClientTimeout(total=timeout)
+        )

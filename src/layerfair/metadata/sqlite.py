@@ -1,0 +1,187 @@
+"""The metadata store of a single server: one SQLite file shared by its processes."""
+
+import asyncio
+import fcntl
+import sqlite3
+from collections.abc import AsyncGenerator, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata.batching import Batcher
+from layerfair.metadata.changes import ChangeNotifier
+from layerfair.metadata.store import (
+    Entry,
+    Range,
+    RangeResult,
+    Snapshot,
+    Transaction,
+    normalize_ranges,
+)
+
+FORMAT_VERSION = 1
+POLL_INTERVAL_SECONDS = 0.02
+MAX_BATCH_SIZE = 256
+
+_SCHEMA = f"""
+CREATE TABLE entries (key BLOB PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL);
+CREATE TABLE revisions (latest INTEGER NOT NULL, latest_delete INTEGER NOT NULL);
+INSERT INTO revisions VALUES (1, 0);
+PRAGMA user_version = {FORMAT_VERSION};
+PRAGMA journal_mode = WAL;
+"""
+_IN_RANGE = "FROM entries WHERE key >= ? AND key < ?"
+
+Result = TypeVar("Result")
+
+
+def create_database(path: Path) -> None:
+    """Create an empty database atomically. A store never creates one, which would hide a loss."""
+    temporary_path = path.with_suffix(".new")
+    temporary_path.unlink(missing_ok=True)
+    with closing(sqlite3.connect(temporary_path)) as connection:
+        connection.executescript(_SCHEMA)
+    temporary_path.rename(path)
+
+
+class _ConnectionThread:
+    """A connection, opened on first use, and the one thread that may use it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+        self._connection: sqlite3.Connection | None = None
+
+    async def run(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
+        try:
+            return await asyncio.wrap_future(self._executor.submit(self._execute, operation))
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise UnavailableError(f"metadata database {self._path}: {error}") from error
+
+    async def close(self) -> None:
+        if self._connection is not None:
+            await asyncio.wrap_future(self._executor.submit(self._connection.close))
+            self._connection = None
+        self._executor.shutdown(wait=False)
+
+    def _execute(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
+        self._connection = self._connection or self._connect()
+        with self._connection:  # Rolls back on an exception.
+            return operation(self._connection)
+
+    def _connect(self) -> sqlite3.Connection:
+        uri = f"{self._path.absolute().as_uri()}?mode=rw"
+        connection = sqlite3.connect(uri, uri=True, timeout=10, isolation_level=None)
+        connection.execute("PRAGMA synchronous = FULL")
+        (format_version,) = connection.execute("PRAGMA user_version").fetchone()
+        if format_version != FORMAT_VERSION:
+            connection.close()
+            raise ConfigurationError(
+                f"{self._path} has format_version {format_version}; expected {FORMAT_VERSION}"
+            )
+        return connection
+
+
+def _select_range(connection: sqlite3.Connection, key_range: Range) -> RangeResult:
+    bounds = key_range.encode_bounds()
+    if key_range.count_only:
+        return int(connection.execute(f"SELECT count(*) {_IN_RANGE}", bounds).fetchone()[0])
+    value_column = "x''" if key_range.keys_only else "value"
+    rows = connection.execute(f"SELECT key, {value_column}, revision {_IN_RANGE}", bounds)
+    return [Entry(key.decode(), value, revision) for key, value, revision in rows]
+
+
+def _apply_transaction(connection: sqlite3.Connection, transaction: Transaction) -> int | None:
+    for key, expected_revision in transaction.expected_revisions.items():
+        cursor = connection.execute("SELECT revision FROM entries WHERE key = ?", (key.encode(),))
+        if (cursor.fetchone() or (0,))[0] != expected_revision:
+            return None
+    revision: int = connection.execute("SELECT latest FROM revisions").fetchone()[0]
+    bounds = [key_range.encode_bounds() for key_range in transaction.list_deleted_ranges()]
+    has_deleted = connection.executemany(f"DELETE {_IN_RANGE}", bounds).rowcount > 0
+    if not has_deleted and not transaction.puts:
+        return revision
+    revision += 1
+    rows = [(key.encode(), revision, value) for key, value in transaction.puts.items()]
+    connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+    connection.execute("UPDATE revisions SET latest = ?", (revision,))
+    if has_deleted:
+        connection.execute("UPDATE revisions SET latest_delete = latest")
+    return revision
+
+
+class SqliteStore:
+    """Implements `MetadataStore`. Concurrent commits of a process share one fsync."""
+
+    def __init__(self, path: Path) -> None:
+        self._lock_path = path.with_suffix(".lock")
+        self._reader = _ConnectionThread(path)
+        self._writer = _ConnectionThread(path)
+        self._reads = Batcher(self._read_batch, MAX_BATCH_SIZE)
+        self._commits = Batcher(self._commit_batch, MAX_BATCH_SIZE)
+        self._notifier = ChangeNotifier(self._stream_changes)
+
+    async def read(self, *ranges: Range | str) -> Snapshot:
+        return await self._reads.submit(normalize_ranges(ranges))
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        transaction.validate()
+        return await self._commits.submit(transaction)
+
+    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
+        await self._notifier.wait_for_change(prefix, after_revision, timeout)
+
+    async def get_size_bytes(self) -> int:
+        query = (
+            "SELECT (page_count - freelist_count) * page_size "
+            "FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+        )
+        return await self._reader.run(lambda connection: connection.execute(query).fetchone()[0])
+
+    async def close(self) -> None:
+        for resource in (self._notifier, self._reads, self._commits, self._reader, self._writer):
+            await resource.close()
+
+    async def _read_batch(self, requests: Sequence[list[Range]]) -> list[Snapshot]:
+        def select_ranges(connection: sqlite3.Connection) -> list[Snapshot]:
+            connection.execute("BEGIN")
+            (revision,) = connection.execute("SELECT latest FROM revisions").fetchone()
+            unique_ranges = {item for ranges in requests for item in ranges}
+            results = {item: _select_range(connection, item) for item in unique_ranges}
+            return [
+                Snapshot(revision, {item: results[item] for item in ranges}) for ranges in requests
+            ]
+
+        return await self._reader.run(select_ranges)
+
+    async def _commit_batch(self, transactions: Sequence[Transaction]) -> list[int | None]:
+        def apply_transactions(connection: sqlite3.Connection) -> list[int | None]:
+            # SQLite's busy handler polls with sleeps of up to 100 ms; flock wakes a writer at once.
+            with self._lock_path.open("ab") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                connection.execute("BEGIN IMMEDIATE")
+                revisions = [_apply_transaction(connection, item) for item in transactions]
+                connection.commit()
+                return revisions
+
+        return await self._writer.run(apply_transactions)
+
+    async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[int, None]:
+        bounds = Range(prefix, is_prefix=True).encode_bounds()
+
+        def find_latest_change(connection: sqlite3.Connection) -> tuple[int, int]:
+            connection.execute("BEGIN")
+            latest, latest_delete = connection.execute("SELECT * FROM revisions").fetchone()
+            if latest <= revision:
+                return revision, 0
+            # Deleted keys leave no row, so any deletion counts as a change under every prefix.
+            cursor = connection.execute(f"SELECT max(revision) {_IN_RANGE}", bounds)
+            return latest, max(cursor.fetchone()[0] or 0, latest_delete)
+
+        while True:
+            revision, change_revision = await self._reader.run(find_latest_change)
+            if change_revision:
+                yield change_revision
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
