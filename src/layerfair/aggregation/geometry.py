@@ -50,7 +50,7 @@ def clip_norms(norms: FloatArray, is_reference: BoolArray, max_ratio: float) -> 
 
 def compute_length(cosines: FloatArray, coefficients: FloatArray) -> float:
     """Return the norm of `coefficients @ unit rows`."""
-    return math.sqrt(max(0.0, coefficients @ cosines @ coefficients))
+    return math.sqrt(max(0.0, float(coefficients @ cosines @ coefficients)))
 
 
 def is_negligible(cosines: FloatArray, coefficients: FloatArray) -> bool:

@@ -43,7 +43,7 @@ class EvaluationSummary:
 
 @dataclass(frozen=True)
 class RoundInputs:
-    """Everything but tensor data that a round depends on. `evaluations` are of the latest version."""
+    """The scalar inputs of a round. `evaluations` are of the latest version."""
 
     updates: tuple[UpdateSummary, ...] = ()
     evaluations: dict[str, EvaluationSummary] = field(default_factory=dict)

@@ -1,0 +1,52 @@
+"""The state of a `FairAggregator` as one safetensors file."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+from pydantic import TypeAdapter
+
+from layerfair.aggregation import AggregationSettings, AggregatorState
+from layerfair.errors import InvalidModelError
+from layerfair.tensors import ModelSchema, Weights
+from layerfair.tensors.model_file import view_weights, write_model
+
+_METADATA_KEY = "layerfair.aggregator"
+
+
+@dataclass(frozen=True)
+class CheckpointHeader:
+    schema: ModelSchema
+    settings: AggregationSettings
+    state: AggregatorState
+    max_staleness: int
+    retained_version_count: int
+    retained_versions: tuple[int, ...]
+    format_version: Literal[1] = 1
+
+
+def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:
+    """Replace `path` atomically, so that a crash leaves the previous checkpoint intact."""
+    temporary_path = path.with_name(f"{path.name}.partial")
+    metadata = {_METADATA_KEY: TypeAdapter(CheckpointHeader).dump_json(header).decode()}
+    try:
+        write_model(arrays, temporary_path, metadata)
+        with temporary_path.open("r+b") as file:
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
+    """Return the header and read-only views of the arrays."""
+    try:
+        arrays, file_header = view_weights(np.asarray(np.memmap(path, np.uint8, mode="r")))
+        if _METADATA_KEY not in file_header.metadata:
+            raise ValueError(f"it has no {_METADATA_KEY!r} metadata")
+        header = TypeAdapter(CheckpointHeader).validate_json(file_header.metadata[_METADATA_KEY])
+    except ValueError as error:
+        raise InvalidModelError(f"cannot load aggregator checkpoint {path}: {error}") from error
+    return header, arrays
