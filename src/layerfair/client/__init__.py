@@ -1,0 +1,30 @@
+"""The member SDK. Importing it loads no server or solver code."""
+
+from layerfair.client.api import Client, Receipt
+from layerfair.client.download import Model
+from layerfair.client.errors import (
+    ApiError,
+    AuthenticationError,
+    EvaluationWindowClosedError,
+    ModelVersionError,
+    RequestTimeoutError,
+    StaleUpdateError,
+    UpdateIdConflictError,
+)
+from layerfair.client.progress import TransferProgress
+from layerfair.client.transport import Transport
+
+__all__ = [
+    "ApiError",
+    "AuthenticationError",
+    "Client",
+    "EvaluationWindowClosedError",
+    "Model",
+    "ModelVersionError",
+    "Receipt",
+    "RequestTimeoutError",
+    "StaleUpdateError",
+    "TransferProgress",
+    "Transport",
+    "UpdateIdConflictError",
+]

@@ -1,0 +1,234 @@
+"""The calls that a member makes."""
+
+import math
+import operator
+import threading
+import time
+import uuid
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import asdict, dataclass
+from os import PathLike
+from typing import Any, Literal, Self
+
+from layerfair.client.download import Download, Model, PartialDownload
+from layerfair.client.errors import ApiError, RequestTimeoutError, UpdateRefusedError
+from layerfair.client.progress import ProgressCallback
+from layerfair.client.transport import (
+    DEFAULT_RETRY_TIMEOUT_SECONDS,
+    Call,
+    Transport,
+    quote_path_segment,
+)
+from layerfair.client.upload import DeltaFile, Upload
+from layerfair.errors import InvalidUpdateError, LayerfairError
+from layerfair.evaluation import Evaluation, validate_evaluation
+
+_MAX_UPDATE_ID_LENGTH = 128
+_URL_REFRESH_SECONDS = 600.0
+_URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """`state` changes once, from "pending". `reason` explains a rejection."""
+
+    update_id: str
+    state: Literal["pending", "committed", "rejected"]
+    round_number: int
+    reason: str | None
+
+
+def _parse_receipt(document: Mapping[str, Any]) -> Receipt:
+    return Receipt(
+        document["update_id"], document["state"], document["round_number"], document["reason"]
+    )
+
+
+def _is_valid_update_id(update_id: object) -> bool:
+    return (
+        isinstance(update_id, str)
+        and 1 <= len(update_id) <= _MAX_UPDATE_ID_LENGTH
+        and update_id.isprintable()
+        and update_id not in (".", "..")
+    )
+
+
+def _encode_evaluation(model: Model, evaluation: Evaluation) -> dict[str, Any]:
+    if not isinstance(model, Model):
+        raise InvalidUpdateError(
+            f"model must be the result of fetch_model(), received {type(model).__name__}"
+        )
+    fields = asdict(validate_evaluation(evaluation))
+    return {"digest": model.digest} | {k: v for k, v in fields.items() if v is not None}
+
+
+@contextmanager
+def _translate_refusals() -> Iterator[None]:
+    """Raise InvalidUpdateError for the refusals that are not specific to updates."""
+    try:
+        yield
+    except ApiError as error:
+        if type(error) is not ApiError:
+            raise
+        raise UpdateRefusedError(str(error), error.status, error.code) from None
+
+
+class Client:
+    """A member's thread-safe connection to the servers listed in its kit.
+
+    Every call retries across servers. Its `timeout` limits the total duration, transfers
+    included, and raises TimeoutError. With `timeout=None`, a call fails only after
+    `retry_timeout` seconds of failed attempts without progress.
+    """
+
+    def __init__(
+        self,
+        kit_directory: str | PathLike[str],
+        *,
+        on_progress: ProgressCallback | None = None,
+        retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
+        state_directory: str | PathLike[str] | None = None,
+    ) -> None:
+        self.transport = Transport(
+            kit_directory, retry_timeout=retry_timeout, state_directory=state_directory
+        )
+        self.member_id = self.transport.kit.member_id
+        self.on_progress = on_progress
+        self._lock = threading.Lock()
+        self._partial_download: PartialDownload | None = None
+        self._urls_refreshed_at = time.monotonic()
+
+    def fetch_model(self, after_version: int | None = None, timeout: float | None = None) -> Model:
+        """Download the latest published version, after waiting for one above `after_version`.
+
+        With `timeout=None` that wait is unlimited. `timeout=0` does not wait, and does not limit
+        the download. A download that times out is resumed by the next call.
+        """
+        if after_version is not None:
+            after_version = operator.index(after_version)
+            after_version = None if after_version < 0 else after_version
+        download = Download(
+            self.transport.state_file, after_version, timeout != 0, self.on_progress
+        )
+        with self._lock:
+            previous, self._partial_download = self._partial_download, None
+
+        def attempt(call: Call) -> Model | None:
+            nonlocal previous
+            if previous and (after_version is None or previous.version > after_version):
+                download.resume_if_latest(call, previous)
+            previous = None
+            return download.attempt(call)
+
+        description = "fetch_model" + ("()" if after_version is None else f"({after_version=})")
+        is_waiting = after_version is not None and timeout is None
+        try:
+            model = self.transport.execute(
+                description, attempt, timeout or None, math.inf if is_waiting else None
+            )
+        except RequestTimeoutError:
+            self._partial_download = download.partial or previous
+            raise
+        if model is None:
+            raise RequestTimeoutError(f"no version after {after_version} is published")
+        self._refresh_urls_if_due()
+        return model
+
+    def submit_evaluation(
+        self, model: Model, evaluation: Evaluation, timeout: float | None = None
+    ) -> None:
+        """Report how `model` performs on held-out rows. The first report of a version stands."""
+        body = _encode_evaluation(model, evaluation)
+        with _translate_refusals():
+            path = f"/v1/evaluations/{model.version}"
+            self.transport.request_json("PUT", path, body=body, timeout=timeout)
+
+    def submit_update(
+        self,
+        model: Model,
+        trained_weights: Mapping[str, Any],
+        evaluation: Evaluation,
+        update_id: str | None = None,
+        timeout: float | None = None,
+    ) -> Receipt:
+        """Send `trained_weights` minus the published weights, and return once it is saved.
+
+        `evaluation` is that of `model`, before training. After TimeoutError the outcome is
+        unknown: repeat the call with the error's `update_id`.
+        """
+        encoded_evaluation = _encode_evaluation(model, evaluation)
+        if update_id is None:
+            update_id = uuid.uuid4().hex
+        elif not _is_valid_update_id(update_id):
+            raise InvalidUpdateError(
+                f"update_id must be 1 to {_MAX_UPDATE_ID_LENGTH} printable characters, other than "
+                f"'.' and '..', received {update_id!r:.200}"
+            )
+        file = DeltaFile(trained_weights, model.published_weights)
+        upload = Upload(update_id, model.version, encoded_evaluation, file, self.on_progress)
+        try:
+            with _translate_refusals():
+                description = f"submit_update({update_id=})"
+                return _parse_receipt(self.transport.execute(description, upload.attempt, timeout))
+        except RequestTimeoutError as error:
+            error.update_id = update_id
+            raise
+
+    def get_receipt(self, update_id: str, timeout: float | None = None) -> Receipt | None:
+        """Return the update's current receipt, or None if it was never admitted."""
+        if isinstance(update_id, str) and not _is_valid_update_id(update_id):
+            return None
+        document = self._get_optional(f"/v1/updates/{quote_path_segment(update_id)}", None, timeout)
+        return None if document is None else _parse_receipt(document)
+
+    def get_report(
+        self,
+        round_number: int | Literal["latest"] = "latest",
+        timeout: float | None = None,
+        *,
+        revision: int | None = None,
+    ) -> dict[str, Any] | None:
+        """Return the round's report, or None until the round is committed."""
+        path = f"/v1/reports/{quote_path_segment(str(round_number))}"
+        return self._get_optional(path, {"revision": revision}, timeout)
+
+    def get_status(self, timeout: float | None = None) -> dict[str, Any]:
+        """Return the published version, the open round and the state of the servers."""
+        self._urls_refreshed_at = time.monotonic()
+        self.transport.failure_count = 0
+        return self.transport.get_status(timeout)
+
+    def _get_optional(
+        self, path: str, query: Mapping[str, Any] | None, timeout: float | None
+    ) -> dict[str, Any] | None:
+        try:
+            document: dict[str, Any] = self.transport.request_json(
+                "GET", path, query=query, timeout=timeout
+            )
+        except ApiError as error:
+            if error.code in ("update_not_found", "report_not_found"):
+                return None
+            raise
+        return document
+
+    def _refresh_urls_if_due(self) -> None:
+        """Learn of added and replaced servers, on a thread so that no call is delayed."""
+
+        def refresh_urls() -> None:
+            with suppress(LayerfairError):
+                self.get_status(timeout=_URL_REFRESH_AFTER_FAILURE_SECONDS)
+
+        has_failed = self.transport.failure_count > 0
+        interval = _URL_REFRESH_AFTER_FAILURE_SECONDS if has_failed else _URL_REFRESH_SECONDS
+        if time.monotonic() - self._urls_refreshed_at > interval:
+            threading.Thread(target=refresh_urls, daemon=True).start()
+
+    def close(self) -> None:
+        self.transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()

@@ -1,0 +1,154 @@
+"""Resumable, verified model downloads under the version high-water mark."""
+
+import hashlib
+import json
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any
+from urllib.parse import urlencode
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.client.connection import Connection
+from layerfair.client.errors import (
+    ApiError,
+    ModelVersionError,
+    PersistentFailureError,
+    ServerFailedError,
+)
+from layerfair.client.progress import ProgressCallback, TransferProgress
+from layerfair.client.state import StateFile
+from layerfair.client.transport import Call
+from layerfair.tensors import Weights
+from layerfair.tensors.model_file import view_weights
+
+# Each block is hashed while it is still in the CPU cache.
+_BLOCK_BYTES = 256 * 1024
+# Below the 60 s idle timeout that is common in proxies.
+_LONG_POLL_SECONDS = 30.0
+
+
+@dataclass(frozen=True, eq=False)
+class Model:
+    """A published version. Updates are computed against the read-only `published_weights`."""
+
+    version: int
+    digest: str
+    published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
+
+    @cached_property
+    def weights(self) -> Weights:
+        """A writable copy, made on first access, which may be trained in place."""
+        return {name: array.copy() for name, array in self.published_weights.items()}
+
+
+class PartialDownload:
+    """The first `offset` bytes of one version, and their running SHA-256."""
+
+    def __init__(self, version: int, digest: str, size: int) -> None:
+        self.version = version
+        self.digest = digest
+        self.content = np.empty(size, np.uint8)
+        self.offset = 0
+        self.hasher = hashlib.sha256()
+
+
+@dataclass
+class Download:
+    """One `fetch_model` call. `partial` survives failed attempts."""
+
+    state_file: StateFile
+    after_version: int | None
+    should_wait: bool
+    on_progress: ProgressCallback | None
+    partial: PartialDownload | None = None
+
+    def resume_if_latest(self, call: Call, partial: PartialDownload) -> None:
+        """Continue an earlier call's download, unless a newer version has been published."""
+        with call.open_response("GET", "/v1/status") as connection:
+            if json.loads(connection.read_body())["published_version"] == partial.version:
+                self.partial = partial
+
+    def attempt(self, call: Call) -> Model | None:
+        """Return the model, or None if there is no newer version and `should_wait` is false."""
+        while True:
+            try:
+                partial = self._receive(call)
+            except ApiError as error:
+                if error.code != "model_superseded":
+                    raise
+                self.partial = None
+                continue
+            if partial is None:
+                if not self.should_wait:
+                    return None
+                call.progress_at = time.monotonic()
+                call.errors.clear()
+                continue
+            self.partial = None
+            if partial.hasher.hexdigest() != partial.digest:
+                raise ServerFailedError(
+                    f"version {partial.version}: expected SHA-256 {partial.digest}, "
+                    f"received {partial.hasher.hexdigest()}"
+                )
+            with self.state_file.edit() as state:
+                if partial.version < state.get("version", 0):
+                    continue  # Another user of this kit received a newer version meanwhile.
+                self._check_version(state, partial.version, partial.digest)
+                state.update(version=partial.version, digest=partial.digest)
+            partial.content.flags.writeable = False
+            return Model(partial.version, partial.digest, view_weights(partial.content)[0])
+
+    def _receive(self, call: Call) -> PartialDownload | None:
+        """Send one request, and return the complete download, or None after status 204."""
+        target, headers, wait = "/v1/model", {}, 0.0
+        if self.partial:
+            if self.partial.offset == len(self.partial.content):
+                return self.partial
+            headers["Range"] = f"bytes={self.partial.offset}-"
+            headers["If-Match"] = f'"{self.partial.digest}"'
+        elif self.after_version is not None:
+            wait = min(_LONG_POLL_SECONDS, call.get_remaining_seconds()) if self.should_wait else 0
+            target += "?" + urlencode({"after_version": self.after_version, "wait": f"{wait:.3f}"})
+        state = self.state_file.read()
+        with call.open_response("GET", target, headers, stall_timeout=wait + 10) as connection:
+            response = connection.response
+            if response.status == 204:
+                connection.read_body()
+                return None
+            if response.status != 206 or self.partial is None:
+                version = int(response.headers["Layerfair-Version"])
+                digest = response.headers["Layerfair-Digest"]
+                self._check_version(state, version, digest)
+                size = int(response.headers["Content-Length"])
+                self.partial = PartialDownload(version, digest, size)
+            self._read_content(call, connection, self.partial)
+        return self.partial
+
+    def _read_content(self, call: Call, connection: Connection, partial: PartialDownload) -> None:
+        content = partial.content.data
+        while partial.offset < len(content):
+            call.get_remaining_seconds()
+            block = content[partial.offset : partial.offset + _BLOCK_BYTES]
+            count = connection.read_into(block)
+            partial.hasher.update(block[:count])
+            partial.offset += count
+            call.record_position(partial.offset)
+            if self.on_progress:
+                self.on_progress(
+                    TransferProgress("download", partial.version, partial.offset, len(content))
+                )
+
+    def _check_version(self, state: Mapping[str, Any], version: int, digest: str) -> None:
+        known_version, known_digest = state.get("version", -1), state.get("digest")
+        if version < known_version or (version == known_version and digest != known_digest):
+            raise PersistentFailureError(
+                ModelVersionError(
+                    f"the server offers version {version} with digest {digest}, but this member "
+                    f"has received version {known_version} with digest {known_digest}; if the "
+                    f"operator restored a backup, delete {self.state_file.path}"
+                )
+            )

@@ -1,0 +1,78 @@
+"""Decide when to abandon a stalled request, and which server to use next.
+
+Silence alone does not distinguish a paused server from a busy one or from a saturated uplink. A
+server is therefore abandoned only when it fails a readiness probe that another server passes.
+See journal/client-failover.md.
+"""
+
+import time
+from collections.abc import Callable, Sequence
+
+from layerfair.client.errors import RetryableError, ServerFailedError
+from layerfair.client.pool import PROBE_TIMEOUT_SECONDS, Probe, ServerPool
+
+_PROBE_INTERVAL_SECONDS = 0.8
+_COMPARISON_DELAY_SECONDS = 1.0
+_MIN_FAILED_PROBE_SECONDS = 1.8
+# On a congested link every probe is slow, so the limit scales with the other servers' latency.
+_LATENCY_RATIO = 4
+_SELECTION_GRACE_SECONDS = 0.2
+_SELECTION_TIMEOUT_SECONDS = 2.0
+_SELECTION_POLL_SECONDS = 0.01
+
+
+class StallMonitor:
+    """Probes the server of one request while that request transfers no bytes."""
+
+    def __init__(self, pool: ServerPool, url: str) -> None:
+        self._pool = pool
+        self._url = url
+        self._ready_at = 0.0
+        self._probe: Probe | None = None
+        self._other_probes: list[Probe] = []
+
+    def check(self, active_at: float) -> None:
+        """Raise RetryableError if the request should be abandoned."""
+        now = time.monotonic()
+        if self._probe and self._probe.is_ready:
+            self._ready_at = self._probe.started_at + (self._probe.duration or 0)
+        alive_at = max(active_at, self._ready_at)
+        if now - alive_at < _PROBE_INTERVAL_SECONDS:
+            self._probe, self._other_probes = None, []
+            return
+        if self._probe is None or self._probe.error or self._probe.is_ready:
+            self._probe = self._pool.start_probe(self._url)
+        failing_seconds = now - alive_at - _PROBE_INTERVAL_SECONDS
+        if failing_seconds > PROBE_TIMEOUT_SECONDS:
+            raise RetryableError(f"no response for {now - active_at:.0f} s")
+        latencies = [probe.duration or 0 for probe in self._other_probes if probe.is_ready]
+        if latencies:
+            if failing_seconds > max(_MIN_FAILED_PROBE_SECONDS, _LATENCY_RATIO * min(latencies)):
+                raise ServerFailedError("the request stalled and GET /readyz failed")
+        elif failing_seconds > _COMPARISON_DELAY_SECONDS and (
+            not self._other_probes or any(probe.error for probe in self._other_probes)
+        ):
+            other_urls = [url for url in self._pool.urls if url != self._url]
+            self._other_probes = [self._pool.start_probe(url) for url in other_urls]
+
+
+def select_ready_server(
+    pool: ServerPool, probes: Sequence[Probe], sleep: Callable[[float], None]
+) -> str | None:
+    """Return the first server in `probes` that is ready, without waiting for unresponsive ones."""
+    started_at = time.monotonic()
+    while True:
+        elapsed = time.monotonic() - started_at
+        ready = [probe for probe in probes if probe.is_ready]
+        candidates = [probe for probe in probes if probe.error is None]
+        if ready:
+            grace = _SELECTION_GRACE_SECONDS + 2 * min(probe.duration or 0 for probe in ready)
+            if ready[0] is candidates[0] or elapsed > grace:
+                for probe in probes[: probes.index(ready[0])]:
+                    pool.mark_failed(probe.url)
+                return ready[0].url
+        elif not candidates or (
+            len(candidates) < len(probes) and elapsed > _SELECTION_TIMEOUT_SECONDS
+        ):
+            return None
+        sleep(_SELECTION_POLL_SECONDS)

@@ -1,0 +1,138 @@
+"""The known servers: their order of preference, idle connections and readiness probes."""
+
+import os
+import random
+import ssl
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from layerfair.client.connection import Connection
+from layerfair.client.errors import PersistentFailureError, RetryableError, parse_problem
+from layerfair.errors import ConfigurationError
+
+PROBE_TIMEOUT_SECONDS = 20.0
+_PROBE_SHARING_SECONDS = 2.0
+_RECOVERY_PROBE_SECONDS = 5.0
+# Firewalls drop idle connections without notifying either end.
+_MAX_IDLE_SECONDS = 50.0
+
+
+@dataclass
+class Probe:
+    """One `GET /readyz` on a background thread. `duration` is None until it has finished."""
+
+    url: str
+    started_at: float = field(default_factory=time.monotonic)
+    duration: float | None = None
+    error: RetryableError | None = None
+
+    @property
+    def is_ready(self) -> bool:
+        return self.duration is not None and self.error is None
+
+
+class ServerPool:
+    """Thread-safe. Each pool orders the servers randomly, which spreads members over them.
+
+    A failed server keeps its position in the order and is skipped until a probe succeeds, so the
+    spread is restored after a failure, and no request waits to find out whether it recovered.
+    """
+
+    def __init__(self, urls: Sequence[str], context: ssl.SSLContext) -> None:
+        self.context = context
+        self.urls: list[str] = []
+        self._lock = threading.RLock()
+        self._failed_at: dict[str, float] = {}
+        self._probes: dict[str, Probe] = {}
+        # Keyed by process ID too, because a forked child must not use its parent's TLS sessions.
+        self._idle: dict[tuple[int, str], list[tuple[float, Connection]]] = defaultdict(list)
+        self._is_closed = False
+        self.set_urls(urls)
+
+    def set_urls(self, urls: Sequence[str]) -> None:
+        if set(urls) != set(self.urls):
+            # SystemRandom, because training scripts seed the global generator identically.
+            self.urls = random.SystemRandom().sample(sorted(set(urls)), len(set(urls)))
+
+    def get_preferred_url(self) -> str:
+        """Return the first server that has not failed, and probe the failed ones before it."""
+        with self._lock:
+            for url in self.urls:
+                if url not in self._failed_at:
+                    return url
+                if time.monotonic() - self._failed_at[url] > _RECOVERY_PROBE_SECONDS:
+                    self._failed_at[url] = time.monotonic()
+                    self.start_probe(url)
+            return self.urls[0]
+
+    def mark_failed(self, url: str) -> None:
+        with self._lock:
+            self._failed_at[url] = time.monotonic()
+            for _, connection in self._idle.pop((os.getpid(), url), []):
+                connection.close()
+
+    def start_probe(self, url: str) -> Probe:
+        """Start a probe, or return a recent one that is still running."""
+        with self._lock:
+            probe = self._probes.get(url)
+            if (
+                probe is None
+                or probe.duration is not None
+                or time.monotonic() - probe.started_at > _PROBE_SHARING_SECONDS
+            ):
+                probe = self._probes[url] = Probe(url)
+                threading.Thread(target=self._run_probe, args=(probe,), daemon=True).start()
+            return probe
+
+    def _run_probe(self, probe: Probe) -> None:
+        def check_stall(active_at: float) -> None:
+            if self._is_closed or time.monotonic() - active_at > PROBE_TIMEOUT_SECONDS:
+                raise RetryableError("no response to GET /readyz")
+
+        try:
+            with self.open_connection(probe.url, PROBE_TIMEOUT_SECONDS) as connection:
+                connection.send_request("GET", "/readyz", {}, (), check_stall)
+                status, body = connection.response.status, connection.read_body()
+            if status >= 500:
+                raise parse_problem(status, body, "")
+            with self._lock:
+                self._failed_at.pop(probe.url, None)
+        except RetryableError as error:
+            probe.error = error
+        except ConfigurationError as error:
+            probe.error = PersistentFailureError(error)
+        probe.duration = time.monotonic() - probe.started_at
+
+    @contextmanager
+    def open_connection(self, url: str, connect_timeout: float) -> Iterator[Connection]:
+        """Yield an idle or new connection, and keep it afterwards if it is reusable."""
+        connection = self._pop_idle(url) or Connection(url, self.context, connect_timeout)
+        try:
+            yield connection
+        finally:
+            with self._lock:
+                if connection.is_reusable() and not self._is_closed:
+                    self._idle[os.getpid(), url].append((time.monotonic(), connection))
+                else:
+                    connection.close()
+
+    def _pop_idle(self, url: str) -> Connection | None:
+        with self._lock:
+            idle = self._idle[os.getpid(), url]
+            while idle:
+                released_at, connection = idle.pop()
+                if time.monotonic() - released_at < _MAX_IDLE_SECONDS and connection.is_reusable():
+                    return connection
+                connection.close()
+        return None
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            while self._idle:
+                for _, connection in self._idle.popitem()[1]:
+                    connection.close()

@@ -1,0 +1,91 @@
+"""A member's state on disk: the version high-water mark and the learned server URLs."""
+
+import fcntl
+import hashlib
+import json
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from layerfair.errors import ConfigurationError
+from layerfair.kit import Kit
+
+FORMAT_VERSION = 1
+
+
+def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
+    """Return a directory specific to the kit's deployment and member.
+
+    The CA certificate identifies the deployment, so a kit directory that is provisioned again
+    starts with no state.
+    """
+    if parent_directory is None:
+        parent_directory = kit.directory / "state"
+        if not os.access(parent_directory if parent_directory.exists() else kit.directory, os.W_OK):
+            state_home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
+            parent_directory = Path(state_home).expanduser() / "layerfair"
+    first_certificate = b"".join(kit.ca_path.read_bytes().partition(b"-----END")[0].split())
+    key = hashlib.sha256(first_certificate + str(kit.member_id).encode()).hexdigest()[:16]
+    return parent_directory.absolute() / key
+
+
+def replace_file(temporary_path: Path, path: Path) -> None:
+    """Rename atomically. After a power loss, `path` has either its old or its new content."""
+    with temporary_path.open("rb") as file:
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+
+
+@contextmanager
+def lock_file(path: Path, blocking: bool = True) -> Iterator[None]:
+    """Exclude other threads and processes. Raises BlockingIOError if not `blocking` and locked."""
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | (0 if blocking else fcntl.LOCK_NB))
+        try:
+            yield
+        finally:
+            # Closing would not release the lock while a forked child holds the descriptor.
+            fcntl.flock(file, fcntl.LOCK_UN)
+
+
+class StateFile:
+    """A JSON object that threads and processes sharing a kit update atomically."""
+
+    def __init__(self, directory: Path) -> None:
+        self.path = directory / "client.json"
+
+    def read(self) -> dict[str, Any]:
+        try:
+            state: dict[str, Any] = json.loads(self.path.read_bytes())
+            format_version = state["format_version"]
+        except (FileNotFoundError, NotADirectoryError):
+            return {"format_version": FORMAT_VERSION}
+        except (OSError, ValueError, KeyError, TypeError) as error:
+            raise ConfigurationError(
+                f"cannot read client state {self.path}: {error!r}; delete the file to reset it"
+            ) from error
+        if format_version != FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{self.path} has format_version {format_version!r}, expected {FORMAT_VERSION}"
+            )
+        return state
+
+    @contextmanager
+    def edit(self) -> Iterator[dict[str, Any]]:
+        """Yield the state under an exclusive lock, and save it if the caller changed it."""
+        try:
+            with lock_file(self.path.with_suffix(".lock")):
+                original = self.read()
+                state = dict(original)
+                yield state
+                if state != original:
+                    temporary_path = self.path.with_suffix(".tmp")
+                    temporary_path.write_text(json.dumps(state))
+                    replace_file(temporary_path, self.path)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot write client state {self.path}: {error}; pass a writable state_directory"
+            ) from error

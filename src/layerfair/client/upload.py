@@ -1,0 +1,136 @@
+"""Resumable uploads of deltas that are computed block by block while they are sent."""
+
+import json
+import secrets
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from numpy.typing import NDArray
+
+from layerfair.client.connection import Buffer
+from layerfair.client.errors import RetryableError
+from layerfair.client.progress import ProgressCallback, TransferProgress
+from layerfair.client.transport import Call, quote_path_segment
+from layerfair.errors import InvalidUpdateError
+from layerfair.tensors import check_delta_layout, compute_delta
+from layerfair.tensors.deltas import convert_to_array
+from layerfair.tensors.header import encode_header
+
+# A block stays in the CPU cache between subtraction, validation and encryption.
+_BLOCK_VALUES = 64 * 1024
+_MIN_SEND_BYTES = 64 * 1024
+_FLOAT32_BYTES = 4
+# A busy server stops reading an upload until older ones have finished.
+_STALL_TIMEOUT_SECONDS = 120.0
+
+
+class DeltaFile:
+    """The float32 safetensors file of `trained - base`, which is never held in memory.
+
+    Every block is validated before it is yielded, so a file with a bad value is never complete.
+    """
+
+    def __init__(self, trained: Mapping[str, Any], base: Mapping[str, NDArray[Any]]) -> None:
+        if not isinstance(trained, Mapping):
+            raise InvalidUpdateError(
+                f"trained_weights must map names to arrays, received {type(trained).__name__}"
+            )
+        self._trained = {name: convert_to_array(name, value) for name, value in trained.items()}
+        self._base = base
+        check_delta_layout(
+            {name: array.shape for name, array in base.items()},
+            {name: array.shape for name, array in self._trained.items()},
+        )
+        self.header = encode_header((name, "F32", array.shape) for name, array in base.items())
+
+    def iterate_blocks(self, offset: int = 0) -> Iterator[Buffer]:
+        """Yield the file from byte `offset`, with small tensors joined into one block."""
+        pieces: list[Buffer] = []
+        size = 0
+        for piece in self._iterate_pieces(offset):
+            pieces.append(piece)
+            size += len(piece)
+            if size >= _MIN_SEND_BYTES:
+                yield piece if len(pieces) == 1 else b"".join(pieces)
+                pieces, size = [], 0
+        if size:
+            yield b"".join(pieces)
+
+    def _iterate_pieces(self, offset: int) -> Iterator[Buffer]:
+        yield self.header.encoded[offset:]
+        for name, location in self.header.locations.items():
+            if location.stop <= offset:
+                continue
+            trained, base = self._trained[name].reshape(-1), self._base[name].reshape(-1)
+            first_index, skipped_bytes = divmod(max(0, offset - location.start), _FLOAT32_BYTES)
+            for start in range(first_index, base.size, _BLOCK_VALUES):
+                block = slice(start, start + _BLOCK_VALUES)
+                yield compute_delta(name, trained[block], base[block]).data.cast("B")[
+                    skipped_bytes:
+                ]
+                skipped_bytes = 0
+
+    def validate(self) -> None:
+        for _ in self._iterate_pieces(0):
+            pass
+
+
+class Upload:
+    """One `submit_update` call."""
+
+    def __init__(
+        self,
+        update_id: str,
+        base_version: int,
+        evaluation: Mapping[str, Any],
+        file: DeltaFile,
+        on_progress: ProgressCallback | None,
+    ) -> None:
+        self._target = f"/v1/updates/{quote_path_segment(update_id)}"
+        self._base_version = base_version
+        self._file = file
+        self._on_progress = on_progress
+        self._upload_id = secrets.token_hex(16)
+        self._attempted_urls: set[str] = set()
+        self._headers = {
+            "Content-Type": "application/octet-stream",
+            "Layerfair-Base-Version": str(base_version),
+            "Layerfair-Evaluation": json.dumps(evaluation, separators=(",", ":")),
+            "Layerfair-Upload-Id": self._upload_id,
+        }
+
+    def attempt(self, call: Call) -> dict[str, Any]:
+        """Send the bytes that the call's server lacks, and return the receipt."""
+        is_first_attempt = not self._attempted_urls
+        try:
+            return self._send(call)
+        except RetryableError:
+            if is_first_attempt:
+                self._file.validate()  # A bad value is reported at once, also during an outage.
+            raise
+
+    def _send(self, call: Call) -> dict[str, Any]:
+        offset = 0
+        if call.url in self._attempted_urls:
+            with call.open_response("GET", f"/v1/uploads/{self._upload_id}") as connection:
+                offset = json.loads(connection.read_body())["offset"]
+        self._attempted_urls.add(call.url)
+        headers = self._headers | {"Content-Length": str(self._file.header.file_size - offset)}
+        if offset:
+            headers["Layerfair-Upload-Offset"] = str(offset)
+        body = self._iterate_body(call, offset)
+        with call.open_response(
+            "PUT", self._target, headers, body, _STALL_TIMEOUT_SECONDS
+        ) as connection:
+            receipt: dict[str, Any] = json.loads(connection.read_body())
+        return receipt
+
+    def _iterate_body(self, call: Call, offset: int) -> Iterator[Buffer]:
+        file_size = self._file.header.file_size
+        for block in self._file.iterate_blocks(offset):
+            call.get_remaining_seconds()
+            yield block
+            offset += len(block)
+            call.record_position(offset)
+            if self._on_progress:
+                self._on_progress(TransferProgress("upload", self._base_version, offset, file_size))
