@@ -64,7 +64,7 @@ class TeacherData:
             zip(mislabelled, np.resize(self.mislabel_rates, len(mislabelled)), strict=True)
         )
         train, validation, test = [], [], []
-        for index, group in enumerate(groups):
+        for index, group in enumerate(groups.tolist()):
             offset = generator.normal(0, 0.15, self.feature_count)
             row_count = row_counts[index]
             features, labels = sampler.draw_rows(

@@ -1,16 +1,14 @@
 """A scenario's simulated members. Every result is a function of the scenario and the seed."""
 
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray, Network
 from layerfair.simulation.scenarios import Scenario, get_scenario
 from layerfair.simulation.weights import Weights, flatten_weights, unflatten_weights
-
-Split = Literal["validation", "test"]
-FloatArray = NDArray[np.float64]
 
 
 class ScenarioFederation:

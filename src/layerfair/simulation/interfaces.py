@@ -1,0 +1,52 @@
+"""What the runner requires of a federation and of an aggregation strategy."""
+
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.simulation.network import Float32Array, IndexArray
+from layerfair.simulation.weights import Weights
+
+Split = Literal["validation", "test"]
+FloatArray = NDArray[np.float64]
+
+
+class Federation(Protocol):
+    """Members, addressed by index. Round r trains on version r - 1, starting from round 1."""
+
+    member_ids: list[str]
+    initial_weights: Weights
+    row_counts: IndexArray
+    is_minority: NDArray[np.bool_]
+    is_attacker: NDArray[np.bool_]
+
+    def get_present_indices(self, round_number: int) -> IndexArray:
+        """Return the members that report in `round_number`."""
+
+    def train_members(
+        self, weights: Weights, member_indices: IndexArray, round_number: int
+    ) -> Float32Array:
+        """Return one flattened update (trained minus base weights) per member."""
+
+    def evaluate_members(
+        self, weights: Weights, member_indices: IndexArray, round_number: int, split: Split
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return each member's loss and accuracy."""
+
+
+@dataclass(frozen=True)
+class RoundUpdates:
+    """One row per present member. `losses` are measured on the base weights."""
+
+    round_number: int
+    member_indices: IndexArray
+    deltas: Float32Array
+    losses: FloatArray
+    accuracies: FloatArray
+
+
+class Strategy(Protocol):
+    def aggregate(self, updates: RoundUpdates) -> Weights:
+        """Return the next model."""
