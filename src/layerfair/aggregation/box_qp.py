@@ -1,34 +1,121 @@
-"""The box-constrained quadratic program that both strategies reduce to."""
+"""The box-constrained quadratic program that both strategies reduce to.
+
+Block principal pivoting (Judice and Pires, 1994) solves a typical problem with about ten linear
+systems over the free variables. It can cycle on a rank-deficient one, which then goes to DAQP
+(Arnstrom et al., 2022) on a growing working set. Measurements: journal/qp-solver.md.
+"""
+
+from dataclasses import dataclass
 
 import numpy as np
 
-from layerfair.aggregation.records import FloatArray
+from layerfair.aggregation.records import BoolArray, FloatArray
+
+_GRADIENT_TOLERANCE = 1e-8
+_MAX_PIVOT_ITERATIONS = 30
+# Pivoting stops after this many iterations without a new minimum of the violation count.
+_MAX_STALLED_ITERATIONS = 4
+_MAX_WORKING_SETS = 16
+_MIN_WORKING_SET_GROWTH = 32
+_DAQP_ITERATIONS_PER_VARIABLE = 5
+_DAQP_INFINITY = 1e30
 
 
-def solve_box_qp(
-    hessian: FloatArray,
-    linear: FloatArray,
-    upper_bounds: FloatArray,
-    ridge: float,
-    initial: FloatArray,
-) -> FloatArray:
-    """Minimize x (hessian + ridge I) x / 2 + linear x over 0 <= x <= upper_bounds.
+@dataclass(frozen=True)
+class BoxProblem:
+    """Minimize x (hessian + ridge I) x / 2 + linear x over 0 <= x <= upper_bounds."""
 
-    The iteration count is bounded, so the caller must verify the result.
-    """
-    import daqp
+    hessian: FloatArray
+    linear: FloatArray
+    upper_bounds: FloatArray
+    ridge: float
+    # An objective below this proves that the caller's constraints are infeasible, or as good as.
+    objective_floor: float = -np.inf
 
-    indices = np.flatnonzero(upper_bounds > 0)
-    reduced = hessian[np.ix_(indices, indices)] + ridge * np.eye(len(indices))
-    values, _, exit_flag, _ = daqp.solve(
-        reduced,
-        linear[indices],
-        np.zeros((0, len(indices))),
-        np.minimum(upper_bounds[indices], 1e30),
-        np.zeros(len(indices)),
-        primal_tol=1e-10,
-    )
-    solution = np.zeros_like(initial)
-    if exit_flag > 0:
-        solution[indices] = np.clip(values, 0, upper_bounds[indices])
-    return solution
+    def compute_gradient(self, values: FloatArray) -> FloatArray:
+        return self.hessian @ values + self.ridge * values + self.linear
+
+    def extract_hessian(self, mask: BoolArray) -> FloatArray:
+        submatrix = self.hessian[mask].compress(mask, axis=1)
+        submatrix.flat[:: len(submatrix) + 1] += self.ridge
+        return submatrix
+
+
+@dataclass(frozen=True)
+class BoxSolution:
+    """`values` is within the bounds, whether or not it is optimal."""
+
+    values: FloatArray
+    is_optimal: bool = False
+    is_below_floor: bool = False
+
+
+def solve_box_qp(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
+    """Solve in a bounded number of iterations, starting from the active set of `initial`."""
+    solution = solve_by_pivoting(problem, initial)
+    return solution if solution.is_optimal else solve_by_working_sets(problem, initial)
+
+
+def solve_by_pivoting(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
+    """Solve for the free variables, then move every violating variable on or off its bound."""
+    upper_bounds = problem.upper_bounds
+    is_variable = upper_bounds > 0
+    is_at_upper = is_variable & (initial >= upper_bounds)
+    is_free = is_variable & (initial > 0) & ~is_at_upper
+    fewest_violations, stalled_count = len(initial) + 1, 0
+    for _ in range(_MAX_PIVOT_ITERATIONS):
+        values = np.where(is_at_upper, upper_bounds, 0.0)
+        gradient = problem.linear + upper_bounds[is_at_upper] @ problem.hessian[is_at_upper]
+        try:
+            values[is_free] = np.linalg.solve(problem.extract_hessian(is_free), -gradient[is_free])
+        except np.linalg.LinAlgError:
+            break
+        # Exact for the variables at a bound, the only ones for which it is read.
+        gradient += values[is_free] @ problem.hessian[is_free] + problem.ridge * values
+        descent = np.where(is_at_upper, gradient, -gradient)
+        is_released = is_variable & ~is_free & (descent > _GRADIENT_TOLERANCE)
+        is_below, is_above = ~(values >= 0), values > upper_bounds
+        violation_count = np.count_nonzero(is_released | is_below | is_above)
+        if violation_count == 0:
+            objective = values @ (problem.compute_gradient(values) + problem.linear) / 2
+            return BoxSolution(values, True, bool(objective < problem.objective_floor))
+        if violation_count < fewest_violations:
+            fewest_violations, stalled_count = int(violation_count), 0
+        elif (stalled_count := stalled_count + 1) > _MAX_STALLED_ITERATIONS:
+            break
+        is_free = (is_free & ~is_below & ~is_above) | is_released
+        is_at_upper = (is_at_upper & ~is_released) | is_above
+    return BoxSolution(np.zeros_like(initial))
+
+
+def solve_by_working_sets(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
+    """Solve exactly over the positive and the most violating variables until none violates."""
+    import daqp  # Most processes never need it.
+
+    values = np.minimum(initial, problem.upper_bounds)
+    is_selected = values > 0
+    for iteration in range(_MAX_WORKING_SETS):
+        gradient = problem.compute_gradient(values)
+        if values @ (gradient + problem.linear) / 2 < problem.objective_floor:
+            return BoxSolution(values, is_below_floor=True)
+        descent = np.where((problem.upper_bounds > 0) & ~is_selected, -gradient, 0.0)
+        violating = np.flatnonzero(descent > _GRADIENT_TOLERANCE)
+        if not len(violating) and (iteration or not is_selected.any()):
+            return BoxSolution(values, is_optimal=True)
+        growth = max(_MIN_WORKING_SET_GROWTH, int(is_selected.sum()) // 2)
+        is_selected[violating[np.argsort(-descent[violating])[:growth]]] = True
+        upper_bounds = problem.upper_bounds[is_selected]
+        count = len(upper_bounds)
+        selected_values, _, exit_flag, _ = daqp.solve(
+            problem.extract_hessian(is_selected),
+            problem.linear[is_selected],
+            np.zeros((0, count)),
+            np.minimum(upper_bounds, _DAQP_INFINITY),
+            np.zeros(count),
+            primal_tol=1e-10,
+            iter_limit=100 + _DAQP_ITERATIONS_PER_VARIABLE * count,
+        )
+        if exit_flag <= 0 or not np.isfinite(selected_values).all():
+            break
+        values[is_selected] = np.clip(selected_values, 0, upper_bounds)
+    return BoxSolution(values)

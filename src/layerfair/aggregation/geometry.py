@@ -12,7 +12,7 @@ MIN_COSINE = -1e-6
 ROUNDING_ERROR = 3e-7
 # Products of float32 values lose precision below 1e-38, so a smaller mean square counts as zero.
 _MIN_MEAN_SQUARE = 1e-36
-# A squared norm has the error ROUNDING_ERROR * L1 ** 2, which hides a direction shorter than this.
+# Rounding errors hide a direction shorter than this times the L2 norm of its coefficients.
 _MIN_RELATIVE_NORM = 1e-3
 
 
@@ -51,6 +51,10 @@ def clip_norms(norms: FloatArray, is_reference: BoolArray, max_ratio: float) -> 
 def compute_length(cosines: FloatArray, coefficients: FloatArray) -> float:
     """Return the norm of `coefficients @ unit rows`."""
     return math.sqrt(max(0.0, float(coefficients @ cosines @ coefficients)))
+
+
+def estimate_squared_length_error(coefficients: FloatArray) -> float:
+    return ROUNDING_ERROR * float(np.abs(coefficients).sum()) ** 2
 
 
 def is_negligible(cosines: FloatArray, coefficients: FloatArray) -> bool:

@@ -1,5 +1,6 @@
 """Per-layer solutions: merging of small layers, the bound on history, and buffer averages."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
@@ -11,6 +12,7 @@ from layerfair.aggregation.geometry import (
     compute_cosines,
     compute_length,
     compute_norms,
+    estimate_squared_length_error,
     invert_norms,
     verify_direction,
 )
@@ -28,8 +30,6 @@ from layerfair.aggregation.records import (
 )
 
 _STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
-# Keeps the share of the float32 direction within the limit too.
-_HISTORY_SHARE_SLACK = 1e-4
 
 
 @dataclass(frozen=True)
@@ -168,9 +168,12 @@ def _limit_history(
     """Interpolate from `full` toward `live` until the history share is within its limit."""
     live_length = compute_length(problem.cosines, live)
     distance = compute_length(problem.cosines, full - live)
-    max_share = problem.settings.max_history_share * (1 - _HISTORY_SHARE_SLACK)
-    max_distance = live_length * max_share / (1 - max_share)
-    fraction = max_distance / max(distance, max_distance)
+    # The limit must hold for the true vectors, so both lengths take their worst rounding error.
+    min_live_length = math.sqrt(max(0.0, live_length**2 - estimate_squared_length_error(live)))
+    max_distance = math.sqrt(distance**2 + estimate_squared_length_error(full - live))
+    max_share = problem.settings.max_history_share
+    allowed_distance = min_live_length * max_share / (1 - max_share)
+    fraction = allowed_distance / max_distance if max_distance > allowed_distance else 1.0
     coefficients = live + fraction * (full - live)
     if not verify_direction(problem.cosines, problem.is_constraint, coefficients):
         return live, 0.0

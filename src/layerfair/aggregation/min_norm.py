@@ -8,12 +8,15 @@ member's right-hand side and multiplier bound are proportional to its fade.
 
 import numpy as np
 
-from layerfair.aggregation.box_qp import solve_box_qp
+from layerfair.aggregation.box_qp import BoxProblem, BoxSolution, solve_box_qp
 from layerfair.aggregation.geometry import compute_length, is_negligible, verify_direction
 from layerfair.aggregation.problem import Direction, LayerProblem
 from layerfair.aggregation.records import FloatArray
 
 _RIDGE = 1e-6
+# The hull is taken to contain zero when its min-norm point is shorter than this. The ridge alone
+# gives a length of up to sqrt(_RIDGE / 2).
+_MIN_HULL_DISTANCE = 1e-3
 # Losses that differ by less than this are equal, and the fairness objective has no gradient.
 _MIN_LOSS_SPREAD = 1e-6
 
@@ -32,12 +35,17 @@ def solve_min_norm(problem: LayerProblem, live_direction: Direction | None) -> D
         # With nearly parallel updates, equalizing the losses can only increase some of them.
         fairness_rows.insert(0, fairness_row)
     for index, row in enumerate(fairness_rows):
-        multipliers = _solve_dual(problem, row, live_direction)
+        solution = _solve_dual(problem, row, live_direction)
+        if solution.is_below_floor:
+            continue
+        multipliers = solution.values
         coefficients = multipliers[:-1] + multipliers[-1] * row
         if verify_direction(problem.cosines, problem.is_constraint, coefficients):
             length = compute_length(problem.cosines, coefficients)
             coefficients *= compute_length(problem.cosines, mean) / length
-            return Direction(coefficients, multipliers, is_fallback=index > 0)
+            return Direction(
+                coefficients, multipliers, is_fallback=index > 0 or not solution.is_optimal
+            )
     return None
 
 
@@ -53,7 +61,7 @@ def _compute_fairness_row(problem: LayerProblem) -> FloatArray | None:
 
 def _solve_dual(
     problem: LayerProblem, fairness_row: FloatArray, live_direction: Direction | None
-) -> FloatArray:
+) -> BoxSolution:
     """Return one multiplier per row, then that of `fairness_row`."""
     products = problem.cosines @ fairness_row
     hessian = np.block([[problem.cosines, products[:, None]], [products, products @ fairness_row]])
@@ -63,4 +71,7 @@ def _solve_dual(
         np.inf if fairness_row.any() else 0.0,
     )
     margins = np.append(np.where(problem.is_constraint, 1.0, problem.fades), 1.0)
-    return solve_box_qp(hessian, -margins, upper_bounds, _RIDGE, initial)
+    objective_floor = -0.5 / _MIN_HULL_DISTANCE**2
+    return solve_box_qp(
+        BoxProblem(hessian, -margins, upper_bounds, _RIDGE, objective_floor), initial
+    )
