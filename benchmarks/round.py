@@ -1,0 +1,181 @@
+"""Times and verifies whole rounds. `local` runs everything on this machine.
+
+On separate machines, with the same workload options for `model` and `members`:
+
+1. `model` writes the initial model. Provision a new deployment from it, with min_updates equal to
+   --live, a short round_seconds and a long evaluation_timeout, and start each server with setsid.
+2. `monitor` runs on each server, and `members --shard I/N` on each load machine.
+3. `summarize` and `verify` read all output files, on any machine.
+
+Round 1 has no history, and round 2 is the first with a previous direction.
+"""
+
+import argparse
+import json
+import multiprocessing
+import signal
+import sys
+import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, fields
+from pathlib import Path
+
+from round_support import monitor, probes
+from round_support.arguments import build_parser
+from round_support.errors import BenchmarkError
+from round_support.members import LoadOptions, run_members
+from round_support.records import Record, Run, create_output, load_run
+from round_support.summary import print_summary, summarize_round
+from round_support.verification import verify_run
+from round_support.workload import Workload
+
+from layerfair import LayerfairError
+from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.member_list import generate_member_ids
+from layerfair.config import RoundSettings
+from layerfair.tensors.model_file import write_model
+
+
+def build_workload(arguments: argparse.Namespace) -> Workload:
+    values = {field.name: getattr(arguments, field.name) for field in fields(Workload)}
+    return Workload(**values | {"live_count": arguments.live_count or arguments.member_count})
+
+
+def build_load_options(arguments: argparse.Namespace, **values: object) -> LoadOptions:
+    names = [field.name for field in fields(LoadOptions) if field.name in arguments]
+    return LoadOptions(**{name: getattr(arguments, name) for name in names} | values)
+
+
+def monitor_servers(arguments: argparse.Namespace, group_ids: dict[str, int]) -> None:
+    """Run until SIGTERM or SIGINT, or until the servers have exited."""
+    stop_event, path = threading.Event(), arguments.monitor_path
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: stop_event.set())
+    create_output(path)
+    if arguments.kill_round:
+        plan = monitor.KillPlan(
+            arguments.kill_round, arguments.kill_count, arguments.kill_servers, arguments.admin_kit
+        )
+        threading.Thread(
+            target=monitor.kill_at_close, args=(plan, group_ids, path), daemon=True
+        ).start()
+    with ThreadPoolExecutor(len(group_ids)) as executor:
+        list(executor.map(lambda s: monitor.sample_usage(*s, path, stop_event), group_ids.items()))
+
+
+def summarize_run(run: Run, json_path: Path | None) -> None:
+    rounds = [summarize_round(run, round_number) for round_number in run.round_numbers]
+    print_summary(rounds)
+    if json_path:
+        document = {"workload": asdict(run.workload), "rounds": rounds}
+        json_path.write_text(json.dumps(document, indent=2) + "\n")
+    if len(rounds) < run.workload.round_count:
+        raise BenchmarkError(f"only {len(rounds)} of {run.workload.round_count} rounds finished")
+
+
+def print_verification(result: Record) -> None:
+    cosine = f", lowest cosine {result['min_cosine']:.1e}" if "min_cosine" in result else ""
+    print(
+        f"Version {result['version']} matches the float64 reference: {result['history_count']} "
+        f"members in history, largest error {result['error_ratio']:.2f} of the tolerance{cosine}",
+        flush=True,
+    )
+
+
+def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
+    workload = build_workload(arguments)
+    write_model(workload.generate_initial_weights(), directory / "0.safetensors")
+    rounds = RoundSettings(
+        round_seconds=0.05,
+        min_updates=workload.live_count,
+        evaluation_timeout=arguments.timeout,
+        strategy=arguments.strategy,
+    )
+    member_ids = generate_member_ids(workload.member_count)
+    with LocalCluster.create(
+        directory / "cluster", directory / "0.safetensors", arguments.servers, member_ids, rounds
+    ) as cluster:
+        arguments.admin_kit, arguments.monitor_path = cluster.admin_kit, directory / "servers.jsonl"
+        options = build_load_options(
+            arguments,
+            kit_directories=[cluster.member_kits[member_id] for member_id in member_ids],
+            output_path=directory / "members.jsonl",
+            model_directory=directory,
+        )
+        group_ids = {server.config.address.name: server.pid for server in cluster.servers}
+        process = multiprocessing.get_context("fork").Process(
+            target=monitor_servers, args=(arguments, group_ids)
+        )
+        process.start()
+        try:
+            run_members(workload, options)
+        finally:
+            process.terminate()
+            process.join()
+    run = load_run([options.output_path, arguments.monitor_path])
+    if arguments.kill_round and not run.records_by_kind["kill"]:
+        raise BenchmarkError(f"no server was killed at the close of round {arguments.kill_round}")
+    return run
+
+
+def run_local(arguments: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory(prefix="layerfair-round-") as temporary_directory:
+        directory = arguments.directory or Path(temporary_directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        run = run_local_cluster(arguments, directory)
+        summarize_run(run, arguments.json)
+        for result in verify_run(run, arguments.strategy, directory):
+            print_verification(result)
+
+
+def run_shard(arguments: argparse.Namespace) -> None:
+    workload = build_workload(arguments)
+    kits = sorted(path.parent for path in arguments.kits.glob("*/kit.json"))
+    if len(kits) < workload.member_count:
+        raise BenchmarkError(
+            f"{arguments.kits} holds {len(kits)} kits, expected {workload.member_count}"
+        )
+    index, count = arguments.shard
+    options = build_load_options(
+        arguments, kit_directories=kits, shard_index=index, shard_count=count
+    )
+    run_members(workload, options)
+
+
+def run_command(arguments: argparse.Namespace) -> None:
+    match arguments.command:
+        case "local":
+            run_local(arguments)
+        case "model":
+            write_model(build_workload(arguments).generate_initial_weights(), arguments.output)
+        case "members":
+            run_shard(arguments)
+        case "monitor":
+            monitor.check_group_leader(arguments.pid)
+            if arguments.kill_round and not arguments.admin_kit:
+                raise BenchmarkError(f"--kill-round {arguments.kill_round} requires --admin-kit")
+            monitor_servers(arguments, {arguments.name: arguments.pid})
+        case "summarize":
+            summarize_run(load_run(arguments.files), arguments.json)
+        case "verify":
+            run = load_run(arguments.files)
+            for result in verify_run(run, arguments.strategy, arguments.model_directory):
+                print_verification(result)
+        case "network":
+            rates = probes.measure_network(
+                arguments.addresses, arguments.index, arguments.seconds, arguments.streams
+            )
+            print(json.dumps(rates))
+        case "disk":
+            rates = probes.measure_disk(arguments.directory, arguments.gigabytes, arguments.writers)
+            print(json.dumps(rates))
+
+
+if __name__ == "__main__":
+    # Exiting through an exception stops the servers and member processes.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("error: received SIGTERM"))
+    try:
+        run_command(build_parser(__doc__).parse_args())
+    except (BenchmarkError, LayerfairError, OSError) as error:
+        sys.exit(f"error: {error}")

@@ -1,0 +1,1 @@
+"""Modules of the round benchmark; `benchmarks/round.py` is the entry point."""

@@ -1,0 +1,232 @@
+"""Load generation: real clients as threads of several processes.
+
+Processes and machines synchronize only through the API. A round closes when `min_updates` updates
+are acknowledged. It commits when all of its participants have evaluated the new version, which
+each does after its download, so the commit separates the downloads from the next uploads.
+"""
+
+import multiprocessing
+import multiprocessing.connection
+import os
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from layerfair import Client, Model
+from layerfair.client import TransferProgress, Transport
+from layerfair.tensors.model_file import write_model
+from round_support.checksums import compute_checksums, encode_checksums
+from round_support.errors import BenchmarkError
+from round_support.records import append_record, create_output
+from round_support.workload import Workload
+
+# Every waiting process polls, so a shorter interval would load the servers during the downloads.
+_POLL_SECONDS = 0.1
+_MAX_SINGLE_MEMBER_PROCESSES = 50
+
+
+@dataclass(frozen=True)
+class LoadOptions:
+    """`kit_directories` lists the kits of all members, in the same order on every machine."""
+
+    kit_directories: list[Path]
+    output_path: Path
+    shard_index: int = 0
+    shard_count: int = 1
+    process_count: int | None = None
+    start_at: float = 0.0
+    timeout: float = 600.0
+    close_delay: float = 0.0
+    admin_kit: Path | None = None
+    model_directory: Path | None = None
+
+
+def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -> Any:
+    """Return the first true result of `get_value`."""
+    deadline = time.monotonic() + timeout
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise BenchmarkError(f"timed out after {timeout:g} s waiting for {description}")
+        time.sleep(_POLL_SECONDS)
+    return value
+
+
+class _Member:
+    def __init__(self, workload: Workload, options: LoadOptions, index: int) -> None:
+        self.workload, self.options, self.index = workload, options, index
+        self.client = Client(options.kit_directories[index], on_progress=self._record_progress)
+        self.times: dict[str, float] = {}
+
+    def _record_progress(self, progress: TransferProgress) -> None:
+        if progress.direction == "download":
+            self.times.setdefault("first_byte_at", time.time())
+        elif progress.transferred_bytes == progress.total_bytes:
+            # After a failover, the latency still counts from the first complete attempt.
+            self.times.setdefault("last_byte_at", time.time())
+
+    def _append_record(self, kind: str, round_number: int, **fields: Any) -> None:
+        append_record(
+            self.options.output_path,
+            kind,
+            round_number=round_number,
+            member_index=self.index,
+            member_id=self.client.member_id,
+            finished_at=time.time(),
+            **self.times,
+            **fields,
+        )
+
+    def upload_update(self, base: Model, start_at: float) -> None:
+        time.sleep(max(0.0, start_at - time.time()))
+        self.times = {"started_at": time.time()}
+        delta = self.workload.generate_delta(self.index, base.version + 1)
+        evaluation = self.workload.generate_evaluation(self.index, base.version)
+        self.times["first_byte_at"] = time.time()
+        receipt = self.client.submit_update(
+            base, delta, evaluation, f"round-{base.version + 1}", self.options.timeout
+        )
+        self._append_record("upload", receipt.round_number, update_id=receipt.update_id)
+
+    def download_model(self, version: int) -> Model:
+        self.times = {}
+        timeout = self.options.timeout + self.workload.arrival_seconds
+        model = self.client.fetch_model(after_version=version - 1, timeout=timeout)
+        self._append_record("download", model.version, digest=model.digest)
+        evaluation = self.workload.generate_evaluation(self.index, model.version)
+        self.client.submit_evaluation(model, evaluation, self.options.timeout)
+        return model
+
+    def run_round(self, base: Model, start_at: float, is_recorder: bool) -> Model | None:
+        self.upload_update(base, start_at)
+        model = self.download_model(base.version + 1)
+        return model if is_recorder else None
+
+
+def _record_round(
+    workload: Workload, options: LoadOptions, model: Model, report: dict[str, Any]
+) -> None:
+    weights = dict(model.published_weights)
+    checksums = encode_checksums(compute_checksums(workload, weights))
+    append_record(options.output_path, "model", round_number=model.version, checksums=checksums)
+    if options.model_directory:
+        write_model(weights, options.model_directory / f"{model.version}.safetensors")
+    fields = {name: value for name, value in report.items() if name not in ("members", "layers")}
+    append_record(options.output_path, "report", **fields)
+
+
+def _run_process(workload: Workload, options: LoadOptions, indices: range, barrier: Any) -> None:
+    members = {index: _Member(workload, options, index) for index in indices}
+    statuses = [member.client.get_status(options.timeout) for member in members.values()]
+    digest, client = statuses[0]["digest"], members[indices[0]].client
+    # The client sends trained minus base weights. With a zero base it sends the generated values
+    # exactly, so verification needs no downloaded weights, and no member holds a model.
+    zeros = workload.split_layers(np.zeros(workload.parameter_count, np.float32))
+    barrier.wait(options.timeout)
+    executor, tasks = ThreadPoolExecutor(len(members) + 1), []
+    for round_number in range(1, workload.round_count + 1):
+        base, start_at = Model(round_number - 1, digest, zeros), max(time.time(), options.start_at)
+        recorder_index = workload.list_live_indices(round_number)[
+            round_number % workload.live_count
+        ]
+        futures = [
+            executor.submit(
+                members[index].run_round, base, start_at + delay, index == recorder_index
+            )
+            for index, delay in workload.draw_arrival_delays(round_number)
+            if index in members
+        ]
+        models = [model for future in as_completed(futures) if (model := future.result())]
+        report = poll_until(
+            partial(client.get_report, round_number, options.timeout),
+            f"the commit of round {round_number}",
+            options.timeout + workload.arrival_seconds,
+        )
+        digest = report["digest"]
+        tasks += [executor.submit(_record_round, workload, options, m, report) for m in models]
+    for task in tasks:
+        task.result()
+
+
+def _delay_closes(workload: Workload, options: LoadOptions, admin: Transport) -> None:
+    """Keep the rounds paused until `close_delay` seconds after each round's last admission."""
+    timeout = options.timeout + workload.arrival_seconds
+
+    def wait_for_status(field: str, minimum: int) -> None:
+        poll_until(lambda: admin.get_status()[field] >= minimum, f"{field} >= {minimum}", timeout)
+
+    for round_number in range(1, workload.round_count + 1):
+        wait_for_status("update_count", workload.live_count)
+        time.sleep(options.close_delay)
+        _set_paused(admin, False)
+        wait_for_status("open_round", round_number + 1)
+        _set_paused(admin, round_number < workload.round_count)
+
+
+def _set_paused(admin: Transport, is_paused: bool) -> None:
+    admin.request_json("PATCH", "/v1/admin/settings", body={"paused": is_paused})
+
+
+def _exit_on_error(function: Callable[..., None], *arguments: Any) -> None:
+    try:
+        function(*arguments)
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)  # A normal exit would join threads that wait for a round that cannot close.
+
+
+def _check_deployment(workload: Workload, options: LoadOptions) -> None:
+    with Client(options.kit_directories[options.shard_index]) as client:
+        status = client.get_status(options.timeout)
+    min_updates = status["settings"].get("min_updates", workload.live_count)
+    if status["published_version"] != 0 or min_updates != workload.live_count:
+        raise BenchmarkError(
+            f"the deployment has version {status['published_version']} and {min_updates=}; "
+            f"expected version 0 and min_updates={workload.live_count}"
+        )
+
+
+def run_members(workload: Workload, options: LoadOptions) -> None:
+    """Run this shard's members through all rounds, and write their records."""
+    _check_deployment(workload, options)
+    create_output(options.output_path, workload)
+    indices = range(options.shard_index, workload.member_count, options.shard_count)
+    is_small = len(indices) <= _MAX_SINGLE_MEMBER_PROCESSES
+    default_count = len(indices) if is_small else 2 * len(os.sched_getaffinity(0))
+    process_count = min(len(indices), options.process_count or default_count)
+    workload.build_update(0, 1)  # Builds the pools, which the forked processes then share.
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(process_count)
+    tasks: list[tuple[Any, ...]] = [
+        (_run_process, workload, options, indices[offset::process_count], barrier)
+        for offset in range(process_count)
+    ]
+    if options.close_delay and options.shard_index == 0:
+        if options.admin_kit is None:
+            raise BenchmarkError(f"close_delay={options.close_delay} requires --admin-kit")
+        with Transport(options.admin_kit) as admin:
+            _set_paused(admin, True)
+        tasks.append((_delay_closes, workload, options, Transport(options.admin_kit)))
+    processes = [context.Process(target=_exit_on_error, args=task) for task in tasks]
+    running = {}
+    try:
+        with threadpool_limits(1):
+            for process in processes:
+                process.start()
+                running[process.sentinel] = process
+        while running:
+            for sentinel in multiprocessing.connection.wait(running):
+                process = running.pop(sentinel)
+                process.join()
+                if process.exitcode:
+                    raise BenchmarkError(f"a member process exited with code {process.exitcode}")
+    finally:
+        for process in running.values():
+            process.kill()

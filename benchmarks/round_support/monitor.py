@@ -1,0 +1,96 @@
+"""Samples the CPU and memory of a local server, and optionally kills it when a round closes."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from layerfair.client import Transport
+from round_support.errors import BenchmarkError
+from round_support.records import append_record
+
+_SAMPLE_SECONDS = 0.5
+_STATUS_POLL_SECONDS = 0.02
+
+
+@dataclass(frozen=True)
+class KillPlan:
+    """Kills `server_names`, and `count` consecutive servers starting at the coordinator."""
+
+    round_number: int
+    count: int
+    server_names: tuple[str, ...]
+    kit_directory: Path
+
+
+def check_group_leader(pid: int) -> None:
+    if os.getpgid(pid) != pid:
+        raise BenchmarkError(f"pid {pid} does not lead a process group; start it with setsid")
+
+
+def _iterate_group(group_id: int) -> Iterator[psutil.Process]:
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            if os.getpgid(pid) == group_id:
+                yield psutil.Process(pid)
+
+
+def _read_memory_bytes(pid: int) -> int:
+    """Return the proportional set size, without file-backed pages."""
+    lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    return 1024 * sum(
+        int(line.split()[1]) for line in lines if line.startswith(("Pss_Anon:", "Pss_Shmem:"))
+    )
+
+
+def sample_usage(name: str, group_id: int, output_path: Path, stop_event: threading.Event) -> None:
+    """Append a record every half second, until `stop_event` is set or the group has exited."""
+    cpu_seconds_by_pid = {}  # Keeps the processes that have exited.
+    is_last_sample = False
+    while not is_last_sample:
+        is_last_sample, memory_bytes = stop_event.is_set(), 0
+        for process in _iterate_group(group_id):
+            with suppress(OSError, psutil.Error):
+                cpu_seconds_by_pid[process.pid] = sum(process.cpu_times()[:2])
+                memory_bytes += _read_memory_bytes(process.pid)
+        if not memory_bytes:
+            return
+        append_record(
+            output_path,
+            "usage",
+            server=name,
+            time=time.time(),
+            cpu_seconds=round(sum(cpu_seconds_by_pid.values()), 2),
+            memory_bytes=memory_bytes,
+        )
+        stop_event.wait(_SAMPLE_SECONDS)
+
+
+def kill_at_close(plan: KillPlan, group_ids: dict[str, int], output_path: Path) -> None:
+    """Wait for the close, then send SIGKILL to the planned servers that are in `group_ids`."""
+    coordinator = None
+    with Transport(plan.kit_directory) as transport:
+        # The last coordinator before the close counts, so that no machine kills its successor.
+        while (status := transport.get_status())["open_round"] <= plan.round_number:
+            coordinator = status["coordinator"] or coordinator
+            time.sleep(_STATUS_POLL_SECONDS)
+    if coordinator is None:
+        raise BenchmarkError(f"round {plan.round_number} closed before a coordinator was observed")
+    names = [server["name"] for server in status["servers"]]
+    selected = {*plan.server_names, *(2 * names)[names.index(coordinator) :][: plan.count]}
+    for name in sorted(selected & group_ids.keys()):
+        os.killpg(group_ids[name], signal.SIGKILL)
+        append_record(
+            output_path,
+            "kill",
+            round_number=plan.round_number,
+            server=name,
+            is_coordinator=name == coordinator,
+            time=time.time(),
+        )

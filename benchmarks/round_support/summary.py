@@ -1,0 +1,110 @@
+"""Per-round figures from the records of all machines. Durations are in seconds."""
+
+from collections import defaultdict
+from typing import Any
+
+import numpy as np
+from rich.console import Console
+from rich.table import Table
+
+from round_support.records import Record, Run
+
+_LABELS = {
+    "update_count": "Updates",
+    "ack_p50": "Last byte to acknowledgement, p50 (s)",
+    "ack_p99": "Last byte to acknowledgement, p99 (s)",
+    "ack_max": "Last byte to acknowledgement, max (s)",
+    "ingest": "First byte to last acknowledgement (s)",
+    "ingest_gb_per_second": "Ingest (GB/s)",
+    "last_ack_to_close": "Last acknowledgement to close (s)",
+    "close_to_publish": "Close to publication (s)",
+    "close_to_first_byte": "Close to first response with the version (s)",
+    "close_to_first_download": "Close to first complete download (s)",
+    "all_downloads": "First response to last complete download (s)",
+    "download_gb_per_second": "Download (GB/s)",
+    "whole_round": "Whole round (s)",
+    "server_cpu": "CPU, all servers (core-s)",
+    "peak_memory_gb": "Peak memory, largest server (GB)",
+}
+
+
+def _summarize_usage(run: Run, start: float, stop: float) -> Record:
+    samples_by_server = defaultdict(list)
+    for record in run.records_by_kind["usage"]:
+        sample = (record["time"], record["cpu_seconds"], record["memory_bytes"])
+        samples_by_server[record["server"]].append(sample)
+    servers = {}
+    for name, samples in sorted(samples_by_server.items()):
+        times, cpu_seconds, memory_bytes = np.array(samples).T
+        if times[-1] >= start:
+            # The window includes the sample after `stop`, so that a short round has one.
+            window = slice(np.searchsorted(times, start), np.searchsorted(times, stop) + 1)
+            servers[name] = {
+                "cpu": np.ptp(np.interp((start, stop), times, cpu_seconds)),
+                "peak_memory_gb": memory_bytes[window].max() / 1e9,
+            }
+    if not servers:
+        return {}
+    return {
+        "server_cpu": sum(server["cpu"] for server in servers.values()),
+        "peak_memory_gb": max(server["peak_memory_gb"] for server in servers.values()),
+        "servers": servers,
+    }
+
+
+def summarize_round(run: Run, round_number: int) -> Record:
+    report = run.get_record("report", round_number)
+    uploads = run.select_records("upload", round_number)
+    downloads = run.select_records("download", round_number)
+    closed_at, model_gb = report["closed_at"], 4e-9 * run.workload.parameter_count
+    latencies = [upload["finished_at"] - upload["last_byte_at"] for upload in uploads]
+    started_at = min(upload["started_at"] for upload in uploads)
+    last_ack_at = max(upload["finished_at"] for upload in uploads)
+    ingest = last_ack_at - min(upload["first_byte_at"] for upload in uploads)
+    first_response_at = min(download["first_byte_at"] for download in downloads)
+    download_times = [download["finished_at"] for download in downloads]
+    all_downloads = max(download_times) - first_response_at
+    finished_at = max(*download_times, report["committed_at"])
+    return {
+        "round_number": round_number,
+        "update_count": len(uploads),
+        "ack_p50": np.quantile(latencies, 0.5),
+        "ack_p99": np.quantile(latencies, 0.99, method="higher"),
+        "ack_max": max(latencies),
+        "ingest": ingest,
+        "ingest_gb_per_second": len(uploads) * model_gb / ingest,
+        "last_ack_to_close": closed_at - last_ack_at,
+        "close_to_publish": report["published_at"] - closed_at,
+        "close_to_first_byte": first_response_at - closed_at,
+        "close_to_first_download": min(download_times) - closed_at,
+        "all_downloads": all_downloads,
+        "download_gb_per_second": len(downloads) * model_gb / all_downloads,
+        "whole_round": finished_at - started_at,
+        **_summarize_usage(run, started_at, finished_at),
+        "stages": report["timings"],
+        "kills": [
+            kill | {"seconds_after_close": kill["time"] - closed_at}
+            for kill in run.select_records("kill", round_number)
+        ],
+    }
+
+
+def print_summary(rounds: list[Record]) -> None:
+    table = Table("", *(f"Round {figures['round_number']}" for figures in rounds), box=None)
+    for column in table.columns[1:]:
+        column.justify = "right"
+
+    def add_row(label: str, values: list[Any]) -> None:
+        cells = [f"{v:.2f}" if isinstance(v, float) else "-" if v is None else v for v in values]
+        table.add_row(label, *map(str, cells))
+
+    for key, label in _LABELS.items():
+        add_row(label, [figures.get(key) for figures in rounds])
+    for stage in dict.fromkeys(stage for figures in rounds for stage in figures["stages"]):
+        add_row(f"Server stage {stage} (s)", [figures["stages"].get(stage) for figures in rounds])
+    Console(width=50 + 10 * len(rounds), markup=False).print(table)
+    for kill in (kill for figures in rounds for kill in figures["kills"]):
+        print(
+            f"Killed {kill['server']}{' (coordinator)' if kill['is_coordinator'] else ''} "
+            f"{kill['seconds_after_close']:.2f} s after round {kill['round_number']} closed"
+        )

@@ -1,0 +1,78 @@
+"""`benchmarks/round.py` against real servers, at a small size."""
+
+import json
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+from safetensors.numpy import load_file
+from support.cluster import start_cluster
+
+SCRIPT_PATH = Path(__file__).parents[2] / "benchmarks" / "round.py"
+WORKLOAD = ("--members", 6, "--live", 4, "--rounds", 3, "--parameters", "2e5", "--layers", 5)
+
+
+def start_script(*arguments):
+    command = [sys.executable, SCRIPT_PATH, *map(str, arguments)]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def read_output(process, expected_exit_code=0):
+    output, _ = process.communicate()
+    assert process.returncode == expected_exit_code, output
+    return output
+
+
+def run_script(*arguments, expected_exit_code=0):
+    return read_output(start_script(*arguments), expected_exit_code)
+
+
+def test_local_run_survives_the_kill_of_its_coordinator(tmp_path):
+    json_path = tmp_path / "figures.json"
+    output = run_script("local", "--servers", 3, *WORKLOAD, "--kill-round", 2, "--json", json_path)
+    assert "Version 3 matches the float64 reference: 2 members in history" in output
+    first, second, _ = json.loads(json_path.read_text())["rounds"]
+    assert [kill["is_coordinator"] for kill in second["kills"]] == [True]
+    assert 0 < first["close_to_first_byte"] <= first["close_to_first_download"]
+    assert first["close_to_first_download"] < first["whole_round"]
+    assert len(first["servers"]) == 3
+    assert first["peak_memory_gb"] > 0.01
+
+
+def test_shards_run_against_an_existing_deployment(tmp_path):
+    run_script("model", *WORKLOAD, "--output", tmp_path / "model.safetensors")
+    weights = load_file(tmp_path / "model.safetensors")
+    settings = {"min_updates": 4, "round_seconds": 0.05, "evaluation_timeout": 600}
+    paths = [tmp_path / f"{name}.jsonl" for name in ("shard-0", "shard-1", "monitor")]
+    with start_cluster(tmp_path, weights, member_count=6, **settings) as cluster:
+        server, kits = cluster.servers[0], cluster.member_kits["member-001"].parent
+        monitor = start_script("monitor", "--pid", server.pid, "--name", "a", "--output", paths[2])
+        command = ("members", *WORKLOAD, "--kits", kits, "--processes", 1)
+        shards = [start_script(*command, "--shard", f"{i}/2", "--output", paths[i]) for i in (0, 1)]
+        for shard in shards:
+            read_output(shard)
+        repeated = run_script(*command, "--output", tmp_path / "unused", expected_exit_code=1)
+        assert "has version 3" in repeated
+    read_output(monitor)
+    assert "Round 3" in run_script("summarize", *paths)
+    assert "Version 3 matches" in run_script("verify", *paths)
+    wrong_strategy = run_script("verify", *paths, "--strategy", "min-norm", expected_exit_code=1)
+    assert "version 1 differs" in wrong_strategy
+
+
+def test_network_probe():
+    with ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
+        addresses = ",".join(f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners)
+    command = ("network", "--addresses", addresses, "--seconds", 0.5)
+    processes = [start_script(*command, "--index", index) for index in range(3)]
+    rates = [json.loads(read_output(process))["received_gb_per_second"] for process in processes]
+    assert min(rates) > 0
+
+
+def test_disk_probe_removes_its_files(tmp_path):
+    result = json.loads(run_script("disk", "--directory", tmp_path, "--gigabytes", 0.03))
+    assert result["written_gb_per_second"] > 0
+    assert not list(tmp_path.iterdir())
