@@ -1,0 +1,1 @@
+"""The demo: simulated members train through real servers, compared with plain averaging."""

@@ -1,0 +1,34 @@
+import os
+import re
+import subprocess
+import sys
+
+
+def run_demo(directory, *arguments, **environment):
+    command = [sys.executable, "-m", "layerfair.cli", "demo", *arguments]
+    environment = os.environ | {"TMPDIR": str(directory)} | environment
+    return subprocess.run(command, capture_output=True, text=True, env=environment, cwd=directory)
+
+
+def test_default_demo_needs_no_etcd_and_lifts_the_worst_decile(tmp_path):
+    result = run_demo(tmp_path, PATH="")
+    assert result.returncode == 0, result.stderr
+    assert float(re.search(r"Worst 10%.*([+-]\d+\.\d)", result.stdout)[1]) >= 10
+    assert re.search(r"all (\d+) acknowledged updates: \1 are in exactly one", result.stdout)
+    assert not list(tmp_path.iterdir())
+
+
+def test_three_servers_finish_without_their_coordinator(tmp_path):
+    result = run_demo(tmp_path, "--servers", "3", "--rounds", "4")
+    assert result.returncode == 0, result.stderr
+    assert re.search(
+        r"Round 2: killed server-\d \(the coordinator\) with [12]\d of 24", result.stdout
+    )
+    assert "all 96 acknowledged updates: 96 are in exactly one committed round" in result.stdout
+
+
+def test_several_servers_without_etcd_name_the_cause(tmp_path):
+    result = run_demo(tmp_path, "--servers", "3", PATH="")
+    assert result.returncode == 1
+    assert result.stderr.startswith("error:")
+    assert "etcd" in result.stderr
