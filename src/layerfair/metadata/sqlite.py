@@ -138,7 +138,7 @@ class SqliteStore:
             "SELECT (page_count - freelist_count) * page_size "
             "FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
         )
-        return await self._reader.run(lambda connection: connection.execute(query).fetchone()[0])
+        return int((await self._reader.run(lambda db: db.execute(query).fetchone()))[0])
 
     async def close(self) -> None:
         for resource in (self._notifier, self._reads, self._commits, self._reader, self._writer):

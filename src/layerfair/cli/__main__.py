@@ -1,0 +1,4 @@
+from layerfair.cli.main import main
+
+if __name__ == "__main__":
+    main()

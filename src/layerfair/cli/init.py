@@ -1,0 +1,68 @@
+"""`layerfair init`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from layerfair.cli import provisioning_options as options
+
+
+def initialize_deployment(
+    model: Annotated[Path, typer.Option(help="The initial weights, as a safetensors file.")],
+    members: options.Members,
+    servers: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--server",
+            "--servers",
+            metavar="HOST[:PORT]",
+            help="A server's DNS name or IP address, and the first of its six ports (7400). "
+            "Repeatable, or separated by commas.",
+            show_default="localhost",
+        ),
+    ] = None,
+    directory: Annotated[Path, typer.Option(help="The output directory.")] = Path("deployment"),
+    id_column: options.IdColumn = None,
+    layers: options.Layers = None,
+    buffers: options.Buffers = None,
+    round_seconds: options.RoundSeconds = None,
+    evaluation_timeout: options.EvaluationTimeout = None,
+    min_updates: options.MinUpdates = None,
+    max_staleness: options.MaxStaleness = None,
+    retained_versions: options.RetainedVersions = None,
+    strategy: options.Strategy = None,
+) -> None:
+    """Provision a deployment: certificates, server directories and kits."""
+    from layerfair.cluster.provisioning import DeploymentPlan, parse_addresses, provision_deployment
+
+    hosts = [host for item in servers or ["localhost"] for host in item.split(",")]
+    rounds = options.parse_round_settings(
+        round_seconds=round_seconds,
+        evaluation_timeout=evaluation_timeout,
+        min_updates=min_updates,
+        max_staleness=max_staleness,
+        retained_versions=retained_versions,
+        strategy=strategy,
+    )
+    plan = DeploymentPlan(
+        model_path=model,
+        servers=parse_addresses(hosts),
+        member_ids=options.resolve_member_ids(members, id_column),
+        settings={"rounds": rounds},
+        layers=options.parse_layers(layers),
+        buffers=buffers or (),
+    )
+    deployment = provision_deployment(directory, plan)
+    server_count = len(plan.servers)
+    typer.echo(
+        f"Servers: {server_count}, of which {(server_count - 1) // 2} may fail. "
+        "Copy each directory to its host and run `layerfair server DIRECTORY` there."
+    )
+    for server in plan.servers:
+        typer.echo(f"  {deployment.servers_directory / server.name}  ->  {server.url}")
+    typer.echo(f"Members: {len(plan.member_ids)}. Send each its own kit, privately.")
+    typer.echo(f"  {deployment.members_directory}")
+    typer.echo(f"Administrator kit:\n  {deployment.admin_kit}")
+    typer.echo("Certificate authority. Keep it secret and off the servers; renewal needs it.")
+    typer.echo(f"  {deployment.authority_directory}")

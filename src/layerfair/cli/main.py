@@ -1,0 +1,44 @@
+"""The `layerfair` command."""
+
+import sys
+from importlib.metadata import version
+from typing import Annotated
+
+import typer
+
+from layerfair.cli import demo, init, local_cluster, server
+from layerfair.errors import LayerfairError
+
+# Plain tracebacks: rich ones can print local variables, which include credentials.
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+app.command("demo")(demo.start_demo)
+app.command("init")(init.initialize_deployment)
+app.command("server")(server.start_server)
+app.command("local-cluster")(local_cluster.run_local_cluster)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"layerfair {version('layerfair')}")
+        raise typer.Exit
+
+
+@app.callback()
+def accept_global_options(
+    show_version: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version."
+        ),
+    ] = False,
+) -> None:
+    """Fair, fault-tolerant federated training."""
+
+
+def main() -> None:
+    try:
+        app(prog_name="layerfair")
+    except LayerfairError as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(1)

@@ -1,0 +1,77 @@
+"""Options shared by `layerfair init` and `layerfair local-cluster`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfair.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from layerfair.config import RoundSettings
+
+Members = Annotated[
+    str, typer.Option(metavar="COUNT|CSV", help="A number of members, or a CSV file of their IDs.")
+]
+IdColumn = Annotated[
+    str | None, typer.Option(help="Header of the CSV column of IDs.", show_default="member_id")
+]
+Layers = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--layer",
+        metavar="NAME=PATTERN,...",
+        help="Treat the matching tensors as one layer, such as 'head=fc1.*,fc2.*'. Repeatable.",
+    ),
+]
+Buffers = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--buffer",
+        metavar="PATTERN",
+        help="Average the matching tensors as non-trainable statistics. Repeatable.",
+    ),
+]
+RoundSeconds = Annotated[
+    float | None, typer.Option(help="Seconds until a round closes.", show_default="600")
+]
+EvaluationTimeout = Annotated[
+    float | None, typer.Option(help="Seconds to wait for all evaluations.", show_default="120")
+]
+MinUpdates = Annotated[
+    int | None, typer.Option(help="Updates that a round needs to close.", show_default="1")
+]
+MaxStaleness = Annotated[
+    int | None, typer.Option(help="Versions that an update may lag behind.", show_default="6")
+]
+RetainedVersions = Annotated[
+    int | None, typer.Option(help="Model versions to keep.", show_default="144")
+]
+Strategy = Annotated[
+    str | None, typer.Option(help="projected or min-norm.", show_default="projected")
+]
+
+
+def resolve_member_ids(members: str, id_column: str | None) -> list[str]:
+    from layerfair.cluster.member_list import generate_member_ids, read_member_list
+
+    if members.removeprefix("-").isdecimal():
+        return generate_member_ids(int(members))
+    return read_member_list(Path(members), id_column)
+
+
+def parse_layers(specifications: list[str] | None) -> dict[str, list[str]] | None:
+    layers: dict[str, list[str]] = {}
+    for specification in specifications or ():
+        name, _, patterns = specification.partition("=")
+        if not name or not patterns:
+            raise ConfigurationError(f"--layer is {specification!r}; expected NAME=PATTERN,...")
+        layers.setdefault(name.strip(), []).extend(item.strip() for item in patterns.split(","))
+    return layers or None
+
+
+def parse_round_settings(**options: float | str | None) -> "RoundSettings":
+    from layerfair.config import RoundSettings, parse_settings
+
+    values = {name: value for name, value in options.items() if value is not None}
+    return parse_settings(RoundSettings, values, "invalid option")

@@ -1,0 +1,27 @@
+"""`layerfair server`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def start_server(
+    directory: Annotated[Path, typer.Argument(help="A server directory from `layerfair init`.")],
+    check: Annotated[
+        bool, typer.Option("--check", help="Validate the configuration and exit.")
+    ] = False,
+) -> None:
+    """Run one server. The same command starts, restarts and rejoins it."""
+    from layerfair.cluster.preflight import check_server_directory
+    from layerfair.config import load_server_config
+
+    config = load_server_config(directory)
+    check_server_directory(config)
+    if check:
+        typer.echo(f"{config.address.name} of {len(config.servers)} at {config.address.url}: valid")
+        return
+
+    from layerfair.server.main import run_server
+
+    run_server(config)

@@ -1,0 +1,67 @@
+"""Renders a commented `layerfair.toml`."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import tomlkit
+
+from layerfair.config import ConfigFile, ServerAddress
+
+_COMMENTS = {
+    "name": "Which entry of [[servers]] this machine is.",
+    "data_directory": "All mutable state. A relative path starts at this file's directory.",
+    "listen_host": 'The local IP address to listen on; "0.0.0.0" is every IPv4 interface.',
+    "etcd_executable": "etcd 3.4 or later: a path, or a name on PATH. One server needs none.",
+    "cpu_count": "Cores to use. Default: all.",
+    "http_worker_count": "Processes that serve requests. Default: derived from cpu_count.",
+    "compute_worker_count": "Processes that aggregate. Default: derived from cpu_count.",
+    "round_seconds": "A round closes after this time, once it has min_updates.",
+    "evaluation_timeout": "Seconds to wait for every participant's evaluation of a new version.",
+    "min_updates": "A round stays open until this many members have sent an update.",
+    "max_staleness": "An update trained on a model more than this many versions old is refused.",
+    "retained_versions": "Model versions to keep, besides pinned ones.",
+    "strategy": '"projected", or "min-norm" for the method of the FedLF paper.',
+    "member_concurrency": "Simultaneous requests from one member.",
+    "member_requests_per_second": "Sustained request rate of one member.",
+    "reserved_disk_bytes": "Uploads are refused when they would leave less free space than this.",
+    "repair_bytes_per_second": "Bandwidth for rebuilding lost fragments.",
+    "scrub_interval_seconds": "How often the checksum of every stored fragment is verified.",
+}
+_ROUNDS_COMMENT = """\
+# Initial values, read at the deployment's first start.
+# Afterwards, change them for all servers with `layerfair cluster set`.
+"""
+_SERVERS_COMMENT = """\
+# Every server lists the same servers in the same order. Each listens on six ports from base_port.
+# Members need only the first. To change a host, use `layerfair cluster replace`.
+"""
+
+
+def _render_settings(values: Mapping[str, Any]) -> str:
+    blocks = []
+    for name, value in values.items():
+        if name in _COMMENTS:
+            assignment = f"# {name} = 8\n" if value is None else tomlkit.dumps({name: value})
+            blocks.append(f"# {_COMMENTS[name]}\n{assignment}")
+    return "\n".join(blocks)
+
+
+def describe_address(address: ServerAddress) -> dict[str, Any]:
+    """Return the shortest `[[servers]]` entry that loads as `address`."""
+    required = address.model_dump(include={"name", "host", "base_port"})
+    defaults = ServerAddress.model_validate(required).model_dump()
+    return required | {name: value for name, value in address if value != defaults[name]}
+
+
+def render_config(settings: ConfigFile) -> str:
+    values = settings.model_dump(mode="json")
+    servers = tomlkit.dumps({"servers": [describe_address(item) for item in settings.servers]})
+    sections = [
+        "# Configuration of one layerfair server. Restart the server after changing it.\n"
+        f"format_version = {settings.format_version}\n",
+        _render_settings(values),
+        f"{_ROUNDS_COMMENT}[rounds]\n{_render_settings(values['rounds'])}",
+        f"[limits]\n{_render_settings(values['limits'])}",
+        _SERVERS_COMMENT + servers,
+    ]
+    return "\n".join(sections)

@@ -1,0 +1,26 @@
+"""Start-up checks of a server directory. They change nothing."""
+
+from datetime import UTC, datetime
+
+from layerfair.cluster.certificates import read_expiry_time
+from layerfair.cluster.etcd_process import find_etcd
+from layerfair.cluster.standalone import check_database
+from layerfair.cluster.tls import create_api_context
+from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError
+
+
+def check_server_directory(config: ServerConfig) -> None:
+    for path in (config.initial_model_path, config.schema_path, config.bootstrap_path):
+        if not path.is_file():
+            raise ConfigurationError(f"{path} is missing; copy the whole server directory")
+    create_api_context(config)
+    if (expiry_time := read_expiry_time(config.identity_path)) < datetime.now(UTC):
+        raise ConfigurationError(
+            f"{config.identity_path} expired on {expiry_time:%Y-%m-%d}; "
+            "run `layerfair cluster renew-certificates`"
+        )
+    if len(config.servers) > 1:
+        find_etcd(config.etcd_executable)
+    else:
+        check_database(config)

@@ -1,0 +1,196 @@
+"""Creates a deployment directory: certificates, server directories and kits."""
+
+import json
+import os
+import shutil
+import tempfile
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from pydantic import TypeAdapter
+
+from layerfair.cluster.certificates import Authority, create_authority, issue_identity
+from layerfair.cluster.config_template import render_config
+from layerfair.cluster.files import replace_file
+from layerfair.config import (
+    CONFIG_FILE_NAME,
+    DEFAULT_BASE_PORT,
+    ConfigFile,
+    ServerAddress,
+    ServerConfig,
+    load_server_config,
+    parse_settings,
+)
+from layerfair.errors import ConfigurationError
+from layerfair.kit import (
+    Kit,
+    derive_directory_name,
+    generate_credential,
+    hash_credential,
+    load_kit,
+    validate_member_id,
+    write_kit,
+)
+from layerfair.tensors.model_file import import_model
+from layerfair.tensors.schema import ModelSchema
+
+_MARKER_TEXT = (
+    "This file lets the server start a new deployment with an empty data directory, once.\n"
+    "The first start deletes it.\n"
+)
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """The directory that `layerfair init` writes."""
+
+    directory: Path
+
+    @property
+    def authority_directory(self) -> Path:
+        return self.directory / "authority"
+
+    @property
+    def admin_kit(self) -> Path:
+        return self.directory / "admin"
+
+    @property
+    def members_directory(self) -> Path:
+        return self.directory / "members"
+
+    @property
+    def servers_directory(self) -> Path:
+        return self.directory / "servers"
+
+    def list_parts(self) -> list[Path]:
+        """Return the subdirectories. The last one is created last and marks completion."""
+        return [
+            self.authority_directory,
+            self.admin_kit,
+            self.members_directory,
+            self.servers_directory,
+        ]
+
+    def load_server_configs(self) -> list[ServerConfig]:
+        paths = self.servers_directory.glob(f"*/{CONFIG_FILE_NAME}")
+        configs = [load_server_config(path.parent) for path in paths]
+        if not configs:
+            raise ConfigurationError(
+                f"{self.directory} is not a directory written by `layerfair init`: "
+                f"{self.servers_directory} holds no server"
+            )
+        return sorted(configs, key=lambda config: config.server_index)
+
+    def load_member_kits(self) -> list[Kit]:
+        return [load_kit(path.parent) for path in sorted(self.members_directory.glob("*/kit.json"))]
+
+
+@dataclass(frozen=True)
+class DeploymentPlan:
+    model_path: Path
+    servers: Sequence[ServerAddress]
+    member_ids: Sequence[str]
+    settings: Mapping[str, Any] = field(default_factory=dict)
+    """Values for `layerfair.toml`, other than `name` and `servers`."""
+    layers: Mapping[str, Sequence[str]] | None = None
+    buffers: Sequence[str] = ()
+
+
+def parse_address(name: str, text: str, default_port: int = DEFAULT_BASE_PORT) -> ServerAddress:
+    """Parse HOST, HOST:BASE_PORT or [IPV6]:BASE_PORT."""
+    host, _, port = text.strip().rpartition(":")
+    if not (port.isdecimal() and host and (":" not in host or host.endswith("]"))):
+        host, port = text.strip(), str(default_port)
+    values = {"name": name, "host": host.strip("[]"), "base_port": int(port)}
+    return parse_settings(ServerAddress, values, f"server {text!r}")
+
+
+def parse_addresses(texts: Sequence[str]) -> list[ServerAddress]:
+    return [parse_address(f"server-{number}", text) for number, text in enumerate(texts, start=1)]
+
+
+def write_identity(config: ServerConfig, authority: Authority) -> None:
+    replace_file(config.identity_path, issue_identity(authority, config.address.host))
+
+
+def _write_servers(
+    deployment: Deployment, plan: DeploymentPlan, config_files: Sequence[ConfigFile]
+) -> list[ServerConfig]:
+    configs = []
+    for config_file in config_files:
+        directory = deployment.servers_directory / config_file.name
+        directory.mkdir(mode=0o700, parents=True)
+        (directory / CONFIG_FILE_NAME).write_text(render_config(config_file), encoding="utf-8")
+        configs.append(load_server_config(directory))
+    model_path = configs[0].initial_model_path
+    schema = import_model(plan.model_path, model_path, plan.layers, plan.buffers)
+    for config in configs:
+        config.schema_path.write_bytes(TypeAdapter(ModelSchema).dump_json(schema))
+        config.bootstrap_marker_path.write_text(_MARKER_TEXT)
+    for config in configs[1:]:
+        try:
+            os.link(model_path, config.initial_model_path)
+        except OSError:  # The file system has no hard links.
+            shutil.copyfile(model_path, config.initial_model_path)
+    return configs
+
+
+def _write_deployment(
+    deployment: Deployment, plan: DeploymentPlan, config_files: Sequence[ConfigFile]
+) -> None:
+    member_ids = [validate_member_id(member_id) for member_id in plan.member_ids]
+    if duplicates := [member_id for member_id, count in Counter(member_ids).items() if count > 1]:
+        raise ConfigurationError(f"member ID {duplicates[0]!r} is listed more than once")
+    configs = _write_servers(deployment, plan, config_files)
+    authority = create_authority(deployment.authority_directory)
+    server_urls = [server.url for server in plan.servers]
+    ca_certificate = authority.certificate_pem
+
+    def issue_kit(directory: Path, member_id: str | None) -> str:
+        kit = write_kit(directory, member_id, server_urls, ca_certificate, generate_credential())
+        return hash_credential(kit.credential)
+
+    deployment.members_directory.mkdir(mode=0o700)
+    bootstrap = {
+        "format_version": 1,
+        "admin_credential_hash": issue_kit(deployment.admin_kit, None),
+        "members": {
+            member_id: issue_kit(
+                deployment.members_directory / derive_directory_name(member_id), member_id
+            )
+            for member_id in member_ids
+        },
+    }
+    for config in configs:
+        config.bootstrap_path.write_text(json.dumps(bootstrap, indent=1) + "\n")
+        config.ca_path.write_bytes(ca_certificate)
+        write_identity(config, authority)
+
+
+def provision_deployment(directory: Path, plan: DeploymentPlan) -> Deployment:
+    """Write a new deployment. On an error nothing is left behind, and nothing is overwritten."""
+    deployment = Deployment(directory.absolute())
+    if existing := [part for part in deployment.list_parts() if part.exists()]:
+        raise ConfigurationError(f"{existing[-1]} already exists; choose another directory")
+    if not plan.servers:
+        raise ConfigurationError("a deployment needs at least one server")
+    shared_values = {"format_version": 1, "servers": plan.servers, **plan.settings}
+    if any(":" in server.host for server in plan.servers):
+        shared_values.setdefault("listen_host", "::")
+    config_files = [
+        parse_settings(ConfigFile, shared_values | {"name": server.name}, "invalid settings")
+        for server in plan.servers
+    ]
+    try:
+        deployment.directory.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".init-", dir=deployment.directory) as temporary:
+            staged = Deployment(Path(temporary))
+            _write_deployment(staged, plan, config_files)
+            for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
+                staged_part.rename(part)
+    except OSError as error:
+        raise ConfigurationError(f"cannot write the deployment to {directory}: {error}") from error
+    return deployment

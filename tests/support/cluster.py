@@ -1,0 +1,53 @@
+"""Real local clusters for tests.
+
+with start_cluster(tmp_path, weights, server_count=3, round_seconds=0.5) as cluster:
+    cluster.servers[0].kill()  # Also: pause, resume, wipe, stop, start, wait_until_ready.
+    Client(cluster.member_kits["member-001"])
+"""
+
+import time
+
+import numpy as np
+
+from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.member_list import generate_member_ids
+from layerfair.config import RoundSettings
+from layerfair.tensors.model_file import write_model
+
+
+def create_small_weights():
+    generator = np.random.default_rng(0)
+    shapes = {"fc1.weight": (32, 16), "fc1.bias": (32,), "fc2.weight": (4, 32), "fc2.bias": (4,)}
+    return {name: generator.standard_normal(shape, np.float32) for name, shape in shapes.items()}
+
+
+def start_cluster(directory, weights=None, server_count=1, member_count=3, **settings):
+    """Return a provisioned LocalCluster, which runs inside a `with` block.
+
+    `settings` are fields of RoundSettings or arguments of LocalCluster.create.
+    """
+    directory.mkdir(parents=True, exist_ok=True)
+    model_path = directory / "initial.safetensors"
+    write_model(create_small_weights() if weights is None else weights, model_path)
+    round_values = {"round_seconds": 1, "evaluation_timeout": 1} | {
+        name: settings.pop(name) for name in RoundSettings.model_fields if name in settings
+    }
+    settings = {"cpu_count": 2, "rounds": RoundSettings(**round_values)} | settings
+    member_ids = generate_member_ids(member_count)
+    return LocalCluster.create(directory, model_path, server_count, member_ids, **settings)
+
+
+def restart_server(server):
+    server.kill()
+    server.start()
+    server.wait_until_ready()
+
+
+def wait_until(get_result, timeout=60.0, interval=0.05):
+    """Return the first truthy result of `get_result()`."""
+    deadline = time.monotonic() + timeout
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{get_result} returned {result!r} for {timeout} s")
+        time.sleep(interval)
+    return result
