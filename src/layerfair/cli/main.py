@@ -6,13 +6,14 @@ from typing import Annotated
 
 import typer
 
-from layerfair.cli import demo, init, local_cluster, server
+from layerfair.cli import demo, init, local_cluster, server, simulate
 from layerfair.errors import LayerfairError
 
 # Plain tracebacks: rich ones can print local variables, which include credentials.
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
 app.command("demo")(demo.start_demo)
+app.command("simulate")(simulate.simulate)
 app.command("init")(init.initialize_deployment)
 app.command("server")(server.start_server)
 app.command("local-cluster")(local_cluster.run_local_cluster)

@@ -52,4 +52,4 @@ class PooledTrainer:
             self._parameters *= 1 - self._learning_rate * _WEIGHT_DECAY
             self._parameters += self._learning_rate * self._first_moment / (scale + 1e-8)
             self._average += (1 - _AVERAGE_DECAY) * (self._parameters - self._average)
-        return unflatten_weights(self._average.copy(), self._federation.initial_weights)
+        return unflatten_weights(self._average, self._federation.initial_weights)

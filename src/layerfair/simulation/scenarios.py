@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
+from layerfair.errors import ConfigurationError
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.datasets import DigitsData, TeacherData
 
@@ -200,5 +201,7 @@ HELD_OUT_SCENARIOS = ("multiclass", "regional")
 
 def get_scenario(name: str) -> Scenario:
     if name not in SCENARIOS:
-        raise ValueError(f"scenario must be one of {', '.join(SCENARIOS)}, got {name!r}")
+        raise ConfigurationError(
+            f"scenario must be one of {', '.join(SCENARIOS)}, received {name!r}"
+        )
     return SCENARIOS[name]

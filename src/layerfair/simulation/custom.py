@@ -1,0 +1,101 @@
+"""A federation built from a user's own training and evaluation functions."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.errors import ConfigurationError, InvalidUpdateError
+from layerfair.evaluation import Evaluation
+from layerfair.simulation.interfaces import FloatArray, Split
+from layerfair.simulation.network import Float32Array, IndexArray
+from layerfair.simulation.weights import Weights, flatten_weights
+
+_MutableWeights = dict[str, NDArray[Any]]
+
+
+@dataclass(frozen=True)
+class SimulatedMember:
+    """Each function receives its own copy of the weights and may modify it."""
+
+    train: Callable[[_MutableWeights], Weights]
+    """Returns the trained weights."""
+    evaluate: Callable[[_MutableWeights], Evaluation]
+    """Returns the validation result that the member reports to the server."""
+    row_count: int
+    test: Callable[[_MutableWeights], Evaluation] | None = None
+    """Returns the result that checkpoints record. The default is `evaluate`."""
+    attendance: float | Callable[[int], bool] = 1.0
+    """The probability of reporting in a round, or a predicate of the round number."""
+    is_minority: bool = False
+
+
+class CustomFederation:
+    def __init__(
+        self, initial_weights: Weights, members: Mapping[str, SimulatedMember], seed: int = 0
+    ) -> None:
+        if not members:
+            raise ConfigurationError("members must contain at least one SimulatedMember")
+        for member_id, member in members.items():
+            if not (callable(member.attendance) or 0 <= member.attendance <= 1):
+                raise ConfigurationError(
+                    f"attendance of {member_id!r} must be in [0, 1], received {member.attendance!r}"
+                )
+        self.initial_weights: Weights = _copy_weights(initial_weights)
+        self.member_ids = list(members)
+        self._members, self._seed = list(members.values()), seed
+        self.row_counts: IndexArray = np.array([member.row_count for member in self._members])
+        self.is_minority = np.array([member.is_minority for member in self._members])
+        self.is_attacker = np.zeros(len(members), np.bool_)
+
+    def get_present_indices(self, round_number: int) -> IndexArray:
+        draws = np.random.default_rng((self._seed, round_number)).random(len(self._members))
+        attendances = [member.attendance for member in self._members]
+        return np.flatnonzero(
+            [
+                attendance(round_number) if callable(attendance) else draw < attendance
+                for attendance, draw in zip(attendances, draws, strict=True)
+            ]
+        )
+
+    def train_members(
+        self, weights: Weights, member_indices: IndexArray, round_number: int
+    ) -> Float32Array:
+        base = flatten_weights(weights, self.initial_weights)
+        expected = {name: tensor.shape for name, tensor in weights.items()}
+        deltas = np.empty((len(member_indices), len(base)), np.float32)
+        for delta, index in zip(deltas, member_indices, strict=True):
+            trained = self._members[index].train(_copy_weights(weights))
+            received = (
+                {name: np.shape(tensor) for name, tensor in trained.items()}
+                if isinstance(trained, Mapping)
+                else trained
+            )
+            if not isinstance(trained, Mapping) or received != expected:
+                raise InvalidUpdateError(
+                    f"train of {self.member_ids[index]!r} must return tensors with the shapes "
+                    f"{expected}, received {received!r:.400}"
+                )
+            delta[:] = flatten_weights(trained, self.initial_weights) - base
+        return deltas
+
+    def evaluate_members(
+        self, weights: Weights, member_indices: IndexArray, round_number: int, split: Split
+    ) -> tuple[FloatArray, FloatArray]:
+        members = [self._members[index] for index in member_indices]
+        results = [
+            (member.test if split == "test" and member.test else member.evaluate)(
+                _copy_weights(weights)
+            )
+            for member in members
+        ]
+        return (
+            np.array([float(result.loss) for result in results]),
+            np.array([float(result.accuracy) for result in results]),
+        )
+
+
+def _copy_weights(weights: Weights) -> _MutableWeights:
+    return {name: np.array(tensor) for name, tensor in weights.items()}

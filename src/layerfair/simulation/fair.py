@@ -1,0 +1,64 @@
+"""`FairAggregator` as a simulator strategy."""
+
+import numpy as np
+
+from layerfair.aggregation import AggregationSettings, EvaluationSummary, UpdateSummary
+from layerfair.aggregator import FairAggregator
+from layerfair.simulation.interfaces import Federation, RoundUpdates
+from layerfair.simulation.weights import Weights, get_tensor_slices
+
+
+class FairStrategy:
+    """Records the step sizes, outliers and restores of a run.
+
+    With `send_evaluations`, a round's participants also evaluate the version that it produced,
+    as they do on a server. Without, the only losses are those sent with updates.
+    """
+
+    def __init__(
+        self,
+        federation: Federation,
+        settings: AggregationSettings | None = None,
+        send_evaluations: bool = True,
+    ) -> None:
+        self._federation, self._send_evaluations = federation, send_evaluations
+        self.aggregator = FairAggregator(federation.initial_weights, settings=settings)
+        tensor_slices = get_tensor_slices(federation.initial_weights)
+        self._columns = [tensor_slices[tensor.name] for tensor in self.aggregator.schema.tensors]
+        self._previous_indices = np.zeros(0, np.int64)
+        self.step_sizes: list[float] = []
+        self.outlier_member_ids: set[str] = set()
+        self.restore_count = 0
+
+    def aggregate(self, updates: RoundUpdates) -> Weights:
+        member_ids, row_counts = self._federation.member_ids, self._federation.row_counts
+        summaries = [
+            UpdateSummary(member_ids[index], loss, int(row_counts[index]), self.aggregator.version)
+            for index, loss in zip(updates.member_indices, updates.losses.tolist(), strict=True)
+        ]
+        result = self.aggregator.aggregate_matrix(
+            summaries,
+            np.concatenate([updates.deltas[:, columns] for columns in self._columns], axis=1),
+            self._collect_evaluations(updates),
+        )
+        self._previous_indices = updates.member_indices
+        self.step_sizes.append(result.step_size)
+        self.outlier_member_ids.update(result.outlier_member_ids)
+        self.restore_count += result.restore_reason is not None
+        return result.weights
+
+    def _collect_evaluations(self, updates: RoundUpdates) -> dict[str, EvaluationSummary]:
+        """Return the evaluations of the previous participants that sent no update this round."""
+        indices = np.setdiff1d(self._previous_indices, updates.member_indices)
+        if not self._send_evaluations or not len(indices):
+            return {}
+        with np.errstate(all="ignore"):
+            losses, accuracies = self._federation.evaluate_members(
+                self.aggregator.weights, indices, updates.round_number, "validation"
+            )
+        return {
+            self._federation.member_ids[index]: EvaluationSummary(loss, accuracy, sample_count=1)
+            for index, loss, accuracy in zip(
+                indices, losses.tolist(), accuracies.tolist(), strict=True
+            )
+        }
