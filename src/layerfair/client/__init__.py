@@ -1,6 +1,7 @@
 """The member SDK. Importing it loads no server or solver code."""
 
 from layerfair.client.api import Client, Receipt
+from layerfair.client.call import Call
 from layerfair.client.download import Model
 from layerfair.client.errors import (
     ApiError,
@@ -17,6 +18,7 @@ from layerfair.client.transport import Transport
 __all__ = [
     "ApiError",
     "AuthenticationError",
+    "Call",
     "Client",
     "EvaluationWindowClosedError",
     "Model",

@@ -11,12 +11,12 @@ from dataclasses import asdict, dataclass
 from os import PathLike
 from typing import Any, Literal, Self
 
+from layerfair.client.call import Call
 from layerfair.client.download import Download, Model, PartialDownload
 from layerfair.client.errors import ApiError, RequestTimeoutError, UpdateRefusedError
 from layerfair.client.progress import ProgressCallback
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
-    Call,
     Transport,
     quote_path_segment,
 )

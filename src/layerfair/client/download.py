@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.client.call import Call
 from layerfair.client.connection import Connection
 from layerfair.client.errors import (
     ApiError,
@@ -21,7 +22,6 @@ from layerfair.client.errors import (
 )
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.state import StateFile
-from layerfair.client.transport import Call
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import view_weights
 

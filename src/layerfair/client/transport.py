@@ -1,137 +1,40 @@
 """Authenticated requests with retries and failover, for members and administrators."""
 
 import json
-import logging
 import math
 import random
 import ssl
 import time
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-from layerfair.client.connection import Buffer, Connection
+from layerfair.client.call import Call, DeadlineExceededError
 from layerfair.client.errors import (
     AuthenticationError,
     PersistentFailureError,
     RateLimitedError,
     RequestTimeoutError,
     RetryableError,
-    ServerFailedError,
-    parse_problem,
 )
-from layerfair.client.failover import StallMonitor, select_ready_server
+from layerfair.client.failover import select_ready_server
 from layerfair.client.pool import ServerPool
 from layerfair.client.state import StateFile, get_state_directory
 from layerfair.errors import ConfigurationError
 from layerfair.kit import load_kit
 
-logger = logging.getLogger("layerfair.client")
 Result = TypeVar("Result")
 
 DEFAULT_RETRY_TIMEOUT_SECONDS = 300.0
-# Short, because a probe with a longer timeout follows and leaves its connection in the pool.
-_CONNECT_TIMEOUT_SECONDS = 1.5
 _MAX_BACKOFF_SECONDS = 5.0
-_CONNECTION_FAILURES_PER_SERVER = 3
 
 
 def quote_path_segment(text: str) -> str:
     """Percent-encode a member ID or an update ID for use in a path."""
     return quote(text, safe="")
-
-
-class Call:
-    """The deadline and retry state of one operation. `url` is the current attempt's server."""
-
-    def __init__(self, transport: "Transport", timeout: float | None) -> None:
-        if timeout is not None and not timeout >= 0:
-            raise ValueError(f"timeout must be None or at least 0, received {timeout!r}")
-        self._transport = transport
-        self._deadline = math.inf if timeout is None else time.monotonic() + timeout
-        self.url = transport.pool.get_preferred_url()
-        self.progress_at = time.monotonic()
-        self.errors: dict[str, RetryableError] = {}
-        self._failure_counts: Counter[str] = Counter()
-        self._positions: Counter[str] = Counter()
-        self._stall_factor = 1
-
-    def get_remaining_seconds(self) -> float:
-        remaining_seconds = self._deadline - time.monotonic()
-        if remaining_seconds <= 0:
-            raise DeadlineExceededError
-        return remaining_seconds
-
-    def sleep(self, seconds: float) -> None:
-        time.sleep(min(seconds, self.get_remaining_seconds()))
-
-    def record_position(self, position: int) -> None:
-        """Record a transfer's byte position. Bytes that are transferred again are not progress."""
-        if position > self._positions[self.url]:
-            self._positions[self.url] = position
-            self._failure_counts[self.url] = 0
-            self.progress_at = time.monotonic()
-            self.errors.clear()
-
-    def record_failure(self, error: RetryableError) -> None:
-        logger.debug("request to %s failed: %s", self.url, error)
-        self.errors[self.url] = error
-        is_server_failure = isinstance(error, ServerFailedError)
-        self._failure_counts[self.url] += (
-            _CONNECTION_FAILURES_PER_SERVER if is_server_failure else 1
-        )
-
-    def rank_urls(self) -> list[str]:
-        """Prefer servers that have failed least, then the one with the longest partial upload."""
-        return sorted(
-            self._transport.pool.urls,
-            key=lambda url: (
-                self._failure_counts[url] // _CONNECTION_FAILURES_PER_SERVER,
-                -self._positions[url],
-            ),
-        )
-
-    @contextmanager
-    def open_response(
-        self,
-        method: str,
-        target: str,
-        headers: Mapping[str, str] | None = None,
-        body: Iterable[Buffer] = (),
-        stall_timeout: float = 10.0,
-    ) -> Iterator[Connection]:
-        """Send one request to `url`, and yield the connection if the response is successful.
-
-        `stall_timeout` detects a connection that was silently dropped although the server is
-        ready. It doubles on each expiry, so that a slow server eventually has enough time.
-        """
-        pool = self._transport.pool
-        monitor = StallMonitor(pool, self.url)
-
-        def check_stall(active_at: float) -> None:
-            self.get_remaining_seconds()
-            monitor.check(active_at)
-            if time.monotonic() - active_at > stall_timeout * self._stall_factor:
-                self._stall_factor *= 2
-                raise RetryableError(f"no response for {time.monotonic() - active_at:.0f} s")
-
-        headers = {"Authorization": f"Bearer {self._transport.kit.credential}", **(headers or {})}
-        connect_timeout = min(_CONNECT_TIMEOUT_SECONDS, self.get_remaining_seconds())
-        with pool.open_connection(self.url, connect_timeout) as connection:
-            connection.send_request(method, target, headers, body, check_stall)
-            response = connection.response
-            if response.status >= 300:
-                retry_after = response.headers.get("Retry-After", "")
-                raise parse_problem(response.status, connection.read_body(), retry_after)
-            yield connection
-
-
-class DeadlineExceededError(Exception):
-    """Internal. TimeoutError is an OSError, and would be handled as a network failure."""
 
 
 class Transport:
@@ -172,26 +75,26 @@ class Transport:
         retry_timeout: float | None = None,
     ) -> Result:
         """Run the idempotent `attempt` until it returns or raises a non-retryable error."""
-        call = Call(self, timeout)
+        call = Call(self.pool, self.kit.credential, timeout)
         if timeout is not None:
             retry_timeout = math.inf
         elif retry_timeout is None:
             retry_timeout = self.retry_timeout
         try:
             while True:
-                credential = self.kit.credential
                 try:
                     return attempt(call)
                 except AuthenticationError:
                     # The operator may have replaced the kit after rotating its credential.
                     self.kit = load_kit(self.kit.directory)
-                    if self.kit.credential == credential:
+                    if self.kit.credential == call.credential:
                         raise
+                    call.credential = self.kit.credential
                 except RetryableError as error:
                     self._prepare_retry(call, error, retry_timeout)
         except DeadlineExceededError:
             limit = f"{retry_timeout:g} s without progress" if timeout is None else f"{timeout:g} s"
-            causes = "".join(f"; {url}: {error}" for url, error in sorted(call.errors.items()))
+            causes = call.describe_errors()
             raise RequestTimeoutError(f"{description} timed out after {limit}{causes}") from None
 
     def _prepare_retry(self, call: Call, error: RetryableError, retry_timeout: float) -> None:
@@ -216,6 +119,7 @@ class Transport:
             backoff = min(0.05 + (time.monotonic() - call.progress_at) / 10, _MAX_BACKOFF_SECONDS)
             sleep(0 if is_first_failure else backoff * jitter)
             is_first_failure = False
+            call.warn_if_stalled()
             probes = [self.pool.start_probe(url) for url in call.rank_urls()]
             ready_url = select_ready_server(self.pool, probes, sleep)
             call.errors |= {probe.url: probe.error for probe in probes if probe.error}

@@ -7,10 +7,11 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from layerfair.client.call import Call
 from layerfair.client.connection import Buffer
 from layerfair.client.errors import RetryableError
 from layerfair.client.progress import ProgressCallback, TransferProgress
-from layerfair.client.transport import Call, quote_path_segment
+from layerfair.client.transport import quote_path_segment
 from layerfair.errors import InvalidUpdateError
 from layerfair.tensors import check_delta_layout, compute_delta
 from layerfair.tensors.deltas import convert_to_array
@@ -30,7 +31,12 @@ class DeltaFile:
     Every block is validated before it is yielded, so a file with a bad value is never complete.
     """
 
-    def __init__(self, trained: Mapping[str, Any], base: Mapping[str, NDArray[Any]]) -> None:
+    def __init__(
+        self,
+        trained: Mapping[str, Any],
+        base: Mapping[str, NDArray[Any]],
+        metadata: dict[str, str] | None = None,
+    ) -> None:
         if not isinstance(trained, Mapping):
             raise InvalidUpdateError(
                 f"trained_weights must map names to arrays, received {type(trained).__name__}"
@@ -41,7 +47,7 @@ class DeltaFile:
             {name: array.shape for name, array in base.items()},
             {name: array.shape for name, array in self._trained.items()},
         )
-        self.header = encode_header((name, "F32", array.shape) for name, array in base.items())
+        self.header = encode_header(((name, "F32", a.shape) for name, a in base.items()), metadata)
 
     def iterate_blocks(self, offset: int = 0) -> Iterator[Buffer]:
         """Yield the file from byte `offset`, with small tensors joined into one block."""

@@ -1,0 +1,124 @@
+"""One operation's deadline, retry state and requests."""
+
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+
+from layerfair.client.connection import Buffer, Connection
+from layerfair.client.errors import (
+    RetryableError,
+    ServerFailedError,
+    parse_problem,
+)
+from layerfair.client.failover import StallMonitor
+from layerfair.client.pool import ServerPool
+
+logger = logging.getLogger("layerfair.client")
+
+# Short, because a probe with a longer timeout follows and leaves its connection in the pool.
+_CONNECT_TIMEOUT_SECONDS = 1.5
+_CONNECTION_FAILURES_PER_SERVER = 3
+_WARNING_INTERVAL_SECONDS = 60.0
+
+
+class Call:
+    """The deadline and retry state of one operation. `url` is the current attempt's server."""
+
+    def __init__(self, pool: ServerPool, credential: str, timeout: float | None) -> None:
+        if timeout is not None and not timeout >= 0:
+            raise ValueError(f"timeout must be None or at least 0, received {timeout!r}")
+        self._pool = pool
+        self.credential = credential
+        self._deadline = math.inf if timeout is None else time.monotonic() + timeout
+        self.url = pool.get_preferred_url()
+        self.progress_at = time.monotonic()
+        self.errors: dict[str, RetryableError] = {}
+        self._failure_counts: Counter[str] = Counter()
+        self._positions: Counter[str] = Counter()
+        self._stall_factor = 1
+        self._warned_at = 0.0
+
+    def get_remaining_seconds(self) -> float:
+        remaining_seconds = self._deadline - time.monotonic()
+        if remaining_seconds <= 0:
+            raise DeadlineExceededError
+        return remaining_seconds
+
+    def sleep(self, seconds: float) -> None:
+        time.sleep(min(seconds, self.get_remaining_seconds()))
+
+    def record_position(self, position: int) -> None:
+        """Record a transfer's byte position. Bytes that are transferred again are not progress."""
+        if position > self._positions[self.url]:
+            self._positions[self.url] = position
+            self._failure_counts[self.url] = 0
+            self.progress_at = time.monotonic()
+            self.errors.clear()
+
+    def record_failure(self, error: RetryableError) -> None:
+        logger.debug("request to %s failed: %s", self.url, error)
+        self.errors[self.url] = error
+        is_server_failure = isinstance(error, ServerFailedError)
+        self._failure_counts[self.url] += (
+            _CONNECTION_FAILURES_PER_SERVER if is_server_failure else 1
+        )
+
+    def describe_errors(self) -> str:
+        return "".join(f"; {url}: {error}" for url, error in sorted(self.errors.items()))
+
+    def warn_if_stalled(self) -> None:
+        now = time.monotonic()
+        if now - max(self.progress_at, self._warned_at) > _WARNING_INTERVAL_SECONDS:
+            self._warned_at = now
+            seconds = now - self.progress_at
+            logger.warning("still retrying after %.0f s%s", seconds, self.describe_errors())
+
+    def rank_urls(self) -> list[str]:
+        """Prefer servers that have failed least, then the one with the longest partial upload."""
+        return sorted(
+            self._pool.urls,
+            key=lambda url: (
+                self._failure_counts[url] // _CONNECTION_FAILURES_PER_SERVER,
+                -self._positions[url],
+            ),
+        )
+
+    @contextmanager
+    def open_response(
+        self,
+        method: str,
+        target: str,
+        headers: Mapping[str, str] | None = None,
+        body: Iterable[Buffer] = (),
+        stall_timeout: float = 10.0,
+    ) -> Iterator[Connection]:
+        """Send one request to `url`, and yield the connection if the response is successful.
+
+        `stall_timeout` detects a connection that was silently dropped although the server is
+        ready. It doubles on each expiry, so that a slow server eventually has enough time.
+        """
+        monitor = StallMonitor(self._pool, self.url)
+
+        def check_stall(active_at: float) -> None:
+            self.get_remaining_seconds()
+            monitor.check(active_at)
+            if time.monotonic() - active_at > stall_timeout * self._stall_factor:
+                self._stall_factor *= 2
+                raise RetryableError(f"no response for {time.monotonic() - active_at:.0f} s")
+
+        headers = {"Authorization": f"Bearer {self.credential}", **(headers or {})}
+        connect_timeout = min(_CONNECT_TIMEOUT_SECONDS, self.get_remaining_seconds())
+        with self._pool.open_connection(self.url, connect_timeout) as connection:
+            connection.send_request(method, target, headers, body, check_stall)
+            response = connection.response
+            if response.status >= 300:
+                retry_after = response.headers.get("Retry-After", "")
+                raise parse_problem(response.status, connection.read_body(), retry_after)
+            yield connection
+
+
+class DeadlineExceededError(Exception):
+    """Internal. TimeoutError is an OSError, and would be handled as a network failure."""

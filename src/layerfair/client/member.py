@@ -1,0 +1,148 @@
+"""The framework-independent member loop: download, evaluate, train, upload.
+
+An update's ID is derived from its base version, so the servers admit at most one update per
+version from this loop, however often it restarts.
+"""
+
+import logging
+import math
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+from typing import Any, Protocol, TypedDict, Unpack
+
+from layerfair.client.api import Client, Receipt
+from layerfair.client.download import Model
+from layerfair.client.errors import EvaluationWindowClosedError, UpdateRefusedError
+from layerfair.client.outbox import load_update, save_update
+from layerfair.client.progress import ConsoleReporter
+from layerfair.client.state import lock_file
+from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
+from layerfair.evaluation import Evaluation, validate_evaluation
+
+logger = logging.getLogger("layerfair.client")
+
+
+class LocalModel(Protocol):
+    """A framework's model, as the loop uses it."""
+
+    def load_weights(self, model: Model) -> Model:
+        """Load `model`, and return it as loaded, which may be in a lower precision."""
+
+    def evaluate_weights(self) -> Evaluation: ...
+
+    def get_weights(self) -> Mapping[str, Any]: ...
+
+
+class MemberOptions(TypedDict, total=False):
+    round_count: int | None
+    """Stop after this many updates, once the version that includes the last one is loaded."""
+    once: bool
+    """Contribute to the latest version unless already done, and never wait for a version."""
+    show_progress: bool
+    state_directory: str | PathLike[str] | None
+
+
+def iterate_versions(
+    kit_directory: str | PathLike[str], local_model: LocalModel, **options: Unpack[MemberOptions]
+) -> Iterator[int]:
+    """Yield the number of each version to train, and upload the result when resumed."""
+    if unknown_names := sorted(options.keys() - MemberOptions.__optional_keys__):
+        raise TypeError(f"unexpected keyword argument {unknown_names[0]!r}")
+    round_count, once = options.get("round_count"), options.get("once", False)
+    if round_count is not None and (once or round_count < 1):
+        raise ValueError(
+            f"round_count must be at least 1 and excludes once, received {round_count=}, {once=}"
+        )
+    reporter = ConsoleReporter(options.get("show_progress", True))
+    client = Client(
+        kit_directory,
+        on_progress=reporter.print_progress,
+        retry_timeout=DEFAULT_RETRY_TIMEOUT_SECONDS if once else math.inf,
+        state_directory=options.get("state_directory"),
+    )
+    with client, ExitStack() as stack:
+        lock_path = client.transport.state_directory / "member.lock"
+        try:
+            stack.enter_context(lock_file(lock_path, blocking=False))
+        except BlockingIOError:
+            action = "exiting" if once else "waiting for it to exit"
+            logger.warning("another member loop is using %s; %s", kit_directory, action)
+            if once:
+                return
+            stack.enter_context(lock_file(lock_path))
+        yield from _MemberLoop(client, local_model, reporter).run(round_count, once)
+
+
+def _get_update_id(version: int, digest: str) -> str:
+    return f"version-{version}-{digest[:12]}"
+
+
+@dataclass(frozen=True)
+class _MemberLoop:
+    client: Client
+    local_model: LocalModel
+    reporter: ConsoleReporter
+
+    def run(self, round_count: int | None, once: bool) -> Iterator[int]:
+        self._send_saved_update()
+        status = self.client.get_status()
+        version = status["published_version"]
+        if self.client.get_receipt(_get_update_id(version, status["digest"])) is None:
+            version -= 1
+        else:
+            self.reporter.print_message(f"version {version}: update already acknowledged")
+            if once:
+                return
+        update_count, last_round_number = 0, 0
+        while update_count != round_count or version < last_round_number:
+            # Without after_version, once=True fails during an outage instead of waiting.
+            base = self.local_model.load_weights(self.client.fetch_model(None if once else version))
+            version = base.version
+            evaluation = self._evaluate(base)
+            if update_count == round_count:
+                continue
+            yield version
+            save_update(self._outbox_path, base, self.local_model.get_weights(), evaluation)
+            del base
+            if receipt := self._send_saved_update():
+                update_count, last_round_number = update_count + 1, receipt.round_number
+            if once:
+                return
+
+    @property
+    def _outbox_path(self) -> Path:
+        return self.client.transport.state_directory / "update.safetensors"
+
+    def _evaluate(self, model: Model) -> Evaluation:
+        """Submit the evaluation before training, because the round's commit waits for it."""
+        evaluation = validate_evaluation(self.local_model.evaluate_weights())
+        with suppress(EvaluationWindowClosedError):
+            self.client.submit_evaluation(model, evaluation)
+        self.reporter.print_message(
+            f"version {model.version}: loss {evaluation.loss:.4g}, "
+            f"accuracy {evaluation.accuracy:.1%}"
+        )
+        return evaluation
+
+    def _send_saved_update(self) -> Receipt | None:
+        if not self._outbox_path.exists():
+            return None
+        update = load_update(self._outbox_path)
+        base, receipt = update.base, None
+        update_id = _get_update_id(base.version, base.digest)
+        try:
+            receipt = self.client.get_receipt(update_id) or self.client.submit_update(
+                base, update.delta, update.evaluation, update_id
+            )
+        except UpdateRefusedError as error:
+            # The content passed local validation, so the cause is specific to this version.
+            logger.warning("the update of version %d was refused: %s", base.version, error)
+        else:
+            self.reporter.print_message(
+                f"version {base.version}: update acknowledged for round {receipt.round_number}"
+            )
+        self._outbox_path.unlink()
+        return receipt

@@ -1,0 +1,259 @@
+"""FairAggregator as a strategy for both of Flower's server APIs.
+
+Fair aggregation needs each client's loss on the weights that it trains. Flower's evaluation phase
+supplies it. Before training, a strategy therefore evaluates the sampled clients that the last
+phase missed, which in the first round is all of them.
+"""
+
+import inspect
+import logging
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+from flwr.app import (
+    Array,
+    ArrayRecord,
+    ConfigRecord,
+    Message,
+    MessageType,
+    MetricRecord,
+    RecordDict,
+)
+from flwr.common import (
+    EvaluateIns,
+    EvaluateRes,
+    FitIns,
+    FitRes,
+    Parameters,
+    Scalar,
+    ndarrays_to_parameters,
+    parameters_to_ndarrays,
+)
+from flwr.server import ClientManager
+from flwr.server.client_proxy import ClientProxy
+from flwr.server.server import evaluate_clients
+from flwr.server.strategy import FedAvg
+from flwr.serverapp import Grid
+from flwr.serverapp.strategy import FedAvg as MessageFedAvg
+from flwr.serverapp.strategy import Result
+
+from layerfair.aggregator import FairAggregator, MemberUpdate
+from layerfair.errors import InvalidUpdateError
+from layerfair.evaluation import Evaluation
+from layerfair.flower.conversion import (
+    ACCURACY_KEYS,
+    LOSS_KEYS,
+    find_metric,
+    generate_tensor_names,
+    name_arrays,
+)
+from layerfair.tensors import Weights, check_delta_layout, compute_delta
+
+logger = logging.getLogger("layerfair.flower")
+
+_EVALUATION_TIMEOUT_SECONDS = 3600.0
+
+
+class _FairRounds:
+    """The aggregator, and the clients' evaluations of its latest version."""
+
+    def __init__(self, weights: Weights, aggregator_options: Mapping[str, Any] | None) -> None:
+        self.aggregator = FairAggregator(weights, **(aggregator_options or {}))
+        self.tensor_names = list(weights)
+        self.evaluations: dict[str, Evaluation] = {}
+
+    def aggregate(
+        self, server_round: int, results: Iterable[tuple[str, Weights | list[Any]]]
+    ) -> tuple[Weights | None, dict[str, int]]:
+        """Return the next weights, or None if no result is usable, and the round's metrics."""
+        base = self.aggregator.weights
+        updates, rejections = [], {}
+        for client_id, trained in results:
+            try:
+                updates.append(self._create_update(client_id, trained, base))
+            except InvalidUpdateError as error:
+                rejections[client_id] = str(error)
+        weights = None
+        if updates:
+            evaluations = {k: v for k, v in self.evaluations.items() if v.accuracy is not None}
+            result = self.aggregator.aggregate(updates, evaluations)
+            weights = {name: result.weights[name] for name in self.tensor_names}
+            rejections |= result.rejections
+            self.evaluations = {}
+        for client_id, reason in rejections.items():
+            logger.warning("round %d: rejected client %s: %s", server_round, client_id, reason)
+        return weights, {"rejected_count": len(rejections)}
+
+    def _create_update(
+        self, client_id: str, trained: Weights | list[Any], base: Weights
+    ) -> MemberUpdate:
+        if isinstance(trained, list):
+            trained = name_arrays(trained, self.tensor_names)
+        check_delta_layout(self.aggregator.schema, {n: a.shape for n, a in trained.items()})
+        evaluation = self.evaluations.get(client_id)
+        if evaluation is None:
+            raise InvalidUpdateError("the client returned no evaluation of the weights it trained")
+        delta = {name: compute_delta(name, trained[name], array) for name, array in base.items()}
+        return MemberUpdate(client_id, delta, evaluation.loss, evaluation.sample_count)
+
+
+class FairStrategy(FedAvg):
+    """Replaces `flwr.server.strategy.FedAvg`, whose keyword arguments it also accepts.
+
+    `aggregator_options` are keyword arguments of FairAggregator.
+    """
+
+    def __init__(
+        self,
+        *,
+        tensor_names: Sequence[str] | None = None,
+        accuracy_key: str | None = None,
+        aggregator_options: Mapping[str, Any] | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        self._tensor_names = tensor_names
+        self._accuracy_key = accuracy_key
+        self._aggregator_options = aggregator_options
+        self._rounds: _FairRounds
+
+    def __repr__(self) -> str:
+        return "FairStrategy()"
+
+    def configure_fit(
+        self, server_round: int, parameters: Parameters, client_manager: ClientManager
+    ) -> list[tuple[ClientProxy, FitIns]]:
+        if server_round == 1:
+            arrays = parameters_to_ndarrays(parameters)
+            weights = name_arrays(arrays, self._tensor_names or generate_tensor_names(arrays))
+            self._rounds = _FairRounds(weights, self._aggregator_options)
+        instructions = super().configure_fit(server_round, parameters, client_manager)
+        create_config = self.on_evaluate_config_fn
+        request = EvaluateIns(parameters, create_config(server_round) if create_config else {})
+        requests = [(c, request) for c, _ in instructions if c.cid not in self._rounds.evaluations]
+        results, _ = evaluate_clients(requests, None, _EVALUATION_TIMEOUT_SECONDS, server_round)
+        self._record_evaluations(results)
+        return instructions
+
+    def aggregate_fit(
+        self,
+        server_round: int,
+        results: list[tuple[ClientProxy, FitRes]],
+        failures: list[tuple[ClientProxy, FitRes] | BaseException],
+    ) -> tuple[Parameters | None, dict[str, Scalar]]:
+        if not results or (failures and not self.accept_failures):
+            return None, {}
+        weights, counts = self._rounds.aggregate(
+            server_round, ((c.cid, parameters_to_ndarrays(r.parameters)) for c, r in results)
+        )
+        metrics: dict[str, Scalar] = dict(counts)
+        if self.fit_metrics_aggregation_fn:
+            metrics |= self.fit_metrics_aggregation_fn(
+                [(result.num_examples, result.metrics) for _, result in results]
+            )
+        return ndarrays_to_parameters(list(weights.values())) if weights else None, metrics
+
+    def aggregate_evaluate(
+        self,
+        server_round: int,
+        results: list[tuple[ClientProxy, EvaluateRes]],
+        failures: list[tuple[ClientProxy, EvaluateRes] | BaseException],
+    ) -> tuple[float | None, dict[str, Scalar]]:
+        self._record_evaluations(results)
+        return super().aggregate_evaluate(server_round, results, failures)
+
+    def _record_evaluations(self, results: list[tuple[ClientProxy, EvaluateRes]]) -> None:
+        for client, result in results:
+            accuracy = find_metric(result.metrics, self._accuracy_key, ACCURACY_KEYS)
+            evaluation = Evaluation(result.loss, accuracy, result.num_examples)
+            self._rounds.evaluations[client.cid] = evaluation
+
+
+class FairMessageStrategy(MessageFedAvg):
+    """Replaces `flwr.serverapp.strategy.FedAvg`, whose keyword arguments it also accepts."""
+
+    def __init__(
+        self,
+        *,
+        loss_key: str | None = None,
+        accuracy_key: str | None = None,
+        aggregator_options: Mapping[str, Any] | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        self._loss_key = loss_key
+        self._accuracy_key = accuracy_key
+        self._aggregator_options = aggregator_options
+        self._evaluate_config: dict[str, Any] = {}
+        self._record_keys: list[str] = []
+        self._rounds: _FairRounds
+
+    def start(self, *arguments: Any, **options: Any) -> Result:
+        bound = inspect.signature(super().start).bind(*arguments, **options)
+        self._evaluate_config = dict(bound.arguments.get("evaluate_config") or {})
+        return super().start(*arguments, **options)
+
+    def configure_train(
+        self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
+    ) -> Iterable[Message]:
+        if server_round == 1:
+            weights = _convert_to_weights([arrays])
+            self._record_keys = list(weights)
+            # A record made from a list of arrays has their indexes as its keys.
+            if all(key.isdecimal() for key in weights):
+                arrays_in_order = list(weights.values())
+                weights = name_arrays(arrays_in_order, generate_tensor_names(arrays_in_order))
+            self._rounds = _FairRounds(weights, self._aggregator_options)
+        messages = list(super().configure_train(server_round, arrays, config, grid))
+        evaluate_config = ConfigRecord({**self._evaluate_config, "server-round": server_round})
+        content = RecordDict({self.arrayrecord_key: arrays, self.configrecord_key: evaluate_config})
+        requests = [
+            Message(content, node_id, MessageType.EVALUATE)
+            for node_id in (message.metadata.dst_node_id for message in messages)
+            if str(node_id) not in self._rounds.evaluations
+        ]
+        if requests:
+            replies = grid.send_and_receive(requests, timeout=_EVALUATION_TIMEOUT_SECONDS)
+            self._record_evaluations(replies)
+        return messages
+
+    def aggregate_train(
+        self, server_round: int, replies: Iterable[Message]
+    ) -> tuple[ArrayRecord | None, MetricRecord | None]:
+        contents = {str(r.metadata.src_node_id): r.content for r in replies if not r.has_error()}
+        weights, counts = self._rounds.aggregate(
+            server_round, ((node_id, self._read_weights(c)) for node_id, c in contents.items())
+        )
+        if weights is None:
+            return None, MetricRecord(dict(counts))
+        metrics = self.train_metrics_aggr_fn(list(contents.values()), self.weighted_by_key)
+        metrics.update(counts)
+        arrays = zip(self._record_keys, map(Array, weights.values()), strict=True)
+        return ArrayRecord(dict(arrays)), metrics
+
+    def _read_weights(self, content: RecordDict) -> Weights:
+        name_by_key = dict(zip(self._record_keys, self._rounds.tensor_names, strict=True))
+        weights = _convert_to_weights(content.array_records.values())
+        return {name_by_key.get(key, key): array for key, array in weights.items()}
+
+    def aggregate_evaluate(
+        self, server_round: int, replies: Iterable[Message]
+    ) -> MetricRecord | None:
+        replies = list(replies)
+        self._record_evaluations(replies)
+        return super().aggregate_evaluate(server_round, replies)
+
+    def _record_evaluations(self, replies: Iterable[Message]) -> None:
+        for reply in replies:
+            if not reply.has_error():
+                records = reply.content.metric_records.values()
+                metrics = {key: value for record in records for key, value in record.items()}
+                self._rounds.evaluations[str(reply.metadata.src_node_id)] = Evaluation(
+                    find_metric(metrics, self._loss_key, LOSS_KEYS),
+                    find_metric(metrics, self._accuracy_key, ACCURACY_KEYS),
+                    find_metric(metrics, self.weighted_by_key, ()),
+                )
+
+
+def _convert_to_weights(records: Iterable[ArrayRecord]) -> Weights:
+    return {name: array.numpy() for record in records for name, array in record.items()}
