@@ -16,6 +16,7 @@ from pydantic import (
     ConfigDict,
     Field,
     ValidationError,
+    field_validator,
     model_validator,
 )
 
@@ -61,6 +62,13 @@ def format_url(host: str, port: int) -> str:
 
 class Settings(BaseModel):
     model_config = ConfigDict(frozen=True, extra="forbid", allow_inf_nan=False)
+
+    @field_validator("*", mode="before")
+    @classmethod
+    def _refuse_boolean(cls, value: Any) -> Any:
+        if isinstance(value, bool):  # pydantic would read it as 0 or 1.
+            raise ValueError("no setting is a boolean")
+        return value
 
 
 class RoundSettings(Settings):

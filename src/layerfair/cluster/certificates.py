@@ -1,10 +1,14 @@
 """The deployment's certificate authority and the server certificates that it signs."""
 
+import asyncio
 import ipaddress
+import logging
 import secrets
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import NoReturn
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -17,6 +21,10 @@ from layerfair.errors import ConfigurationError
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 SERVER_VALIDITY_DAYS = 825  # The longest that macOS and iOS accept from a private CA.
 CLOCK_SKEW_ALLOWANCE = timedelta(days=7)
+EXPIRY_WARNING_PERIOD = timedelta(days=60)
+EXPIRY_CHECK_INTERVAL_SECONDS = 6 * 3600
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -118,3 +126,16 @@ def issue_identity(authority: Authority, host: str) -> bytes:
 
 def read_expiry_time(identity_path: Path) -> datetime:
     return x509.load_pem_x509_certificate(identity_path.read_bytes()).not_valid_after_utc
+
+
+async def warn_before_expiry(identity_path: Path) -> NoReturn:
+    while True:
+        with suppress(OSError, ValueError):  # The file is being replaced.
+            expiry_time = read_expiry_time(identity_path)
+            if expiry_time - datetime.now(UTC) < EXPIRY_WARNING_PERIOD:
+                logger.warning(
+                    "%s expires on %s; run `layerfair cluster renew-certificates`",
+                    identity_path,
+                    expiry_time.date(),
+                )
+        await asyncio.sleep(EXPIRY_CHECK_INTERVAL_SECONDS)

@@ -46,7 +46,7 @@ def _render_settings(values: Mapping[str, Any]) -> str:
     return "\n".join(blocks)
 
 
-def describe_address(address: ServerAddress) -> dict[str, Any]:
+def _describe_address(address: ServerAddress) -> dict[str, Any]:
     """Return the shortest `[[servers]]` entry that loads as `address`."""
     required = address.model_dump(include={"name", "host", "base_port"})
     defaults = ServerAddress.model_validate(required).model_dump()
@@ -55,7 +55,7 @@ def describe_address(address: ServerAddress) -> dict[str, Any]:
 
 def render_config(settings: ConfigFile) -> str:
     values = settings.model_dump(mode="json")
-    servers = tomlkit.dumps({"servers": [describe_address(item) for item in settings.servers]})
+    servers = tomlkit.dumps({"servers": [_describe_address(item) for item in settings.servers]})
     sections = [
         "# Configuration of one layerfair server. Restart the server after changing it.\n"
         f"format_version = {settings.format_version}\n",

@@ -40,6 +40,7 @@ async def _check_against_quorum(
     # After the barrier, a quorum without this server holds every committed write. A rollback
     # too recent for any peer's record can then no longer lose one.
     await etcd_cluster.commit_barrier(store)
+    await etcd_cluster.publish_address(store, config.address)
     state = await etcd_cluster.read_cluster_state(store)
     peers.learn_addresses(state.addresses)
     committed = state.positions.get(record.server_name, Position())

@@ -14,7 +14,9 @@ MAX_MEMBER_COUNT = 100_000
 
 # In order of preference, compared without case, spaces or punctuation.
 _ID_HEADERS = ("memberid", "memberids", "id", "member", "members", "membername", "name")
-_DELIMITERS = ",;\t|"
+_LAST_ROW = "end of file"
+_SUMMARY_LABELS = ("total", "totals", "subtotal", "grandtotal")
+_DELIMITERS = "\0,;\t|"  # The first reads whole lines, and wins if the header has one column.
 
 Rows = list[tuple[int, list[str]]]
 """Each non-blank row with its line number."""
@@ -62,7 +64,17 @@ def _find_id_column(text: str, column: str | None) -> tuple[int, int, Rows]:
 
 
 def _parse_member_ids(text: str, column: str | None) -> list[str]:
-    column_count, column_index, rows = _find_id_column(text, column)
+    # The reader accepts an unclosed quote by joining all later rows, the added one included.
+    column_count, column_index, rows = _find_id_column(f"{text}\n{_LAST_ROW}", column)
+    if not rows or rows.pop()[1] != [_LAST_ROW]:
+        raise ConfigurationError(f"a quote after line {rows[-1][0] if rows else 1} is not closed")
+    cells = [row[0] for _, row in rows]
+    is_table = len(cells) > 1 and any(all(item in cell for cell in cells) for item in _DELIMITERS)
+    if column_count == 1 and column is None and is_table:  # A title was taken for the header.
+        raise ConfigurationError(
+            f"rows such as {cells[0][:100]!r} seem to have more columns than the header; "
+            "name the column of IDs with --id-column"
+        )
     line_numbers: dict[str, int] = {}
     for line_number, row in rows:
         try:
@@ -72,6 +84,10 @@ def _parse_member_ids(text: str, column: str | None) -> list[str]:
                     "quote a cell that contains the delimiter"
                 )
             cell = row[column_index] if column_index < len(row) else ""
+            if "\n" in cell or "\r" in cell:
+                raise ConfigurationError(f"ID {cell[:100]!r} contains a line break")
+            if _normalize_header(cell) in _SUMMARY_LABELS:
+                raise ConfigurationError(f"{cell!r} looks like a summary row; delete that row")
             member_id = validate_member_id(" ".join(cell.split()))
         except ConfigurationError as error:
             raise ConfigurationError(f"line {line_number}: {error}") from None

@@ -1,5 +1,6 @@
 """Start-up checks of a server directory. They change nothing."""
 
+import os
 from datetime import UTC, datetime
 
 from layerfair.cluster.certificates import read_expiry_time
@@ -14,6 +15,11 @@ def check_server_directory(config: ServerConfig) -> None:
     for path in (config.initial_model_path, config.schema_path, config.bootstrap_path):
         if not path.is_file():
             raise ConfigurationError(f"{path} is missing; copy the whole server directory")
+    if config.bootstrap_marker_path.exists() and not os.access(config.directory, os.W_OK):
+        raise ConfigurationError(
+            f"{config.directory} must be writable for the first start, "
+            f"which deletes {config.bootstrap_marker_path.name}"
+        )
     create_api_context(config)
     if (expiry_time := read_expiry_time(config.identity_path)) < datetime.now(UTC):
         raise ConfigurationError(

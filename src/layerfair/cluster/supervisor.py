@@ -9,6 +9,7 @@ import time
 from typing import NoReturn
 
 from layerfair.cluster import disk, etcd_cluster
+from layerfair.cluster.certificates import warn_before_expiry
 from layerfair.cluster.disk import DiskRecord, Position
 from layerfair.cluster.disk_check import find_disk_fault
 from layerfair.cluster.etcd_process import find_etcd, get_peer_listen_port, has_raft_log, run_etcd
@@ -172,15 +173,16 @@ async def supervise_metadata(config: ServerConfig) -> NoReturn:
     """
     if len(config.servers) == 1:
         prepare_database(config)
-        while True:
-            await asyncio.Event().wait()
+        await warn_before_expiry(config.identity_path)
     find_etcd(config.etcd_executable)
     _check_etcd_ports(config)
     peers = Peers(config)
+    expiry_task = asyncio.create_task(warn_before_expiry(config.identity_path))
     try:
         peers.learn_addresses(())
         supervisor = _Supervisor(config, peers)
         async with serve_report(config, supervisor.get_report):
             await supervisor.run()
     finally:
+        expiry_task.cancel()
         await peers.close()

@@ -1,0 +1,59 @@
+"""`layerfair cluster replace` and `layerfair cluster renew-certificates`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+DeploymentDirectory = Annotated[
+    Path, typer.Option("--directory", help="The directory that `layerfair init` wrote.")
+]
+
+
+def replace_server(
+    name: Annotated[str, typer.Argument(help="The server to replace, such as server-3.")],
+    host: Annotated[
+        str | None,
+        typer.Option(metavar="HOST[:PORT]", help="The new address.", show_default="unchanged"),
+    ] = None,
+    directory: DeploymentDirectory = Path("deployment"),
+) -> None:
+    """Prepare a server directory for a new machine, and retire the old machine for good."""
+    from layerfair.cluster.maintenance import replace_machine
+    from layerfair.cluster.provisioning import Deployment
+
+    config = replace_machine(Deployment(directory), name, host)
+    typer.echo(
+        f"Copy {config.directory} to {config.address.host} "
+        "and run `layerfair server DIRECTORY` there."
+    )
+    if len(config.servers) < 3:
+        typer.echo(
+            "With fewer than three servers, no majority remains to recover from: "
+            "restore a backup, or for a single server copy its data directory too."
+        )
+    else:
+        typer.echo(
+            "It rejoins and rebuilds its data by itself. "
+            "The other servers learn its address without a restart."
+        )
+
+
+def renew_certificates(
+    names: Annotated[
+        list[str] | None, typer.Argument(help="The servers to renew.", show_default="all")
+    ] = None,
+    directory: DeploymentDirectory = Path("deployment"),
+) -> None:
+    """Issue new server certificates. No restart is needed, and kits stay valid."""
+    from layerfair.cluster.certificates import read_expiry_time
+    from layerfair.cluster.maintenance import renew_identities
+    from layerfair.cluster.provisioning import Deployment
+
+    configs = renew_identities(Deployment(directory), names or ())
+    typer.echo("Copy each file into the server directory on its host. It is used within seconds.")
+    for config in configs:
+        expiry_time = read_expiry_time(config.identity_path)
+        typer.echo(
+            f"  {config.identity_path}  ->  {config.address.host}  (until {expiry_time:%Y-%m-%d})"
+        )

@@ -1,0 +1,117 @@
+"""Clusters of real supervisors and etcd members, without the rest of the server."""
+
+import asyncio
+import shutil
+import sys
+import time
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from support.cluster import start_cluster
+
+from layerfair.cluster import etcd_cluster, open_metadata_store
+from layerfair.cluster.disk import DiskRecord
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Transaction
+
+TIMEOUT_SECONDS = 120
+
+
+@asynccontextmanager
+async def connect(server):
+    store = open_metadata_store(server.config)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def retry_until(get_result, timeout=TIMEOUT_SECONDS):
+    """Return the first truthy result of `await get_result()`, ignoring UnavailableError."""
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        with suppress(UnavailableError):
+            if result := await get_result():
+                return result
+        await asyncio.sleep(0.05)
+    raise TimeoutError(f"{get_result} did not succeed in {timeout} s")
+
+
+async def write_value(server, value, key="version"):
+    async with connect(server) as store:
+        await retry_until(lambda: store.commit(Transaction(puts={key: value})))
+
+
+async def read_value(server, key="version"):
+    async with connect(server) as store:
+        entry = (await retry_until(lambda: store.read(key))).get(key)
+    return entry and entry.value
+
+
+async def read_membership(server):
+    async with connect(server) as store:
+        return await retry_until(lambda: etcd_cluster.read_membership(store))
+
+
+async def read_member_id(server, through=None):
+    membership = await read_membership(through or server)
+    return membership.find_member(server.config.address.etcd_peer_url).member_id
+
+
+def read_record(server):
+    return DiskRecord.model_validate_json(
+        (server.config.metadata_directory / "record.json").read_bytes()
+    )
+
+
+async def wait_until_recorded(server, observers):
+    """Wait until every observer has stored a position of `server` later than its current one."""
+    await read_value(server)
+    name, position = server.config.address.name, read_record(server).position
+
+    async def is_recorded():
+        records = [read_record(observer) for observer in observers]
+        return all(record.observed_positions.get(name, (0, 0)) > position for record in records)
+
+    await retry_until(is_recorded)
+
+
+def copy_disk(server):
+    """Return a crash-consistent copy of a running server's data directory."""
+    copy_directory = server.data_directory.with_name("data-copy")
+    server.pause()
+    time.sleep(0.2)  # Signals are delivered asynchronously.
+    shutil.copytree(server.data_directory, copy_directory)
+    server.resume()
+    return copy_directory
+
+
+def restore_disk(server, copy_directory):
+    server.wipe()
+    shutil.copytree(copy_directory, server.data_directory, dirs_exist_ok=True)
+
+
+def use_metadata_server(server):
+    script_path = Path(__file__).with_name("metadata_server.py")
+    server.command = [sys.executable, "-P", str(script_path), str(server.config.directory)]
+
+
+def create_metadata_cluster(directory, server_count):
+    cluster = start_cluster(directory, server_count=server_count, member_count=0)
+    for server in cluster.servers:
+        use_metadata_server(server)
+    return cluster
+
+
+async def start_servers(servers):
+    for server in servers:
+        server.start()
+    for server in servers:
+        await read_value(server)
+
+
+def destroy_cluster(cluster):
+    for server in cluster.servers:
+        server.wipe()  # Each etcd member preallocates 128 MB.
+        shutil.rmtree(server.data_directory.with_name("data-copy"), ignore_errors=True)
+    cluster.close()
