@@ -19,17 +19,24 @@ from layerfair.aggregation import (
     RoundInputs,
     RoundOutcome,
     RoundPlan,
-    Row,
     UpdateSummary,
 )
 from layerfair.aggregation.settings import Strategy
 from layerfair.aggregator.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
 from layerfair.aggregator.inputs import MemberUpdate, summarize_evaluations, summarize_update
-from layerfair.aggregator.row_store import MapFunction, RowStore, get_core_count, open_thread_pool
+from layerfair.aggregator.rows import (
+    DeltaView,
+    RowData,
+    Vector,
+    compute_direction,
+    compute_grams,
+    copy_row,
+)
+from layerfair.aggregator.threads import MapFunction, get_core_count, open_thread_pool
 from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.evaluation import Evaluation
-from layerfair.tensors import ModelSchema, Weights, apply_step, build_schema
-from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE, check_delta_values, flatten_delta
+from layerfair.tensors import Weights, apply_step, build_schema
+from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE, check_delta_values
 
 Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 _Update = TypeVar("_Update", MemberUpdate, UpdateSummary)
@@ -60,12 +67,12 @@ class AggregationResult:
 
 
 class FairAggregator:
-    """Turns each round's updates into the next model. It copies its inputs and its results.
+    """Turns each round's updates into the next model. It never modifies its inputs.
 
     `layers` maps a layer name to glob patterns of tensor names, and `buffers` lists patterns of
     non-trainable tensors; see `build_schema`. The last `retained_version_count` versions can be
-    restored (default: 144, or as many as fit in 512 MiB). Memory holds one float32 copy of every
-    live and stored update. An instance is not thread-safe.
+    restored (default: 144, or as many as fit in 512 MiB). Memory holds one float32 copy of each
+    member's last update. An instance is not thread-safe.
     """
 
     def __init__(
@@ -80,8 +87,13 @@ class FairAggregator:
         max_staleness: int = 6,
         retained_version_count: int | None = None,
         thread_count: int | None = None,
+        # False keeps references to the deltas as history, which saves their size in memory and
+        # the time to allocate it (journal/in-process-aggregator.md). Copying is the default
+        # because a caller that reuses its arrays would corrupt the history. Pass False when the
+        # deltas are never modified after `aggregate`.
+        copy_updates: bool = True,
     ) -> None:
-        self._set_schema(build_schema(initial_weights, layers, buffers, tied_names))
+        self.schema = build_schema(initial_weights, layers, buffers, tied_names)
         self.settings = settings or AggregationSettings()
         if strategy is not None:
             self.settings = replace(self.settings, strategy=strategy)
@@ -96,8 +108,9 @@ class FairAggregator:
         self._thread_count = _validate_count("thread_count", thread_count, 1)
         self.state = AggregatorState()
         self._versions = {0: _copy_weights(initial_weights)}
-        # The slot of each stored update, and of the previous direction under the key None.
-        self._slots: dict[str | None, int] = {}
+        self._copy_updates = copy_updates
+        # Each member's stored update, and the previous direction under the key None.
+        self._stored_rows: dict[str | None, RowData] = {}
 
     @property
     def version(self) -> int:
@@ -123,16 +136,11 @@ class FairAggregator:
         """
         update_list = list(updates)
 
-        def write_delta(index: int, row: NDArray[np.float32]) -> None:
-            delta = update_list[index].delta
-            if not isinstance(delta, Mapping):
-                raise InvalidUpdateError(
-                    f"delta must map tensor names to arrays, received {type(delta).__name__}"
-                )
-            flatten_delta(self.schema, delta, out=row)
+        def read_delta(index: int) -> RowData:
+            return DeltaView(self.schema, update_list[index].delta)
 
         return self._run_round(
-            update_list, write_delta, evaluations, restore_version, removed_member_ids
+            update_list, read_delta, evaluations, restore_version, removed_member_ids
         )
 
     def aggregate_matrix(
@@ -152,13 +160,14 @@ class FairAggregator:
             )
         is_valid = np.maximum(deltas.max(axis=1), -deltas.min(axis=1)) <= MAX_DELTA_MAGNITUDE
 
-        def write_delta(index: int, row: NDArray[np.float32]) -> None:
-            row[:] = deltas[index]
+        def read_delta(index: int) -> RowData:
+            row: Vector = deltas[index]
             if not is_valid[index]:
                 for tensor in self.schema.tensors:
                     check_delta_values(tensor.name, row[tensor.start : tensor.stop])
+            return row
 
-        return self._run_round(updates, write_delta, evaluations, None, ())
+        return self._run_round(updates, read_delta, evaluations, None, ())
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the settings, retained versions, optimizer state and history to one file."""
@@ -167,7 +176,8 @@ class FairAggregator:
             for version, weights in self._versions.items()
             for name, array in weights.items()
         }
-        arrays |= {_get_row_key(key): self._store.matrix[slot] for key, slot in self._slots.items()}
+        columns = slice(0, self.schema.coordinate_count)
+        arrays |= {_get_row_key(key): row[columns] for key, row in self._stored_rows.items()}
         header = CheckpointHeader(
             self.schema,
             self.settings,
@@ -195,29 +205,20 @@ class FairAggregator:
             retained_version_count=header.retained_version_count,
             thread_count=thread_count,
         )
-        aggregator._set_schema(header.schema)
-        aggregator.state, aggregator._versions = header.state, versions
+        aggregator.schema, aggregator.state = header.schema, header.state
+        aggregator._versions = versions
         keys = [*header.state.stored_member_ids, *[None] * header.state.has_direction]
-        for key, slot in zip(keys, aggregator._store.allocate_slots(len(keys), set()), strict=True):
-            aggregator._store.matrix[slot] = arrays[_get_row_key(key)]
-            aggregator._slots[key] = slot
+        aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
         return aggregator
-
-    def _set_schema(self, schema: ModelSchema) -> None:
-        self.schema = schema
-        self._shapes = [LayerShape(item.name, item.size, item.is_buffer) for item in schema.layers]
-        segments = schema.list_segments(0, schema.coordinate_count)
-        self._store = RowStore(segments, len(schema.layers), schema.coordinate_count)
 
     def _run_round(
         self,
         updates: Sequence[_Update],
-        write_delta: Callable[[int, NDArray[np.float32]], None],
+        read_delta: Callable[[int], RowData],
         evaluations: Evaluations | None,
         restore_version: int | None,
         removed_member_ids: Iterable[str],
     ) -> AggregationResult:
-        """Only free slots are written before the last statements, so an error changes nothing."""
         if restore_version is not None and restore_version not in self._versions:
             raise ValueError(
                 f"restore_version={restore_version!r} is not retained; versions "
@@ -226,40 +227,24 @@ class FairAggregator:
         if isinstance(removed_member_ids, str):
             removed_member_ids = [removed_member_ids]
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
-        slots = self._store.allocate_slots(len(updates) + 1, set(self._slots.values()))
-
-        def admit_update(index: int) -> UpdateSummary | str:
-            try:
-                summary = summarize_update(updates[index], self.version, self._max_staleness)
-                write_delta(index, self._store.matrix[slots[index]])
-            except InvalidUpdateError as error:
-                return str(error)
-            return summary
-
         with open_thread_pool(self._thread_count) as map_tasks:
-            summaries, live_slots, rejections = {}, {}, {}
-            for index, admitted in enumerate(map_tasks(admit_update, range(len(updates)))):
-                member_id = updates[index].member_id
-                if isinstance(admitted, str):
-                    rejections[member_id] = admitted
-                    continue
-                if member_id in summaries:
-                    rejections[member_id] = "superseded by a later update of the same member"
-                summaries[member_id], live_slots[member_id] = admitted, slots[index]
+            summaries, live_rows, rejections = self._admit_updates(updates, read_delta, map_tasks)
             inputs = RoundInputs(
-                tuple(summaries.values()),
+                summaries,
                 evaluation_summaries,
                 None if restore_version is None else int(restore_version),
                 tuple(removed_member_ids),
             )
             plan = aggregation.plan_round(self.settings, self.state, inputs)
-            row_slots = [self._get_slot(row, live_slots) for row in plan.rows]
-            outcome, direction = self._solve_round(plan, row_slots, map_tasks)
+            rows = [
+                (live_rows if row.kind == "live" else self._stored_rows)[row.member_id]
+                for row in plan.rows
+            ]
+            outcome, direction = self._solve_round(plan, rows, map_tasks)
+            weights = self._apply_direction(plan, outcome, direction)
+            self._store_history(plan, outcome.state, live_rows, map_tasks)
 
-        weights = self._apply_direction(plan, outcome, direction)
-        self._store.matrix[slots[-1]] = direction
-        stored_slots = self._slots | {u.member_id: live_slots[u.member_id] for u in plan.updates}
-        self._slots = {key: stored_slots[key] for key in outcome.state.history} | {None: slots[-1]}
+        self._stored_rows[None] = direction
         self.state = outcome.state
         first_retained = min(self.version - self._retained_count + 1, self.state.last_good_version)
         self._versions = {v: old for v, old in self._versions.items() if v >= first_retained}
@@ -276,28 +261,65 @@ class FairAggregator:
             restore_reason=plan.restore_reason,
         )
 
-    def _get_slot(self, row: Row, live_slots: Mapping[Any, int]) -> int:
-        return (live_slots if row.kind == "live" else self._slots)[row.member_id]
+    def _admit_updates(
+        self,
+        updates: Sequence[_Update],
+        read_delta: Callable[[int], RowData],
+        map_tasks: MapFunction,
+    ) -> tuple[tuple[UpdateSummary, ...], dict[str | None, RowData], dict[str, str]]:
+        """Return the valid updates' summaries and rows, and the reasons for the others."""
+
+        def validate_update(index: int) -> tuple[UpdateSummary, RowData] | str:
+            try:
+                summary = summarize_update(updates[index], self.version, self._max_staleness)
+                return summary, read_delta(index)
+            except InvalidUpdateError as error:
+                return str(error)
+
+        summaries, rows, rejections = {}, {}, {}
+        results = map_tasks(validate_update, range(len(updates)))
+        for update, result in zip(updates, results, strict=True):
+            if isinstance(result, str):
+                rejections[str(update.member_id)] = result
+                continue
+            if update.member_id in summaries:
+                rejections[update.member_id] = "superseded by a later update of the same member"
+            summaries[update.member_id], rows[result[0].member_id] = result
+        return tuple(summaries.values()), rows, rejections
+
+    def _store_history(
+        self,
+        plan: RoundPlan,
+        state: AggregatorState,
+        live_rows: Mapping[str | None, RowData],
+        map_tasks: MapFunction,
+    ) -> None:
+        new_ids = [update.member_id for update in plan.updates if update.member_id in state.history]
+        new_rows: Iterable[RowData] = [live_rows[member_id] for member_id in new_ids]
+        if self._copy_updates:
+            new_rows = map_tasks(copy_row, new_rows, map(self._stored_rows.get, new_ids))
+        rows = self._stored_rows | dict(zip(new_ids, new_rows, strict=True))
+        self._stored_rows = {member_id: rows[member_id] for member_id in state.history}
 
     def _solve_round(
-        self, plan: RoundPlan, row_slots: Sequence[int], map_tasks: MapFunction
-    ) -> tuple[RoundOutcome, NDArray[np.float32]]:
-        shapes = self._shapes
-        grams = self._store.compute_grams(row_slots, map_tasks)
+        self, plan: RoundPlan, rows: Sequence[RowData], map_tasks: MapFunction
+    ) -> tuple[RoundOutcome, Vector]:
+        shapes = [LayerShape(item.name, item.size, item.is_buffer) for item in self.schema.layers]
+        grams = compute_grams(self.schema, rows, map_tasks)
         assessment = aggregation.assess_round(plan, aggregation.summarize_layers(shapes, grams))
 
         def solve_partition(indices: range) -> list[aggregation.LayerSolution]:
             part = slice(indices.start, indices.stop)
             return aggregation.solve_layers(plan, assessment, shapes[part], grams[part])
 
-        partitions = aggregation.partition_layers(shapes, len(row_slots))
+        partitions = aggregation.partition_layers(shapes, len(rows))
         solutions = [item for part in map_tasks(solve_partition, partitions) for item in part]
         coefficients = [solution.coefficients for solution in solutions]
-        direction = self._store.compute_direction(row_slots, coefficients, map_tasks)
+        direction = compute_direction(self.schema, rows, coefficients, map_tasks)
         return aggregation.finish_round(plan, assessment, solutions), direction
 
     def _apply_direction(
-        self, plan: RoundPlan, outcome: RoundOutcome, direction: NDArray[np.float32]
+        self, plan: RoundPlan, outcome: RoundOutcome, direction: Vector
     ) -> Weights:
         weights = {}
         for name, base in self._versions[plan.base_version].items():
