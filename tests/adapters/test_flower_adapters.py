@@ -1,0 +1,186 @@
+import importlib
+import os
+import socket
+import threading
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster, wait_until
+
+from layerfair import Client, Evaluation, FairAggregator, InvalidUpdateError, MemberUpdate
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
+from layerfair.errors import InvalidModelError
+
+os.environ["FLWR_TELEMETRY_ENABLED"] = "0"  # Flower reads it on import.
+flwr = pytest.importorskip("flwr")
+adapter = pytest.importorskip("layerfair.flower")
+conversion = pytest.importorskip("layerfair.flower.conversion")
+
+
+def create_arrays():
+    """Twelve arrays of equal shape: their order follows neither from shapes nor from sorting."""
+    return [np.full((2, 3), index, np.float32) for index in range(12)]
+
+
+class QuadraticClient(flwr.client.NumPyClient):
+    """Minimizes the distance to the initial arrays plus `offset`, in place."""
+
+    def __init__(self, offset):
+        self.targets = [array + np.float32(offset) for array in create_arrays()]
+        self.losses = []
+
+    def get_parameters(self, config):
+        return create_arrays()
+
+    def fit(self, parameters, config):
+        for array, target in zip(parameters, self.targets, strict=True):
+            array += 0.05 * (target - array)
+        return parameters, 10, {}
+
+    def evaluate(self, parameters, config):
+        self.losses.append(float(np.mean((np.array(parameters) - self.targets) ** 2)))
+        return self.losses[-1], 10, {"accuracy": 1 / (1 + self.losses[-1])}
+
+
+OFFSETS = [[1, 0, 0], [-0.2, 2, 0], [0, -0.1, 0.5]]
+
+
+def aggregate_directly(round_count):
+    names = conversion.generate_tensor_names(create_arrays())
+    aggregator = FairAggregator(dict(zip(names, create_arrays(), strict=True)))
+    for _ in range(round_count):
+        base, updates, evaluations = aggregator.weights, [], {}
+        for index, client in enumerate(map(QuadraticClient, OFFSETS)):
+            loss, count, metrics = client.evaluate([base[name] for name in names], {})
+            trained = client.fit([base[name].copy() for name in names], {})[0]
+            delta = {name: array - base[name] for name, array in zip(names, trained, strict=True)}
+            updates.append(MemberUpdate(str(index), delta, loss, count))
+            evaluations[str(index)] = Evaluation(loss, metrics["accuracy"], count)
+        aggregator.aggregate(updates, evaluations)
+    return [aggregator.weights[name] for name in names]
+
+
+def test_a_numpy_client_joins_unchanged(tmp_path):
+    client = QuadraticClient(1)
+    adapter.save_initial_model(client.get_parameters({}), tmp_path / "model")
+    rounds = RoundSettings(round_seconds=0.2)
+    with LocalCluster.create(tmp_path, tmp_path / "model", 1, ["a"], rounds=rounds) as cluster:
+        adapter.run_member(cluster.member_kits["a"], client, round_count=3)
+        with Client(cluster.member_kits["a"]) as member:
+            report = wait_until(lambda: member.get_report(3))
+    assert client.losses[0] == 1
+    assert client.losses[3] < 0.9
+    assert report["members"]["a"]["accuracy"] == pytest.approx(1 / (1 + client.losses[3]))
+
+
+def test_named_tensors_need_an_order_and_evaluations_need_an_accuracy(tmp_path):
+    names = [f"{letter}.weight" for letter in "lkjihgfedcba"]
+    client = QuadraticClient(1)
+    with start_cluster(tmp_path, dict(zip(names, create_arrays(), strict=True))) as cluster:
+        kit_directory = cluster.member_kits["member-001"]
+        with pytest.raises(InvalidModelError, match="tensor_names"):
+            adapter.run_member(kit_directory, client, once=True)
+        with pytest.raises(InvalidUpdateError, match=r"\['accuracy'\].*'auc'"):
+            adapter.run_member(kit_directory, client, tensor_names=names, accuracy_key="auc")
+    assert client.losses == [1]
+
+
+def test_the_order_is_taken_from_the_pytorch_module_of_the_client(tmp_path):
+    torch = pytest.importorskip("torch")
+    client = QuadraticClient(1)
+    client.net = torch.nn.Sequential(*[torch.nn.Linear(3, 2, bias=False) for _ in range(12)])
+    weights = dict(zip(client.net.state_dict(), create_arrays(), strict=True))
+    with start_cluster(tmp_path, weights) as cluster:
+        adapter.run_member(cluster.member_kits["member-001"], client, once=True)
+    assert client.losses == [1]
+
+
+@pytest.mark.parametrize("counter", [[np.array(0)], []], ids=["pytorch", "keras"])
+def test_positional_batch_norm_statistics_are_buffers(counter):
+    vectors = [np.full(4, value, np.float32) for value in (0, 1, 0, 0, 1)]
+    arrays = [np.ones((4, 4), np.float32), *vectors, *counter, np.ones((4, 2), np.float32)]
+    names = conversion.generate_tensor_names(arrays)
+    layers = FairAggregator(dict(zip(names, arrays, strict=True))).schema.layers
+    assert [(layer.size, layer.is_buffer) for layer in layers[:3]] == [
+        (28, False),
+        (8, False),
+        (8, True),
+    ]
+
+
+def test_the_strategy_equals_the_aggregator_on_a_flower_server():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    versions = []
+    strategy = adapter.FairStrategy(
+        min_fit_clients=3,
+        min_available_clients=3,
+        fraction_evaluate=0.5,
+        evaluate_fn=lambda server_round, arrays, config: versions.append(arrays),
+    )
+
+    def start_clients(client_manager):
+        """Flower calls this once it listens; its clients do not retry a refused connection."""
+        for offset in OFFSETS:
+            client = QuadraticClient(offset).to_client()
+            options = {"client": client, "server_address": address, "insecure": True}
+            threading.Thread(target=flwr.client.start_client, kwargs=options, daemon=True).start()
+
+    strategy.initialize_parameters = start_clients
+    config = flwr.server.ServerConfig(num_rounds=3)
+    flwr.server.start_server(server_address=address, config=config, strategy=strategy)
+    np.testing.assert_allclose(versions[3], aggregate_directly(3), atol=1e-4)
+
+
+class InProcessGrid:
+    """Delivers messages to real ClientApps, without Flower's simulation engine and Ray."""
+
+    def __init__(self, clients):
+        self.apps = {node_id: create_client_app(c) for node_id, c in enumerate(clients, start=10)}
+
+    def get_node_ids(self):
+        return list(self.apps)
+
+    def send_and_receive(self, messages, *, timeout=None):
+        context = flwr.app.Context(1, 1, {}, flwr.app.RecordDict(), {})
+        return [self.apps[message.metadata.dst_node_id](message, context) for message in messages]
+
+
+def create_client_app(client):
+    app, records = flwr.clientapp.ClientApp(), flwr.app
+
+    @app.train()
+    def train(message, context):
+        arrays, count, _ = client.fit(message.content["arrays"].to_numpy_ndarrays(), {})
+        metrics = records.MetricRecord({"num-examples": count})
+        content = records.RecordDict({"arrays": records.ArrayRecord(arrays), "metrics": metrics})
+        return records.Message(content, reply_to=message)
+
+    @app.evaluate()
+    def evaluate(message, context):
+        assert message.content["config"]["batch-size"] == 8
+        loss, count, metrics = client.evaluate(message.content["arrays"].to_numpy_ndarrays(), {})
+        values = {"eval_loss": loss, "eval_acc": metrics["accuracy"], "num-examples": count}
+        content = records.RecordDict({"metrics": records.MetricRecord(values)})
+        return records.Message(content, reply_to=message)
+
+    return app
+
+
+def test_the_message_strategy_equals_the_aggregator_and_rejects_a_bad_client():
+    # Flower's runtime sets these in a ServerApp process.
+    identity = importlib.import_module("flwr.supercore.task_identity").TaskIdentity
+    identity.run_id = identity.node_id = identity.task_id = 1
+    bad_client = QuadraticClient(0)
+    bad_client.fit = lambda arrays, config: ([array * np.nan for array in arrays], 10, {})
+    grid = InProcessGrid([*map(QuadraticClient, OFFSETS), bad_client])
+    bad_client.evaluate = lambda arrays, config: (float("nan"), 10, {"accuracy": 0.5})
+    result = adapter.FairMessageStrategy().start(
+        grid,
+        flwr.app.ArrayRecord(create_arrays()),
+        num_rounds=3,
+        evaluate_config=flwr.app.ConfigRecord({"batch-size": 8}),
+    )
+    assert result.train_metrics_clientapp[3]["rejected_count"] == 1
+    np.testing.assert_allclose(result.arrays.to_numpy_ndarrays(), aggregate_directly(3), atol=1e-4)

@@ -1,0 +1,58 @@
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.members import list_committed_updates
+
+from layerfair import Client
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+def test_the_pytorch_fraud_example_learns_to_detect_fraud(tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    command = [sys.executable, EXAMPLES_DIRECTORY / "pytorch_fraud.py"]
+    model_path = tmp_path / "initial.safetensors"
+    subprocess.run([*command, "save-model", model_path], check=True)
+    rounds = RoundSettings(round_seconds=0.2, min_updates=2)
+    with LocalCluster.create(tmp_path, model_path, 1, ["a", "b"], rounds=rounds) as cluster:
+        processes = [
+            subprocess.Popen([*command, "train", kit_directory, "--rounds", "8"])
+            for kit_directory in cluster.member_kits.values()
+        ]
+        try:
+            assert [process.wait(timeout=300) for process in processes] == [0, 0]
+        finally:
+            for process in processes:
+                process.kill()
+        with Client(cluster.member_kits["a"]) as client:
+            report = wait_until(lambda: client.get_report(8))
+    assert report["coverage"] == 1
+    assert min(member["balanced_accuracy"] for member in report["members"].values()) > 0.7
+
+
+def test_the_curl_member_trains_and_does_not_repeat_an_update(tmp_path):
+    weights = {"linear.weight": np.zeros(5, np.float32), "linear.bias": np.zeros(1, np.float32)}
+    with start_cluster(tmp_path, weights, member_count=2, min_updates=2) as cluster:
+
+        def run_member(member_id, *training_command):
+            command = [EXAMPLES_DIRECTORY / "curl/member.sh", cluster.member_kits[member_id]]
+            return json.loads(subprocess.check_output([*command, *training_command]))
+
+        training_command = [sys.executable, EXAMPLES_DIRECTORY / "curl/train.py"]
+        receipt = run_member("member-001", *training_command)
+        assert (receipt["state"], receipt["round_number"]) == ("pending", 1)
+        assert run_member("member-001", "false") == receipt
+        run_member("member-002", *training_command)
+        with Client(cluster.member_kits["member-001"]) as client:
+            client.fetch_model(after_version=0, timeout=60)
+            assert run_member("member-001", *training_command)["round_number"] == 2
+            assert list_committed_updates(client, 1) == [receipt["update_id"]]
+            assert client.get_report(1)["members"]["member-001"]["accuracy"] > 0.85
