@@ -25,13 +25,13 @@ def compute_checksums(workload: Workload, weights: Weights) -> NDArray[np.float6
     return checksums
 
 
-def locate_chunk(workload: Workload, chunk_index: int) -> str:
-    starts = [
-        f"{name}[{start}:{min(size, start + CHUNK_SIZE)}]"
+def list_chunks(workload: Workload) -> list[tuple[str, int]]:
+    """Return the description and the layer size of each chunk."""
+    return [
+        (f"{name}[{start}:{min(size, start + CHUNK_SIZE)}]", size)
         for name, size in zip(workload.tensor_names, workload.sizes, strict=True)
         for start in range(0, size, CHUNK_SIZE)
     ]
-    return starts[chunk_index]
 
 
 def encode_checksums(checksums: NDArray[np.float64]) -> str:

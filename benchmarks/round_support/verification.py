@@ -5,6 +5,7 @@ import multiprocessing
 import os
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import groupby
 from pathlib import Path
 from typing import Any
@@ -17,15 +18,17 @@ from threadpoolctl import threadpool_limits
 
 from layerfair import aggregation
 from layerfair.tensors import Weights
-from round_support.checksums import compute_checksums, decode_checksums, locate_chunk
+from round_support.checksums import compute_checksums, decode_checksums, list_chunks
 from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
-from round_support.workload import Block, Update, Workload
+from round_support.workload import BLOCK_SIZE, Block, Update, Workload
 
 _BLOCKS_PER_TASK = 16
 _FLOAT32_EPSILON = 2.0**-23
 # The servers multiply in float32, and the solver amplifies the error of their Gram matrices.
 _STEP_TOLERANCE = 1e-4
+# A layer with fewer parameters than members has a singular Gram matrix, which amplifies it more.
+_SMALL_LAYER_STEP_TOLERANCE = 1e-2
 _MIN_COSINE = -1e-6
 
 
@@ -36,8 +39,13 @@ class _Rows:
     sources: list[Update | list[NDArray[np.float64]]]
     direction: list[NDArray[np.float64]]
 
+    @cached_property
+    def _buffer(self) -> NDArray[np.float64]:
+        return np.empty((len(self.sources), BLOCK_SIZE))
+
     def build_matrix(self, block: Block) -> NDArray[np.float64]:
-        matrix = np.empty((len(self.sources), block.stop - block.start))
+        """The result is valid until the next call."""
+        matrix = self._buffer[:, : block.stop - block.start]
         values = np.empty(matrix.shape[1], np.float32)
         for source, row in zip(self.sources, matrix, strict=True):
             if isinstance(source, Update):
@@ -174,14 +182,17 @@ def _compare_checksums(
     workload: Workload, version: int, base: NDArray, published: NDArray, step: NDArray
 ) -> float:
     """Return the published step's largest error in any chunk, relative to the tolerance."""
+    descriptions, layer_sizes = zip(*list_chunks(workload), strict=True)
+    is_small = np.array(layer_sizes) < workload.member_count
+    step_tolerances = np.where(is_small, _SMALL_LAYER_STEP_TOLERANCE, _STEP_TOLERANCE)
     errors = np.abs(published[:, 0] - base[:, 0] - step[:, 0])
     # Independent rounding errors sum to a standard deviation below 0.3 * epsilon * norm.
-    tolerances = 3 * _FLOAT32_EPSILON * (base[:, 1] + step[:, 1]) + _STEP_TOLERANCE * step[:, 1]
+    tolerances = 3 * _FLOAT32_EPSILON * (base[:, 1] + step[:, 1]) + step_tolerances * step[:, 1]
     ratios = np.nan_to_num(errors / tolerances, nan=np.inf)
     if ratios[worst := ratios.argmax()] > 1:
         raise BenchmarkError(
             f"version {version} differs from the float64 reference in {(ratios > 1).sum()} of "
-            f"{len(ratios)} chunks; the checksum of {locate_chunk(workload, worst)} has error "
+            f"{len(ratios)} chunks; the checksum of {descriptions[worst]} has error "
             f"{errors[worst]:.3g}, tolerance {tolerances[worst]:.3g}"
         )
     return float(ratios[worst])

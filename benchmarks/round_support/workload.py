@@ -16,9 +16,9 @@ BLOCK_SIZE = 16384
 _POOL_SIZE = 2**20
 _WEIGHT_SCALE = 0.02
 _UPDATE_SCALE = 1e-3
-# Group 0 is the majority. Every other group's signal opposes it.
+# Group 0 is the majority. The others oppose it enough that the solver has active constraints.
 _GROUP_PROBABILITIES = (0.7, 0.1, 0.1, 0.1)
-_MINORITY_CORRELATION = -0.5
+_OPPOSITION = 0.8
 _SIGNAL_SCALE = 0.6
 # Independent random streams.
 _POOLS, _LAYOUT, _WEIGHTS, _MEMBERS, _UPDATES, _EVALUATIONS, _ARRIVALS = range(7)
@@ -110,7 +110,7 @@ class Workload:
         """Row 0 is noise; row g + 1 is the signal of group g."""
         shape = (1 + len(_GROUP_PROBABILITIES), _POOL_SIZE + BLOCK_SIZE)
         pools = self._create_generator(_POOLS).standard_normal(shape, np.float32)
-        pools[2:] += _MINORITY_CORRELATION * pools[1]
+        pools[2:] -= _OPPOSITION * pools[1]
         pools[1:] *= _SIGNAL_SCALE
         return pools
 
