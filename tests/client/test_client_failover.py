@@ -56,7 +56,7 @@ def test_a_download_continues_on_another_server(cluster, tmp_path):
 
         def kill_server(progress):
             positions.append(progress.transferred_bytes)
-            if len(positions) == 4:
+            if positions[-1] > 1_000_000 and server.is_running():
                 server.kill()
 
         client.on_progress = kill_server

@@ -13,7 +13,13 @@ from typing import Any, Literal, Self
 
 from layerfair.client.call import Call
 from layerfair.client.download import Download, Model, PartialDownload
-from layerfair.client.errors import ApiError, RequestTimeoutError, UpdateRefusedError
+from layerfair.client.errors import (
+    ApiError,
+    AuthenticationError,
+    RequestTimeoutError,
+    UnauthorizedUpdateError,
+    UpdateRefusedError,
+)
 from layerfair.client.progress import ProgressCallback
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
@@ -68,6 +74,8 @@ def _translate_refusals() -> Iterator[None]:
     """Raise InvalidUpdateError for the refusals that are not specific to updates."""
     try:
         yield
+    except AuthenticationError as error:
+        raise UnauthorizedUpdateError(str(error), error.status, error.code) from None
     except ApiError as error:
         if type(error) is not ApiError:
             raise

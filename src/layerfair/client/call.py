@@ -9,6 +9,7 @@ from contextlib import contextmanager
 
 from layerfair.client.connection import Buffer, Connection
 from layerfair.client.errors import (
+    RateLimitedError,
     RetryableError,
     ServerFailedError,
     parse_problem,
@@ -34,7 +35,7 @@ class Call:
         self.credential = credential
         self._deadline = math.inf if timeout is None else time.monotonic() + timeout
         self.url = pool.get_preferred_url()
-        self.progress_at = time.monotonic()
+        self._failing_since: float | None = None
         self.errors: dict[str, RetryableError] = {}
         self._failure_counts: Counter[str] = Counter()
         self._positions: Counter[str] = Counter()
@@ -54,13 +55,23 @@ class Call:
         """Record a transfer's byte position. Bytes that are transferred again are not progress."""
         if position > self._positions[self.url]:
             self._positions[self.url] = position
-            self._failure_counts[self.url] = 0
-            self.progress_at = time.monotonic()
-            self.errors.clear()
+            self.record_progress()
+
+    def record_progress(self) -> None:
+        self._failure_counts[self.url] = 0
+        self._failing_since = None
+        self.errors.clear()
+
+    def get_failing_seconds(self) -> float:
+        """Return the time since the first failure that no progress has followed."""
+        return 0.0 if self._failing_since is None else time.monotonic() - self._failing_since
 
     def record_failure(self, error: RetryableError) -> None:
         logger.debug("request to %s failed: %s", self.url, error)
         self.errors[self.url] = error
+        self._failing_since = self._failing_since or time.monotonic()
+        if isinstance(error, RateLimitedError):
+            return
         is_server_failure = isinstance(error, ServerFailedError)
         self._failure_counts[self.url] += (
             _CONNECTION_FAILURES_PER_SERVER if is_server_failure else 1
@@ -70,10 +81,9 @@ class Call:
         return "".join(f"; {url}: {error}" for url, error in sorted(self.errors.items()))
 
     def warn_if_stalled(self) -> None:
-        now = time.monotonic()
-        if now - max(self.progress_at, self._warned_at) > _WARNING_INTERVAL_SECONDS:
+        now, seconds = time.monotonic(), self.get_failing_seconds()
+        if min(seconds, now - self._warned_at) > _WARNING_INTERVAL_SECONDS:
             self._warned_at = now
-            seconds = now - self.progress_at
             logger.warning("still retrying after %.0f s%s", seconds, self.describe_errors())
 
     def rank_urls(self) -> list[str]:

@@ -21,7 +21,7 @@ from layerfair.client.errors import PersistentFailureError, RetryableError
 from layerfair.errors import ConfigurationError
 
 Buffer = bytes | memoryview
-# Receives the monotonic time of the last transferred byte, and raises to abort the request.
+# Called before each wait with the monotonic time of the last transferred byte. Raises to abort.
 StallCallback = Callable[[float], None]
 
 _POLL_MILLISECONDS = 200
@@ -44,6 +44,13 @@ def _poll_socket(tls_socket: ssl.SSLSocket, events: int, milliseconds: int) -> b
     return bool(poller.poll(milliseconds))
 
 
+class _ShortReader(io.BufferedReader):
+    """Returns the bytes that have arrived, which a failure would otherwise discard."""
+
+    def readinto(self, buffer: Any) -> int:
+        return self.readinto1(buffer)
+
+
 class _Stream(io.RawIOBase):
     """The part of the socket interface that http.client uses. Closing it keeps the socket open."""
 
@@ -54,8 +61,8 @@ class _Stream(io.RawIOBase):
         self._first_byte: bytes | None = None
 
     def _wait(self, events: int) -> None:
-        if not _poll_socket(self._socket, events, _POLL_MILLISECONDS):
-            self._on_stall(self._active_at)
+        self._on_stall(self._active_at)
+        _poll_socket(self._socket, events, _POLL_MILLISECONDS)
 
     def has_response(self) -> bool:
         """Return whether a response, or the end of the connection, has arrived."""
@@ -81,17 +88,27 @@ class _Stream(io.RawIOBase):
         if self._first_byte:
             buffer[:1], self._first_byte = self._first_byte, None
             return 1
-        while True:
+        count = 0
+        while count < len(buffer):
             try:
-                count = self._socket.recv_into(buffer)
+                received_count = self._socket.recv_into(buffer[count:])
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                if count:
+                    break
                 self._wait(select.POLLIN)
-            else:
-                self._active_at = time.monotonic()
-                return count
+                continue
+            except OSError:
+                if count:
+                    break  # The next call fails, after these bytes are delivered.
+                raise
+            if not received_count:
+                break
+            count += received_count
+        self._active_at = time.monotonic()
+        return count
 
     def makefile(self, mode: str) -> io.BufferedReader:
-        return io.BufferedReader(self)
+        return _ShortReader(self)
 
     def readable(self) -> bool:
         return True

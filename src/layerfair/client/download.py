@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -85,8 +84,7 @@ class Download:
             if partial is None:
                 if not self.should_wait:
                     return None
-                call.progress_at = time.monotonic()
-                call.errors.clear()
+                call.record_progress()
                 continue
             self.partial = None
             if partial.hasher.hexdigest() != partial.digest:

@@ -32,6 +32,10 @@ class UpdateRefusedError(ApiError, InvalidUpdateError):
     """A server refused an update or an evaluation."""
 
 
+class UnauthorizedUpdateError(AuthenticationError, InvalidUpdateError):
+    """An update or an evaluation was refused because of the credential."""
+
+
 class StaleUpdateError(UpdateRefusedError):
     """The base version is more than `max_staleness` versions old."""
 

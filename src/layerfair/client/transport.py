@@ -4,7 +4,6 @@ import json
 import math
 import random
 import ssl
-import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from os import PathLike
@@ -101,22 +100,21 @@ class Transport:
         """Wait until a server is ready, and make it the call's server."""
 
         def sleep(seconds: float) -> None:
-            if time.monotonic() - call.progress_at > retry_timeout:
+            if call.get_failing_seconds() > retry_timeout:
                 raise DeadlineExceededError
             call.sleep(seconds)
 
         jitter = random.SystemRandom().uniform(1, 1.5)
+        is_first_failure = call.url not in call.errors
+        call.record_failure(error)
         if isinstance(error, RateLimitedError):
-            call.errors[call.url] = error
             sleep(error.retry_after * jitter)
             return
         self.failure_count += 1
         self.pool.mark_failed(call.url)
-        is_first_failure = call.url not in call.errors
-        call.record_failure(error)
         while True:
             # The delay is proportional to the outage so far, so a short outage is not prolonged.
-            backoff = min(0.05 + (time.monotonic() - call.progress_at) / 10, _MAX_BACKOFF_SECONDS)
+            backoff = min(0.05 + call.get_failing_seconds() / 10, _MAX_BACKOFF_SECONDS)
             sleep(0 if is_first_failure else backoff * jitter)
             is_first_failure = False
             call.warn_if_stalled()

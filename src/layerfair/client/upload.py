@@ -97,7 +97,7 @@ class Upload:
         self._file = file
         self._on_progress = on_progress
         self._upload_id = secrets.token_hex(16)
-        self._attempted_urls: set[str] = set()
+        self._confirmed_offsets: dict[str, int] = {}
         self._headers = {
             "Content-Type": "application/octet-stream",
             "Layerfair-Base-Version": str(base_version),
@@ -107,7 +107,7 @@ class Upload:
 
     def attempt(self, call: Call) -> dict[str, Any]:
         """Send the bytes that the call's server lacks, and return the receipt."""
-        is_first_attempt = not self._attempted_urls
+        is_first_attempt = not self._confirmed_offsets
         try:
             return self._send(call)
         except RetryableError:
@@ -117,10 +117,14 @@ class Upload:
 
     def _send(self, call: Call) -> dict[str, Any]:
         offset = 0
-        if call.url in self._attempted_urls:
+        if call.url in self._confirmed_offsets:
             with call.open_response("GET", f"/v1/uploads/{self._upload_id}") as connection:
                 offset = json.loads(connection.read_body())["offset"]
-        self._attempted_urls.add(call.url)
+            # Socket buffers accept megabytes that never arrive, so the sent position can stop
+            # growing while the server's still does.
+            if offset > self._confirmed_offsets[call.url]:
+                call.record_progress()
+        self._confirmed_offsets[call.url] = max(offset, self._confirmed_offsets.get(call.url, 0))
         headers = self._headers | {"Content-Length": str(self._file.header.file_size - offset)}
         if offset:
             headers["Layerfair-Upload-Offset"] = str(offset)
