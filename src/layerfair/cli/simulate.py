@@ -56,7 +56,7 @@ def simulate(
     from rich.console import Console
     from rich.progress import Progress
 
-    from layerfair.aggregator.row_store import get_core_count
+    from layerfair.aggregator.threads import get_core_count
     from layerfair.simulation.comparison import compare_strategies
     from layerfair.simulation.scenarios import SCENARIOS, get_scenario
 
