@@ -73,7 +73,7 @@ class _Stream(io.RawIOBase):
 
     def sendall(self, data: Buffer) -> bool:
         """Send `data`. Return False if a response arrives before all of it is sent."""
-        remaining = memoryview(data)
+        remaining, self._active_at = memoryview(data), time.monotonic()
         while remaining:
             try:
                 remaining = remaining[self._socket.send(remaining) :]
@@ -88,7 +88,7 @@ class _Stream(io.RawIOBase):
         if self._first_byte:
             buffer[:1], self._first_byte = self._first_byte, None
             return 1
-        count = 0
+        count, self._active_at = 0, time.monotonic()
         while count < len(buffer):
             try:
                 received_count = self._socket.recv_into(buffer[count:])
@@ -104,7 +104,6 @@ class _Stream(io.RawIOBase):
             if not received_count:
                 break
             count += received_count
-        self._active_at = time.monotonic()
         return count
 
     def makefile(self, mode: str) -> io.BufferedReader:
