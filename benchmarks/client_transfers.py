@@ -48,7 +48,7 @@ def measure_transfers(arguments):
     rounds = RoundSettings(round_seconds=0.1)
     with (
         start_cluster(arguments.megabytes, arguments.servers or 1, rounds) as cluster,
-        Client(cluster.member_kits["member"]) as client,
+        Client(cluster.member_kits["member"], upload_dtype=arguments.upload_dtype) as client,
     ):
         for version in range(arguments.repeats):
             while client.get_status()["published_version"] < version:
@@ -90,6 +90,7 @@ def main():
     parser.add_argument("--megabytes", type=float, default=100)
     parser.add_argument("--servers", type=int)
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--upload-dtype", choices=["float32", "bfloat16"], default="float32")
     arguments = parser.parse_args()
     {"transfers": measure_transfers, "failover": measure_failover}[arguments.measurement](arguments)
 

@@ -30,6 +30,9 @@ from layerfair.client.upload import DeltaFile, Upload
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.evaluation import Evaluation, validate_evaluation
 
+UploadDtype = Literal["float32", "bfloat16"]
+
+_CODE_BY_UPLOAD_DTYPE = {"float32": "F32", "bfloat16": "BF16"}
 _MAX_UPDATE_ID_LENGTH = 128
 _URL_REFRESH_SECONDS = 600.0
 _URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
@@ -97,7 +100,17 @@ class Client:
         on_progress: ProgressCallback | None = None,
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         state_directory: str | PathLike[str] | None = None,
+        # "bfloat16" halves the upload. It is off because it rounds each change to 8 significant
+        # bits and saves nothing on a fast link; turn it on when the uplink limits participation.
+        # See journal/client-bfloat16.md.
+        upload_dtype: UploadDtype = "float32",
     ) -> None:
+        if upload_dtype not in _CODE_BY_UPLOAD_DTYPE:
+            raise ValueError(
+                f"upload_dtype must be 'float32' or 'bfloat16', received {upload_dtype!r}"
+            )
+        self._dtype_code = _CODE_BY_UPLOAD_DTYPE[upload_dtype]
+        self._residuals: Mapping[str, Any] = {}
         self.transport = Transport(
             kit_directory, retry_timeout=retry_timeout, state_directory=state_directory
         )
@@ -173,15 +186,23 @@ class Client:
                 f"update_id must be 1 to {_MAX_UPDATE_ID_LENGTH} printable characters, other than "
                 f"'.' and '..', received {update_id!r:.200}"
             )
-        file = DeltaFile(trained_weights, model.published_weights)
+        file = DeltaFile(
+            trained_weights,
+            model.published_weights,
+            dtype_code=self._dtype_code,
+            residuals=self._residuals,
+        )
         upload = Upload(update_id, model.version, encoded_evaluation, file, self.on_progress)
         try:
             with _translate_refusals():
                 description = f"submit_update({update_id=})"
-                return _parse_receipt(self.transport.execute(description, upload.attempt, timeout))
+                document = self.transport.execute(description, upload.attempt, timeout)
         except RequestTimeoutError as error:
             error.update_id = update_id
             raise
+        if self._dtype_code != "F32":
+            self._residuals = file.compute_residuals()
+        return _parse_receipt(document)
 
     def get_receipt(self, update_id: str, timeout: float | None = None) -> Receipt | None:
         """Return the update's current receipt, or None if it was never admitted."""

@@ -13,7 +13,7 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Protocol, TypedDict, Unpack
 
-from layerfair.client.api import Client, Receipt
+from layerfair.client.api import Client, Receipt, UploadDtype
 from layerfair.client.download import Model
 from layerfair.client.errors import EvaluationWindowClosedError, UpdateRefusedError
 from layerfair.client.outbox import load_update, save_update
@@ -43,6 +43,7 @@ class MemberOptions(TypedDict, total=False):
     """Contribute to the latest version unless already done, and never wait for a version."""
     show_progress: bool
     state_directory: str | PathLike[str] | None
+    upload_dtype: UploadDtype
 
 
 def iterate_versions(
@@ -62,6 +63,7 @@ def iterate_versions(
         on_progress=reporter.print_progress,
         retry_timeout=DEFAULT_RETRY_TIMEOUT_SECONDS if once else math.inf,
         state_directory=options.get("state_directory"),
+        upload_dtype=options.get("upload_dtype", "float32"),
     )
     with client, ExitStack() as stack:
         lock_path = client.transport.state_directory / "member.lock"

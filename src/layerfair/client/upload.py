@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.client.call import Call
@@ -20,13 +21,12 @@ from layerfair.tensors.header import encode_header
 # A block stays in the CPU cache between subtraction, validation and encryption.
 _BLOCK_VALUES = 64 * 1024
 _MIN_SEND_BYTES = 64 * 1024
-_FLOAT32_BYTES = 4
 # A busy server stops reading an upload until older ones have finished.
 _STALL_TIMEOUT_SECONDS = 120.0
 
 
 class DeltaFile:
-    """The float32 safetensors file of `trained - base`, which is never held in memory.
+    """The safetensors file of `trained - base`, which is never held in memory.
 
     Every block is validated before it is yielded, so a file with a bad value is never complete.
     """
@@ -36,6 +36,8 @@ class DeltaFile:
         trained: Mapping[str, Any],
         base: Mapping[str, NDArray[Any]],
         metadata: dict[str, str] | None = None,
+        dtype_code: str = "F32",
+        residuals: Mapping[str, NDArray[Any]] | None = None,
     ) -> None:
         if not isinstance(trained, Mapping):
             raise InvalidUpdateError(
@@ -43,11 +45,14 @@ class DeltaFile:
             )
         self._trained = {name: convert_to_array(name, value) for name, value in trained.items()}
         self._base = base
+        self._residuals = residuals or {}
         check_delta_layout(
             {name: array.shape for name, array in base.items()},
             {name: array.shape for name, array in self._trained.items()},
         )
-        self.header = encode_header(((name, "F32", a.shape) for name, a in base.items()), metadata)
+        self.header = encode_header(
+            ((name, dtype_code, a.shape) for name, a in base.items()), metadata
+        )
 
     def iterate_blocks(self, offset: int = 0) -> Iterator[Buffer]:
         """Yield the file from byte `offset`, with small tensors joined into one block."""
@@ -68,13 +73,25 @@ class DeltaFile:
             if location.stop <= offset:
                 continue
             trained, base = self._trained[name].reshape(-1), self._base[name].reshape(-1)
-            first_index, skipped_bytes = divmod(max(0, offset - location.start), _FLOAT32_BYTES)
+            first_index, skipped_bytes = divmod(
+                max(0, offset - location.start), location.dtype.itemsize
+            )
             for start in range(first_index, base.size, _BLOCK_VALUES):
                 block = slice(start, start + _BLOCK_VALUES)
-                yield compute_delta(name, trained[block], base[block]).data.cast("B")[
-                    skipped_bytes:
-                ]
+                delta = compute_delta(name, trained[block], base[block])
+                if name in self._residuals:
+                    delta += self._residuals[name].reshape(-1)[block]
+                yield delta.astype(location.dtype, copy=False).view(np.uint8).data[skipped_bytes:]
                 skipped_bytes = 0
+
+    def compute_residuals(self) -> dict[str, NDArray[Any]]:
+        """Return the rounding errors of this file, to be added to the next update."""
+        residuals = {}
+        for name, location in self.header.locations.items():
+            delta = compute_delta(name, self._trained[name], self._base[name])
+            delta += self._residuals.get(name, 0)
+            residuals[name] = delta - delta.astype(location.dtype).astype(np.float32)
+        return residuals
 
     def validate(self) -> None:
         for _ in self._iterate_pieces(0):
