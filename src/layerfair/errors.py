@@ -19,3 +19,11 @@ class ConfigurationError(LayerfairError, ValueError):
 
 class UnavailableError(LayerfairError):
     """Too few servers responded. The outcome of a write is unknown, and a retry is safe."""
+
+
+class RequestError(LayerfairError):
+    """The server refuses a request. `code` is one of the HTTP API's stable error codes."""
+
+    def __init__(self, code: str, detail: str) -> None:
+        super().__init__(detail)
+        self.code = code

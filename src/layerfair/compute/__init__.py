@@ -1,0 +1,1 @@
+"""Sharded Gram matrices, solves and weighted sums, computed in worker processes."""

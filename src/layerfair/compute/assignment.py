@@ -1,0 +1,57 @@
+"""Which server computes each chunk of coordinates."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+
+from layerfair.storage.layout import Layout, get_layout
+from layerfair.tensors import ModelSchema
+
+COORDINATE_BYTES = 4
+
+
+@dataclass(frozen=True)
+class ChunkShare:
+    home: tuple[int, ...]
+    substitute: tuple[int, ...]
+    """Chunks whose home server is not an owner."""
+
+
+def get_vector_layout(schema: ModelSchema, server_count: int) -> Layout:
+    """Return the layout that all updates and directions share."""
+    return get_layout(schema.coordinate_count * COORDINATE_BYTES, server_count)
+
+
+def get_coordinate_range(layout: Layout, chunk_index: int) -> tuple[int, int]:
+    start = chunk_index * layout.chunk_size
+    return start // COORDINATE_BYTES, min(
+        layout.size, start + layout.chunk_size
+    ) // COORDINATE_BYTES
+
+
+@lru_cache(maxsize=4)
+def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, ChunkShare]:
+    """One owner takes all of a stripe's absent chunks, so that the stripe is decoded once."""
+    home: dict[int, list[int]] = {index: [] for index in owner_indexes}
+    substitute: dict[int, list[int]] = {index: [] for index in owner_indexes}
+    owner_by_stripe: dict[int, int] = {}
+    for chunk_index in range(layout.chunk_count):
+        if (home_index := chunk_index % layout.server_count) in home:
+            home[home_index].append(chunk_index)
+        else:
+            next_owner = owner_indexes[len(owner_by_stripe) % len(owner_indexes)]
+            owner = owner_by_stripe.setdefault(chunk_index // layout.data_count, next_owner)
+            substitute[owner].append(chunk_index)
+    return {index: ChunkShare(tuple(home[index]), tuple(substitute[index])) for index in home}
+
+
+def split_chunks(layout: Layout, chunks: Sequence[int], task_count: int) -> list[list[int]]:
+    """Split into at most `task_count` runs of similar length that never divide a stripe."""
+    runs: list[list[int]] = [[] for _ in range(task_count)]
+    run_index, stripe_index = 0, None
+    for position, chunk_index in enumerate(chunks):
+        if chunk_index // layout.data_count != stripe_index:
+            run_index = position * task_count // len(chunks)
+            stripe_index = chunk_index // layout.data_count
+        runs[run_index].append(chunk_index)
+    return [run for run in runs if run]

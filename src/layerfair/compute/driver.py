@@ -1,0 +1,148 @@
+"""The coordinator's side of a round's computation: run each stage on all available servers."""
+
+import asyncio
+import random
+import time
+import uuid
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+import safetensors.numpy
+
+from layerfair.aggregation import (
+    LayerSolution,
+    RoundOutcome,
+    RoundPlan,
+    assess_round,
+    finish_round,
+)
+from layerfair.compute import messages
+from layerfair.errors import UnavailableError
+from layerfair.peers import HedgeTimeoutError, PeerClient, gather_with_hedge
+from layerfair.serialization import decode_json, encode_json
+from layerfair.storage.layout import ObjectReference
+from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.placement import is_durable, plan_placement
+
+_MIN_HEDGE_SECONDS = 15.0
+_STAGE_TIMEOUT_SECONDS = 3600.0
+_RELEASE_TIMEOUT_SECONDS = 5.0
+_pending_releases: set[object] = set()
+
+
+class StageError(UnavailableError):
+    def __init__(self, path: str, errors: dict[int, Exception]) -> None:
+        super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
+        self.server_indexes = set(errors)
+        self.is_timeout = any(isinstance(error, HedgeTimeoutError) for error in errors.values())
+
+
+@dataclass
+class RoundJob:
+    """One attempt, on the servers that were available when it was created."""
+
+    control: PeerClient
+    server_indexes: tuple[int, ...]
+    owner_indexes: tuple[int, ...]
+    job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
+    timings: dict[str, float] = field(default_factory=dict)
+
+    async def precompute_grams(self, row_ids: Sequence[str]) -> None:
+        request = messages.GramRequest(
+            None, tuple(row_ids), self.server_indexes, self.owner_indexes
+        )
+        await self._run_stage(messages.GRAM_PATH, request)
+
+    async def solve(
+        self, plan: RoundPlan, row_ids: Sequence[str]
+    ) -> tuple[RoundOutcome, list[LayerSolution]]:
+        await self._run_stage(
+            messages.GRAM_PATH,
+            messages.GramRequest(
+                self.job_id, tuple(row_ids), self.server_indexes, self.owner_indexes
+            ),
+        )
+        responses = await self._run_stage(messages.REDUCE_PATH, messages.JobRequest(self.job_id))
+        started_at = time.monotonic()
+        summary = sum(safetensors.numpy.load(response).get("summary", 0) for response in responses)
+        assessment = await asyncio.to_thread(assess_round, plan, np.asarray(summary))
+        self.timings["assess"] = time.monotonic() - started_at
+        solution_by_layer: dict[int, LayerSolution] = {}
+        request = messages.SolveRequest(self.job_id, plan, assessment)
+        for response in await self._run_stage(messages.SOLVE_PATH, request):
+            solution_by_layer |= decode_json(dict[int, LayerSolution], response)
+        solutions = [solution_by_layer[index] for index in range(len(solution_by_layer))]
+        return finish_round(plan, assessment, solutions), solutions
+
+    async def store_model(
+        self,
+        base: StoredModel,
+        outcome: RoundOutcome,
+        solutions: Sequence[LayerSolution],
+        model: ObjectReference,
+        direction: ObjectReference,
+    ) -> str:
+        """Return the next model's digest once it and its direction are durable."""
+        coefficients = tuple(solution.coefficients for solution in solutions)
+        await self._run_stage(
+            messages.COMBINE_PATH, messages.CombineRequest(self.job_id, coefficients)
+        )
+        server_count = self.control.table.server_count
+        placement = plan_placement(
+            self.server_indexes, server_count, {}, random.randrange(server_count)
+        )
+        request = messages.AssembleRequest(
+            self.job_id, base, outcome.steps, model, direction, placement
+        )
+        digests = set(await self._run_stage(messages.ASSEMBLE_PATH, request))
+        if len(digests) != 1:
+            raise UnavailableError(f"the servers assembled different models: {digests}")
+        if not is_durable(placement, server_count):
+            raise UnavailableError(f"placement {placement} of {model.object_id} is not durable")
+        return digests.pop().decode()
+
+    def release(self) -> None:
+        """Free the job's memory and files in the background. A missed server does so later."""
+        body = encode_json(messages.JobRequest(self.job_id))
+        calls = (
+            self.control.request(index, messages.RELEASE_PATH, body, None, _RELEASE_TIMEOUT_SECONDS)
+            for index in self.server_indexes
+        )
+        releases = asyncio.gather(*calls, return_exceptions=True)
+        _pending_releases.add(releases)
+        releases.add_done_callback(_pending_releases.discard)
+
+    async def _run_stage(self, path: str, request: object) -> list[bytes]:
+        """Return the responses in server order, which keeps sums over them reproducible."""
+        started_at, body, table = time.monotonic(), encode_json(request), self.control.table
+        responses, errors = await gather_with_hedge(
+            table,
+            {
+                index: self.control.request(index, path, body, None, _STAGE_TIMEOUT_SECONDS)
+                for index in self.server_indexes
+            },
+            required_count=table.majority_count,
+            min_hedge_seconds=_MIN_HEDGE_SECONDS,
+            stop_on_error=True,
+        )
+        if errors:
+            raise StageError(path, errors)
+        self.timings[path.rpartition("/")[2]] = time.monotonic() - started_at
+        return [responses[index] for index in self.server_indexes]
+
+
+def create_job(control: PeerClient, excluded: frozenset[int] = frozenset()) -> RoundJob:
+    """Use every server that is up, without those in `excluded` if a majority remains."""
+    table = control.table
+    servers = [index for index in table.list_up() if index not in excluded]
+    if len(servers) < table.majority_count:
+        servers = table.list_up()
+    if len(servers) < table.majority_count:
+        raise UnavailableError(
+            f"{len(servers)} server(s) are up, {table.majority_count} are required"
+        )
+    owners = [index for index in servers if table.get_health(index).is_complete]
+    if len(owners) < table.majority_count:
+        owners = servers
+    return RoundJob(control, tuple(servers), tuple(owners))

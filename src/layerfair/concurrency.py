@@ -1,0 +1,75 @@
+"""Small asyncio building blocks."""
+
+import asyncio
+import heapq
+import itertools
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager
+from typing import NoReturn, TypeVar
+
+from layerfair.errors import UnavailableError
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:
+    """Like asyncio.gather, but the first failure cancels the rest."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float) -> NoReturn:
+    """Run `step` again `interval` seconds after each return or failure."""
+    last_message = None
+    while True:
+        try:
+            await step()
+            last_message = None
+        except (UnavailableError, OSError) as error:
+            if str(error) != last_message:
+                logger.warning("%s will be retried: %s", step.__qualname__, error)
+            last_message = str(error)
+        except Exception:
+            logger.exception("%s failed unexpectedly", step.__qualname__)
+        await asyncio.sleep(interval)
+
+
+class PrioritySemaphore:
+    """A semaphore that admits the waiter with the lowest priority value first."""
+
+    def __init__(self, slot_count: int) -> None:
+        self._free_count = slot_count
+        self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._sequence = itertools.count()
+
+    @asynccontextmanager
+    async def acquire(self, priority: float) -> AsyncIterator[None]:
+        if self._free_count:
+            self._free_count -= 1
+        else:
+            waiter = asyncio.get_running_loop().create_future()
+            heapq.heappush(self._waiters, (priority, next(self._sequence), waiter))
+            try:
+                await waiter
+            except asyncio.CancelledError:
+                if waiter.done() and not waiter.cancelled():
+                    self._release()
+                raise
+        try:
+            yield
+        finally:
+            self._release()
+
+    def _release(self) -> None:
+        while self._waiters:
+            waiter = heapq.heappop(self._waiters)[2]
+            if not waiter.done():
+                waiter.set_result(None)
+                return
+        self._free_count += 1

@@ -1,0 +1,76 @@
+"""Set-up shared by all processes of a server: logging, limits and the way children start."""
+
+import json
+import logging
+import multiprocessing
+import os
+import resource
+import signal
+import threading
+from datetime import UTC, datetime
+from functools import cache
+from multiprocessing.context import ForkServerContext
+
+from threadpoolctl import threadpool_limits
+
+from layerfair.config import ServerConfig
+
+_CHILD_ENVIRONMENT = {
+    # Parallelism comes from processes.
+    "OPENBLAS_NUM_THREADS": "1",
+    # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
+    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+    "MALLOC_ARENA_MAX": "2",
+}
+
+
+class _JsonFormatter(logging.Formatter):
+    def __init__(self, server_name: str) -> None:
+        super().__init__()
+        self._server_name = server_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        entry = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "server": self._server_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if record.exc_info:
+            entry["exception"] = self.formatException(record.exc_info)
+        return json.dumps(entry)
+
+
+def initialize_process(config: ServerConfig) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(_JsonFormatter(config.address.name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    threadpool_limits(1)
+    # A worker opens one file per row of the Gram matrices.
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    soft_limit = 65536 if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+def initialize_child_process(config: ServerConfig) -> None:
+    """Also exit as soon as the parent does, however it ends."""
+
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    initialize_process(config)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+
+
+@cache
+def get_process_context() -> ForkServerContext:
+    """Children fork from one process that has imported the server, and share its memory."""
+    os.environ.update(_CHILD_ENVIRONMENT)
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload(["layerfair.server.main"])
+    return context

@@ -1,0 +1,1 @@
+"""The round state machine, open -> closed -> published -> committed, and its coordinator."""

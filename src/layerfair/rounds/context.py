@@ -1,0 +1,47 @@
+"""What the duties of one coordinator term share."""
+
+from dataclasses import dataclass, field, replace
+
+from layerfair.config import ServerConfig
+from layerfair.metadata import MetadataStore, Transaction
+from layerfair.peers import PeerClient
+from layerfair.rounds import keys
+from layerfair.rounds.records import Checkpoint, Published
+from layerfair.serialization import decode_json
+from layerfair.storage.layout import ObjectReference
+from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import read_object
+from layerfair.tensors import ModelSchema
+
+
+@dataclass
+class Term:
+    config: ServerConfig
+    schema: ModelSchema
+    metadata: MetadataStore
+    network: ShardNetwork
+    control: PeerClient
+    revision: int
+    is_publishing: bool = False
+    _checkpoints: dict[ObjectReference, Checkpoint] = field(default_factory=dict)
+
+    def fence(self, transaction: Transaction) -> Transaction:
+        """Make the transaction fail once another server has taken over."""
+        expected_revisions = {**transaction.expected_revisions, keys.TERM: self.revision}
+        return replace(transaction, expected_revisions=expected_revisions)
+
+    async def commit(self, transaction: Transaction) -> bool:
+        return await self.metadata.commit(self.fence(transaction)) is not None
+
+    async def load_checkpoint(self, published: Published) -> Checkpoint:
+        if published.checkpoint is None:
+            return Checkpoint()
+        if (checkpoint := self._checkpoints.get(published.checkpoint)) is None:
+            checkpoint = decode_json(
+                Checkpoint, await read_object(self.network, published.checkpoint)
+            )
+            self.cache_checkpoint(published.checkpoint, checkpoint)
+        return checkpoint
+
+    def cache_checkpoint(self, reference: ObjectReference, checkpoint: Checkpoint) -> None:
+        self._checkpoints = {reference: checkpoint}

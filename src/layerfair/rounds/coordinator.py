@@ -1,0 +1,163 @@
+"""Drive the rounds during one term. Clocks decide when a transition is tried, never its safety."""
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass, field
+
+from layerfair.compute.driver import RoundJob, StageError, create_job
+from layerfair.concurrency import gather_or_cancel, repeat_forever
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Snapshot
+from layerfair.rounds import transitions
+from layerfair.rounds.archiving import archive_rounds
+from layerfair.rounds.bootstrap import bootstrap_deployment
+from layerfair.rounds.context import Term
+from layerfair.rounds.publication import precompute_open_round, publish_closed_round
+from layerfair.rounds.retention import IntentCollector, expire_versions, release_objects
+from layerfair.rounds.schedule import RoundState, decide_action
+from layerfair.rounds.state import read_round_state
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 0.025
+_RETRY_SECONDS = 0.1
+_MAINTENANCE_SECONDS = 1.0
+_EXCLUSION_SECONDS = 60.0
+_FAILURE_DETECTION_SECONDS = 0.3
+# A precomputation reads every row, so it waits for a batch of new ones or for a pause in arrivals.
+_PRECOMPUTE_BATCH_ROWS = 32
+_PRECOMPUTE_IDLE_SECONDS = 10.0
+_PRECOMPUTE_MIN_PRODUCTS = 1e11
+
+
+@dataclass
+class _Stopwatch:
+    """The age of an event from another server's clock, immune to later clock changes."""
+
+    event_time: float | None = None
+    started_at: float = 0.0
+
+    def get_age(self, event_time: float) -> float:
+        if event_time != self.event_time:
+            self.event_time = event_time
+            self.started_at = time.monotonic() - max(0.0, time.time() - event_time)
+        return time.monotonic() - self.started_at
+
+
+@dataclass
+class _Precomputation:
+    task: asyncio.Task[None] | None = None
+    round_number: int = 0
+    update_count: int = 0
+    finished_at: float = 0.0
+    duration: float = 0.0
+
+
+@dataclass
+class Coordinator:
+    term: Term
+    _is_bootstrapped: bool = False
+    _open_age: _Stopwatch = field(default_factory=_Stopwatch)
+    _published_age: _Stopwatch = field(default_factory=_Stopwatch)
+    _precomputation: _Precomputation = field(default_factory=_Precomputation)
+    _last_failed_servers: tuple[int, ...] = ()
+    _excluded_until: dict[int, float] = field(default_factory=dict)
+
+    async def run(self) -> None:
+        collector = IntentCollector(self.term)
+
+        async def release_storage() -> None:
+            await expire_versions(self.term)
+            await release_objects(self.term)
+            await collector.abort_abandoned_intents()
+
+        async def archive_metadata() -> None:
+            await archive_rounds(self.term)
+
+        try:
+            await gather_or_cancel(
+                [
+                    repeat_forever(self._advance_rounds, _RETRY_SECONDS),
+                    repeat_forever(release_storage, _MAINTENANCE_SECONDS),
+                    repeat_forever(archive_metadata, _MAINTENANCE_SECONDS),
+                ]
+            )
+        finally:
+            if self._precomputation.task:
+                self._precomputation.task.cancel()
+
+    async def _advance_rounds(self) -> None:
+        term = self.term
+        if not self._is_bootstrapped:
+            await bootstrap_deployment(term)
+        while True:
+            state, basis = await read_round_state(term.metadata, term.config.rounds)
+            self._is_bootstrapped = True
+            open_seconds = self._open_age.get_age(state.open_round.opened_at)
+            published_seconds = self._published_age.get_age(state.published.published_at)
+            match decide_action(state, open_seconds, published_seconds).action:
+                case "close":
+                    details = await term.metadata.read(*transitions.list_close_ranges(state))
+                    await term.commit(transitions.close_round(state, basis, details, time.time()))
+                case "commit":
+                    details = await term.metadata.read(*transitions.list_commit_ranges(state))
+                    await term.commit(transitions.commit_round(state, basis, details, time.time()))
+                case "publish":
+                    await self._publish(state, basis)
+                case "wait":
+                    await self._start_precomputation(state, open_seconds)
+                    await asyncio.sleep(_POLL_SECONDS)
+
+    def _create_job(self) -> RoundJob:
+        excluded = (i for i, until in self._excluded_until.items() if until > time.monotonic())
+        return create_job(self.term.control, frozenset(excluded))
+
+    async def _publish(self, state: RoundState, basis: Snapshot) -> None:
+        if self._precomputation.task:
+            self._precomputation.task.cancel()
+        job = self._create_job()
+        self.term.is_publishing = True
+        try:
+            await publish_closed_round(self.term, job, state, basis)
+            self._last_failed_servers = ()
+        except StageError as error:
+            # One server's death makes others fail too, so only a repeated failure excludes them.
+            if error.is_timeout or self._last_failed_servers == job.server_indexes:
+                until = time.monotonic() + _EXCLUSION_SECONDS
+                self._excluded_until |= dict.fromkeys(error.server_indexes, until)
+            self._last_failed_servers = job.server_indexes
+            await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
+            raise
+        finally:
+            self.term.is_publishing = False
+            job.release()
+
+    async def _start_precomputation(self, state: RoundState, open_seconds: float) -> None:
+        last = self._precomputation
+        if state.has_closed_round or (last.task and not last.task.done()):
+            return
+        is_same_round = last.round_number == state.open_round.number
+        new_count = state.update_count - (last.update_count if is_same_round else 0)
+        is_idle = time.monotonic() - last.finished_at > _PRECOMPUTE_IDLE_SECONDS
+        is_close_imminent = (
+            not state.settings.paused
+            and state.settings.round_seconds - open_seconds < last.duration
+            and state.settings.min_updates - state.update_count < _PRECOMPUTE_BATCH_ROWS
+        )
+        if is_close_imminent or new_count < (1 if is_idle else _PRECOMPUTE_BATCH_ROWS):
+            return
+        checkpoint = await self.term.load_checkpoint(state.published)
+        row_count = state.update_count + len(checkpoint.history)
+        if row_count**2 * self.term.schema.coordinate_count >= _PRECOMPUTE_MIN_PRODUCTS:
+            last.round_number, last.update_count = state.open_round.number, state.update_count
+            last.task = asyncio.create_task(self._precompute(state))
+
+    async def _precompute(self, state: RoundState) -> None:
+        started_at, last = time.monotonic(), self._precomputation
+        try:
+            await precompute_open_round(self.term, self._create_job(), state)
+        except UnavailableError as error:
+            logger.warning("the Gram entries will be computed later: %s", error)
+        last.finished_at = time.monotonic()
+        last.duration = last.finished_at - started_at

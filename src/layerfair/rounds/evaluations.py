@@ -1,0 +1,88 @@
+"""Record a member's evaluation, bound to one version and its digest."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from layerfair.errors import InvalidUpdateError, RequestError
+from layerfair.evaluation import Evaluation
+from layerfair.metadata import MetadataStore, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Published,
+    StoredEvaluation,
+    find_record,
+    get_record,
+    get_revisions,
+)
+from layerfair.serialization import encode_json
+
+
+@dataclass(frozen=True)
+class BoundEvaluation:
+    member_id: str
+    version: int
+    digest: str
+    evaluation: Evaluation
+
+    def list_keys(self) -> list[str]:
+        return [
+            keys.build_key(keys.DIGESTS, self.version),
+            keys.build_key(keys.EVALUATIONS, self.version, self.member_id),
+            keys.build_key(keys.LATEST_EVALUATIONS, self.member_id),
+            keys.PUBLISHED,
+        ]
+
+
+def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
+    """Return the writes, none if the member has evaluated before. `snapshot` has `list_keys`."""
+    digest_key, evaluation_key, latest_key, _ = bound.list_keys()
+    latest_version = get_record(snapshot, keys.PUBLISHED, Published).version
+    if bound.version > latest_version:
+        raise InvalidUpdateError(
+            f"version {bound.version} has not been published; the latest is {latest_version}"
+        )
+    if (entry := snapshot.get(digest_key)) is None:
+        raise RequestError(
+            "evaluation_window_closed", f"the report of version {bound.version} is final"
+        )
+    if entry.value.decode() != bound.digest:
+        raise InvalidUpdateError(
+            f"version {bound.version}: expected digest {entry.value.decode()}, "
+            f"received {bound.digest!r:.80}"
+        )
+    if snapshot.get(evaluation_key):
+        return Transaction()
+    puts = {evaluation_key: encode_json(_reduce_evaluation(bound))}
+    latest = find_record(snapshot, latest_key, StoredEvaluation)
+    if latest is None or latest.version < bound.version:
+        puts[latest_key] = puts[evaluation_key]
+    return Transaction(get_revisions(snapshot, digest_key, evaluation_key, latest_key), puts)
+
+
+async def record_evaluation(metadata: MetadataStore, bound: BoundEvaluation) -> None:
+    while True:
+        transaction = plan_evaluation(await metadata.read(*bound.list_keys()), bound)
+        if not transaction.puts or await metadata.commit(transaction):
+            return
+
+
+def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
+    """Replace the confusion matrix by its metrics. Classes without rows are left out of a mean."""
+    evaluation = bound.evaluation
+    metrics: list[float | None] = []
+    if evaluation.confusion_matrix is not None:
+        matrix = np.array(evaluation.confusion_matrix, np.float64)
+        scored = slice(1, 2) if len(matrix) == 2 else slice(None)
+        for classes, axis in ((slice(None), 1), (scored, 1), (scored, 0)):
+            correct, totals = matrix.diagonal()[classes], matrix.sum(axis)[classes]
+            ratios = correct[totals > 0] / totals[totals > 0]
+            metrics.append(float(ratios.mean()) if len(ratios) else None)
+    return StoredEvaluation(
+        bound.member_id,
+        bound.version,
+        evaluation.loss,
+        evaluation.accuracy,
+        evaluation.sample_count,
+        *metrics,
+    )

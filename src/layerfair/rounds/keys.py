@@ -1,0 +1,50 @@
+"""The metadata keys. The record types named in the comments are in `records`."""
+
+from urllib.parse import quote, unquote
+
+from layerfair.metadata import Range
+
+TERM = "term"  # The coordinator's server index. Its revision fences every transition.
+HEARTBEAT = "heartbeat"
+OPEN_ROUND = "open-round"  # OpenRound
+PUBLISHED = "published"  # Published
+COMMITTED = "committed"  # The last committed version
+SETTINGS = "settings"  # The administrator's overrides of the configured round settings
+ROLLBACK = "rollback"  # The version whose weights the next round restores
+ARCHIVE = "archive"  # Archive
+
+MEMBERS = "member/"  # Member
+CREDENTIALS = "credential/"  # Identity, by credential hash
+SERVED_VERSIONS = "served/"  # The newest version that a member has been given
+LATEST_EVALUATIONS = "latest-evaluation/"  # StoredEvaluation, by member
+VERSIONS = "version/"  # RetainedVersion
+ADMISSIONS = "admission/"  # Update, by round and member, until the round is published
+
+# These are deleted when their round is archived.
+UPDATES = "update/"  # Update, by member and update ID
+ROUNDS = "round/"  # RoundRecord
+REJECTIONS = "rejection/"  # Reasons by member, for a round that rejected updates
+DIGESTS = "digest/"  # A version's digest. Evaluations are accepted while this key exists.
+EVALUATIONS = "evaluation/"  # StoredEvaluation, by version and member
+
+
+def build_key(prefix: str, *parts: str | int) -> str:
+    """Numbers sort in numeric order, and text cannot contain the separator."""
+    return prefix + "/".join(
+        f"{part:012d}" if isinstance(part, int) else quote(part, safe="") for part in parts
+    )
+
+
+def build_prefix(prefix: str, number: int) -> str:
+    return build_key(prefix, number) + "/"
+
+
+def build_range(
+    prefix: str, number: int | None = None, *, keys_only: bool = False, count_only: bool = False
+) -> Range:
+    key = prefix if number is None else build_prefix(prefix, number)
+    return Range(key, is_prefix=True, keys_only=keys_only, count_only=count_only)
+
+
+def parse_last_part(key: str) -> str:
+    return unquote(key.rpartition("/")[2])

@@ -1,0 +1,44 @@
+"""Members and their credentials."""
+
+from dataclasses import dataclass
+
+from layerfair.errors import RequestError
+from layerfair.metadata import MetadataStore
+from layerfair.rounds import keys
+from layerfair.rounds.records import Identity, Member, Published, find_record, get_record
+from layerfair.serialization import encode_json
+
+
+@dataclass(frozen=True)
+class Caller:
+    """An authenticated member, or with `member_id` None the administrator."""
+
+    member_id: str | None
+    credential_key: str
+
+
+def list_member_records(member: Member) -> dict[str, bytes]:
+    """Return the keys and values of a member that is not revoked."""
+    return {
+        keys.build_key(keys.MEMBERS, member.member_id): encode_json(member),
+        keys.build_key(keys.CREDENTIALS, member.credential_hash): encode_json(
+            Identity(member.member_id)
+        ),
+    }
+
+
+def create_authentication_error() -> RequestError:
+    return RequestError("unauthenticated", "the credential is unknown, rotated or revoked")
+
+
+async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
+    """Read linearizably, so that a revocation takes effect at once on every server."""
+    key = keys.build_key(keys.CREDENTIALS, credential_hash)
+    identity = find_record(await metadata.read(key), key, Identity)
+    if identity is None:
+        # Until the first start has finished, every credential is absent.
+        snapshot = await metadata.read(key, keys.PUBLISHED)
+        get_record(snapshot, keys.PUBLISHED, Published)
+        if (identity := find_record(snapshot, key, Identity)) is None:
+            raise create_authentication_error()
+    return Caller(identity.member_id, key)

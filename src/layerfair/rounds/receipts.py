@@ -1,0 +1,29 @@
+"""The fate of an admitted update, derived from its record and its round's."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from layerfair.rounds.records import Receipt, Update
+
+
+@dataclass(frozen=True)
+class UpdateFate:
+    member_id: str
+    content_digest: str
+    receipt: Receipt
+
+
+def derive_fate(
+    update: Update, committed_version: int, rejections: Mapping[str, str]
+) -> UpdateFate:
+    """`rejections` are those of the update's round, if it is published."""
+    reason = rejections.get(update.member_id)
+    if update.superseded_by is not None:
+        reason = f"superseded by update {update.superseded_by!r} in the same round"
+    if reason is not None:
+        receipt = Receipt(update.update_id, "rejected", update.round_number, reason)
+    elif update.round_number <= committed_version:
+        receipt = Receipt(update.update_id, "committed", update.round_number)
+    else:
+        receipt = Receipt(update.update_id, "pending", update.round_number)
+    return UpdateFate(update.member_id, update.content_digest, receipt)

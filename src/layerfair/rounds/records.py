@@ -1,0 +1,218 @@
+"""The values stored in metadata and in checkpoint objects, as JSON."""
+
+from dataclasses import dataclass, field
+from typing import Literal, TypeVar
+
+from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
+from layerfair.config import RoundSettings
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.serialization import decode_json
+from layerfair.storage.layout import ObjectReference
+from layerfair.storage.model_cache import StoredModel
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Identity:
+    """`member_id` is None for the administrator."""
+
+    member_id: str | None
+
+
+@dataclass(frozen=True)
+class Member:
+    member_id: str
+    credential_hash: str
+    enrolled_at: float
+    revoked_at: float | None = None
+
+
+@dataclass(frozen=True)
+class OpenRound:
+    number: int
+    opened_at: float
+    restoring_version: int | None = None
+    """The version whose weights the previous round restores, which must not expire."""
+
+
+@dataclass(frozen=True)
+class Published:
+    """The latest version. `format_version` covers every key and record of this package."""
+
+    version: int
+    model: StoredModel
+    published_at: float
+    participant_count: int = 0
+    checkpoint: ObjectReference | None = None
+    direction: ObjectReference | None = None
+    format_version: Literal[1] = 1
+
+
+@dataclass(frozen=True)
+class RetainedVersion:
+    version: int
+    model: StoredModel
+    published_at: float
+    is_pinned: bool = False
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """The aggregator's state, and each member's last committed update."""
+
+    state: AggregatorState = field(default_factory=AggregatorState)
+    history: dict[str, ObjectReference] = field(default_factory=dict)
+    format_version: Literal[1] = 1
+
+
+@dataclass(frozen=True)
+class UpdateInput:
+    member_id: str
+    update_id: str
+    base_version: int
+    loss: float
+    sample_count: int
+
+
+@dataclass(frozen=True)
+class Update(UpdateInput):
+    round_number: int
+    content_digest: str
+    reference: ObjectReference
+    superseded_by: str | None = None
+
+
+@dataclass(frozen=True)
+class Receipt:
+    update_id: str
+    state: Literal["pending", "committed", "rejected"]
+    round_number: int
+    reason: str | None = None
+
+
+@dataclass(frozen=True)
+class StoredEvaluation:
+    member_id: str
+    version: int
+    loss: float
+    accuracy: float
+    sample_count: int
+    balanced_accuracy: float | None = None
+    recall: float | None = None
+    precision: float | None = None
+
+
+@dataclass(frozen=True)
+class Publication:
+    digest: str
+    published_at: float
+    updates: tuple[UpdateInput, ...]
+    """Every update that was frozen at close, including those in `rejections`."""
+    rejections: dict[str, str]
+    layers: tuple[LayerReport, ...]
+    step_size: float
+    outlier_member_ids: tuple[str, ...]
+    restored_version: int | None
+    restore_reason: str | None
+    timings: dict[str, float]
+
+    @property
+    def participant_ids(self) -> set[str]:
+        return {update.member_id for update in self.updates} - self.rejections.keys()
+
+
+@dataclass(frozen=True)
+class Commitment:
+    """What fixes revision 1 of the report."""
+
+    committed_at: float
+    evaluation_count: int
+    last_known: dict[str, tuple[int, float] | None]
+    """The (version, accuracy) last reported by each enrolled member that had not evaluated."""
+
+
+@dataclass(frozen=True)
+class RoundRecord:
+    """Written at close with the frozen inputs, and extended at publication and commit."""
+
+    number: int
+    opened_at: float
+    closed_at: float
+    strategy: Literal["projected", "min-norm"]
+    evaluations: dict[str, EvaluationSummary]
+    restore_version: int | None
+    removed_member_ids: tuple[str, ...]
+    publication: Publication | None = None
+    commitment: Commitment | None = None
+
+
+@dataclass(frozen=True)
+class CommittedRound:
+    """`evaluations` is in order of arrival. Each one after the commit adds a report revision."""
+
+    record: RoundRecord
+    evaluations: tuple[StoredEvaluation, ...]
+
+
+@dataclass(frozen=True)
+class ArchiveSegment:
+    last_round: int
+    reference: ObjectReference
+
+
+@dataclass(frozen=True)
+class Archive:
+    segments: tuple[ArchiveSegment, ...] = ()
+
+    @property
+    def watermark(self) -> int:
+        """The last archived round."""
+        return self.segments[-1].last_round if self.segments else 0
+
+
+class LiveSettings(RoundSettings):
+    paused: bool = False
+
+
+def get_revision(snapshot: Snapshot, key: str) -> int:
+    entry = snapshot.get(key)
+    return entry.revision if entry else 0
+
+
+def get_revisions(snapshot: Snapshot, *expected_keys: str) -> dict[str, int]:
+    return {key: get_revision(snapshot, key) for key in expected_keys}
+
+
+def find_record(snapshot: Snapshot, key: str, record_type: type[T]) -> T | None:
+    entry = snapshot.get(key)
+    return decode_json(record_type, entry.value) if entry else None
+
+
+def get_record(snapshot: Snapshot, key: str, record_type: type[T]) -> T:
+    """For a key that is absent only before the first start has finished, or after a race."""
+    record = find_record(snapshot, key, record_type)
+    if record is None:
+        raise UnavailableError(f"metadata key {key!r} does not exist at present")
+    return record
+
+
+def list_records(snapshot: Snapshot, prefix: str, record_type: type[T]) -> list[T]:
+    return [decode_json(record_type, entry.value) for entry in snapshot.list(prefix)]
+
+
+def list_evaluations(snapshot: Snapshot, version: int) -> tuple[StoredEvaluation, ...]:
+    entries = snapshot.list(keys.build_prefix(keys.EVALUATIONS, version))
+    entries.sort(key=lambda entry: entry.revision)
+    return tuple(decode_json(StoredEvaluation, entry.value) for entry in entries)
+
+
+def get_archive(snapshot: Snapshot) -> Archive:
+    return find_record(snapshot, keys.ARCHIVE, Archive) or Archive()
+
+
+def get_settings(snapshot: Snapshot, configured: RoundSettings) -> LiveSettings:
+    overrides = find_record(snapshot, keys.SETTINGS, dict[str, object]) or {}
+    return LiveSettings.model_validate(configured.model_dump() | overrides)

@@ -1,0 +1,137 @@
+"""Build a round's report from its record and the evaluations of its version, with no I/O."""
+
+import statistics
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from layerfair.aggregation import compute_confidence_interval, summarize_accuracies
+from layerfair.errors import RequestError
+from layerfair.rounds.records import CommittedRound, StoredEvaluation
+
+_CONFUSION_METRICS = ("balanced_accuracy", "recall", "precision")
+_LARGEST_MEMBER_COUNT = 5
+
+
+@dataclass(frozen=True)
+class RoundSummary:
+    """The report's fields that do not grow with the members or layers, and the accuracies."""
+
+    fields: dict[str, Any]
+    accuracies: dict[str, float]
+
+
+def summarize_round(committed: CommittedRound, revision: int | None = None) -> RoundSummary:
+    """Summarize one revision of the report, by default the latest."""
+    record = committed.record
+    publication, commitment = record.publication, record.commitment
+    if publication is None or commitment is None:
+        raise RequestError("report_not_found", f"round {record.number} is not committed")
+    last_revision = len(committed.evaluations) - commitment.evaluation_count + 1
+    revision = last_revision if revision is None else revision
+    if not 1 <= revision <= last_revision:
+        raise RequestError(
+            "report_not_found",
+            f"round {record.number} has revisions 1 to {last_revision}, not {revision}",
+        )
+    evaluations = committed.evaluations[: commitment.evaluation_count + revision - 1]
+    accuracies = {evaluation.member_id: evaluation.accuracy for evaluation in evaluations}
+    member_count = len(accuracies.keys() | commitment.last_known.keys())
+    scores = summarize_accuracies(accuracies.values())
+    largest = sorted(evaluations, key=lambda one: (-one.sample_count, one.member_id))
+    fields = {
+        "round_number": record.number,
+        "version": record.number,
+        "digest": publication.digest,
+        "revision": revision,
+        "update_count": len(publication.participant_ids),
+        "member_count": member_count,
+        "evaluation_count": len(evaluations),
+        "coverage": len(evaluations) / member_count,
+        "fairness_score": scores.fairness_score,
+        "fairness_angle": scores.fairness_angle,
+        "accuracy_standard_deviation": scores.standard_deviation,
+        "mean_accuracy": scores.mean,
+        "worst_decile_accuracy": scores.worst_decile,
+        "largest_members_accuracy": statistics.fmean(
+            evaluation.accuracy for evaluation in largest[:_LARGEST_MEMBER_COUNT]
+        ),
+        **_summarize_confusion_metrics(evaluations),
+        "strategy": record.strategy,
+        "step_size": publication.step_size,
+        "restored_version": publication.restored_version,
+        "restore_reason": publication.restore_reason,
+        "opened_at": record.opened_at,
+        "closed_at": record.closed_at,
+        "published_at": publication.published_at,
+        "committed_at": commitment.committed_at,
+        "timings": publication.timings,
+    }
+    return RoundSummary(fields, accuracies)
+
+
+def build_report(
+    committed: CommittedRound, tensor_names: dict[str, tuple[str, ...]], revision: int | None = None
+) -> dict[str, Any]:
+    """`tensor_names` maps each layer's name to its tensors."""
+    summary, record = summarize_round(committed, revision), committed.record
+    publication, commitment = record.publication, record.commitment
+    assert publication is not None  # Checked by summarize_round.
+    assert commitment is not None
+    members = {
+        member_id: {"accuracy": None}
+        | (
+            dict(zip(("last_known_version", "last_known_accuracy"), known, strict=True))
+            if known
+            else {}
+        )
+        for member_id, known in commitment.last_known.items()
+    } | {
+        evaluation.member_id: _describe_evaluation(evaluation)
+        for evaluation in committed.evaluations
+        if evaluation.member_id in summary.accuracies
+    }
+    rejections = publication.rejections
+    return summary.fields | {
+        "updates": [vars(u) for u in publication.updates if u.member_id not in rejections],
+        "rejected_updates": [
+            vars(update) | {"reason": rejections[update.member_id]}
+            for update in publication.updates
+            if update.member_id in rejections
+        ],
+        "evaluations": {member_id: vars(one) for member_id, one in record.evaluations.items()},
+        "restore_version": record.restore_version,
+        "removed_member_ids": record.removed_member_ids,
+        "outlier_member_ids": publication.outlier_member_ids,
+        "members": dict(sorted(members.items())),
+        "layers": [
+            vars(layer)
+            | {"tensor_names": [t for name in layer.layer_names for t in tensor_names[name]]}
+            for layer in publication.layers
+        ],
+    }
+
+
+def _describe_evaluation(evaluation: StoredEvaluation) -> dict[str, Any]:
+    interval = compute_confidence_interval(evaluation.accuracy, evaluation.sample_count)
+    description = {
+        "accuracy": evaluation.accuracy,
+        "sample_count": evaluation.sample_count,
+        "loss": evaluation.loss,
+        "confidence_interval": interval,
+    }
+    if evaluation.balanced_accuracy is not None:
+        description |= {metric: getattr(evaluation, metric) for metric in _CONFUSION_METRICS}
+    return description
+
+
+def _summarize_confusion_metrics(
+    evaluations: Sequence[StoredEvaluation],
+) -> dict[str, float | None]:
+    fields: dict[str, float | None] = {}
+    for metric in _CONFUSION_METRICS:
+        values = [value for one in evaluations if (value := getattr(one, metric)) is not None]
+        scores = summarize_accuracies(values) if values else None
+        fields[f"mean_{metric}"] = scores.mean if scores else None
+        fields[f"worst_decile_{metric}"] = scores.worst_decile if scores else None
+    return fields

@@ -1,0 +1,51 @@
+"""Read the state of the rounds from metadata."""
+
+from layerfair.config import RoundSettings
+from layerfair.metadata import MetadataStore, Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    OpenRound,
+    Published,
+    RoundRecord,
+    find_record,
+    get_record,
+    get_settings,
+)
+from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.transitions import STATE_KEYS
+
+
+async def read_round_state(
+    metadata: MetadataStore, configured: RoundSettings
+) -> tuple[RoundState, Snapshot]:
+    """Return the state, and the snapshot whose revisions a transition from it must compare."""
+    basis = await metadata.read(*STATE_KEYS)
+    open_round = get_record(basis, keys.OPEN_ROUND, OpenRound)
+    published = get_record(basis, keys.PUBLISHED, Published)
+    committed_version = get_record(basis, keys.COMMITTED, int)
+    admissions = keys.build_range(keys.ADMISSIONS, open_round.number, count_only=True)
+    evaluations = keys.build_range(keys.EVALUATIONS, published.version, count_only=True)
+    counts = await metadata.read(admissions, evaluations)
+    evaluation_count = counts.count(evaluations.key)
+    state = RoundState(
+        settings=get_settings(basis, configured),
+        open_round=open_round,
+        published=published,
+        committed_version=committed_version,
+        update_count=counts.count(admissions.key),
+        evaluation_count=evaluation_count,
+        have_participants_evaluated=committed_version < published.version
+        and evaluation_count >= published.participant_count
+        and await _check_participants_evaluated(metadata, published.version),
+        rollback_version=find_record(basis, keys.ROLLBACK, int),
+    )
+    return state, basis
+
+
+async def _check_participants_evaluated(metadata: MetadataStore, version: int) -> bool:
+    round_key = keys.build_key(keys.ROUNDS, version)
+    evaluations = keys.build_range(keys.EVALUATIONS, version, keys_only=True)
+    snapshot = await metadata.read(round_key, evaluations)
+    publication = get_record(snapshot, round_key, RoundRecord).publication
+    evaluator_ids = {keys.parse_last_part(entry.key) for entry in snapshot.list(evaluations.key)}
+    return publication is not None and publication.participant_ids <= evaluator_ids

@@ -1,0 +1,120 @@
+"""The transaction of each round transition, built from a snapshot with no I/O and no clock.
+
+Each transaction compares the keys that make it valid. A repeated, delayed or competing one
+therefore fails its comparison and changes nothing.
+"""
+
+from dataclasses import replace
+
+from layerfair.aggregation import EvaluationSummary
+from layerfair.metadata import Range, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.keys import build_key, build_range
+from layerfair.rounds.records import (
+    Commitment,
+    Member,
+    OpenRound,
+    Publication,
+    Published,
+    RetainedVersion,
+    RoundRecord,
+    StoredEvaluation,
+    get_record,
+    get_revisions,
+    list_evaluations,
+    list_records,
+)
+from layerfair.rounds.schedule import RoundState
+from layerfair.serialization import encode_json
+
+STATE_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.SETTINGS, keys.ROLLBACK)
+
+
+def list_close_ranges(state: RoundState) -> list[Range]:
+    return [build_range(keys.MEMBERS), build_range(keys.EVALUATIONS, state.published.version)]
+
+
+def close_round(state: RoundState, basis: Snapshot, details: Snapshot, now: float) -> Transaction:
+    """Freeze the open round and open the next. `basis` is the snapshot that gave `state`.
+
+    Admissions compare the open round's key, so none joins this round afterwards.
+    """
+    number = state.open_round.number
+    record = RoundRecord(
+        number=number,
+        opened_at=state.open_round.opened_at,
+        closed_at=now,
+        strategy=state.settings.strategy,
+        evaluations={
+            entry.member_id: EvaluationSummary(entry.loss, entry.accuracy, entry.sample_count)
+            for entry in list_evaluations(details, state.published.version)
+        },
+        restore_version=state.rollback_version,
+        removed_member_ids=tuple(
+            member.member_id
+            for member in list_records(details, keys.MEMBERS, Member)
+            if member.revoked_at is not None
+        ),
+    )
+    return Transaction(
+        get_revisions(basis, *STATE_KEYS),
+        puts={
+            build_key(keys.ROUNDS, number): encode_json(record),
+            keys.OPEN_ROUND: encode_json(OpenRound(number + 1, now, state.rollback_version)),
+        },
+        deletes=[keys.ROLLBACK],
+    )
+
+
+def publish_round(
+    basis: Snapshot, record: RoundRecord, publication: Publication, published: Published
+) -> Transaction:
+    """Fix the version, its digest and the fate of each update. The objects must be durable."""
+    version = published.version
+    puts = {
+        keys.PUBLISHED: encode_json(published),
+        build_key(keys.ROUNDS, version): encode_json(replace(record, publication=publication)),
+        **list_version_records(published),
+    }
+    if publication.rejections:
+        puts[build_key(keys.REJECTIONS, version)] = encode_json(publication.rejections)
+    return Transaction(
+        get_revisions(basis, keys.PUBLISHED, keys.COMMITTED),
+        puts,
+        delete_prefixes=[keys.build_prefix(keys.ADMISSIONS, version)],
+    )
+
+
+def list_version_records(published: Published) -> dict[str, bytes]:
+    retained = RetainedVersion(published.version, published.model, published.published_at)
+    return {
+        build_key(keys.VERSIONS, published.version): encode_json(retained),
+        build_key(keys.DIGESTS, published.version): published.model.digest.encode(),
+    }
+
+
+def list_commit_ranges(state: RoundState) -> list[Range]:
+    round_range = Range(build_key(keys.ROUNDS, state.published.version))
+    return [round_range, build_range(keys.LATEST_EVALUATIONS), *list_close_ranges(state)]
+
+
+def commit_round(state: RoundState, basis: Snapshot, details: Snapshot, now: float) -> Transaction:
+    """Commit the published round together with what fixes its report."""
+    version = state.published.version
+    evaluator_ids = {evaluation.member_id for evaluation in list_evaluations(details, version)}
+    latest = {
+        evaluation.member_id: (evaluation.version, evaluation.accuracy)
+        for evaluation in list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
+    }
+    last_known = {
+        member.member_id: latest.get(member.member_id)
+        for member in list_records(details, keys.MEMBERS, Member)
+        if member.revoked_at is None and member.member_id not in evaluator_ids
+    }
+    round_key = build_key(keys.ROUNDS, version)
+    commitment = Commitment(now, len(evaluator_ids), last_known)
+    record = replace(get_record(details, round_key, RoundRecord), commitment=commitment)
+    return Transaction(
+        get_revisions(basis, keys.PUBLISHED, keys.COMMITTED),
+        puts={keys.COMMITTED: encode_json(version), round_key: encode_json(record)},
+    )

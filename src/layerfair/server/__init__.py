@@ -1,0 +1,1 @@
+"""The processes of one server: HTTP workers, and the control process that supervises them."""

@@ -1,0 +1,136 @@
+"""The duties of a server's control process, other than supervising its children."""
+
+import asyncio
+import time
+from collections.abc import Awaitable
+from contextlib import suppress
+
+from layerfair.cluster.tls import create_peer_server_context
+from layerfair.compute.service import ComputeService
+from layerfair.compute.worker import WorkerPool
+from layerfair.concurrency import gather_or_cancel, repeat_forever
+from layerfair.errors import UnavailableError
+from layerfair.peers import PeerClient, ServerHealth
+from layerfair.rounds import keys
+from layerfair.rounds.context import Term
+from layerfair.rounds.coordinator import Coordinator
+from layerfair.rounds.election import ELECTION_INTERVAL_SECONDS, Election
+from layerfair.rounds.records import Published, find_record
+from layerfair.server.heartbeats import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    PeerMonitor,
+    create_heartbeat_route,
+)
+from layerfair.server.listener import start_listener
+from layerfair.server.node import Node
+from layerfair.server.peer_routes import create_control_application
+from layerfair.server.spool import delete_expired_uploads
+from layerfair.storage.maintenance import ShardMaintainer
+
+_READY_SECONDS = 3.0
+_HEALTH_SECONDS = 0.1
+_MAINTENANCE_SECONDS = 1.0
+_RETRY_SECONDS = 0.2
+_MAX_FIRST_SCRUB_SECONDS = 600
+_READ_BUFFER_BYTES = 2 << 20
+
+
+class ControlPlane:
+    def __init__(self, node: Node, pool: WorkerPool) -> None:
+        self._node = node
+        self._control = PeerClient(node.config, node.table, "control_port")
+        self._compute = ComputeService(node.schema, node.network, self._control, node.scratch, pool)
+        self._election = Election(
+            node.config.server_index, node.metadata, node.table, self._coordinate
+        )
+        self._maintainer = ShardMaintainer(
+            node.network,
+            node.metadata,
+            node.config.limits.repair_bytes_per_second,
+            node.reserved_bytes,
+            self._compute.delete_decoded_chunks,
+        )
+        self._metadata_bytes = 0
+
+    async def start_listening(self) -> None:
+        config = self._node.config
+        heartbeat = create_heartbeat_route(self._node.table, config.server_index)
+        await start_listener(
+            create_control_application(self._compute, heartbeat),
+            config.listen_host,
+            config.address.control_port,
+            create_peer_server_context(config),
+            read_bufsize=_READ_BUFFER_BYTES,
+        )
+
+    async def run(self) -> None:
+        config, maintainer = self._node.config, self._maintainer
+        heartbeats = PeerClient(config, self._node.table, "control_port")
+        duties: list[Awaitable[None]] = [
+            repeat_forever(
+                PeerMonitor(heartbeats, index, server.name).check_health, HEARTBEAT_INTERVAL_SECONDS
+            )
+            for index, server in enumerate(config.servers)
+            if index != config.server_index
+        ]
+        duties += [
+            repeat_forever(self._update_health, _HEALTH_SECONDS),
+            repeat_forever(self._election.take_part, ELECTION_INTERVAL_SECONDS),
+            repeat_forever(self._index_archive, _RETRY_SECONDS),
+            repeat_forever(self._cache_published_model, _RETRY_SECONDS),
+            repeat_forever(self._reclaim_space, _MAINTENANCE_SECONDS),
+            repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
+            repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
+            self._scrub_periodically(),
+        ]
+        try:
+            await gather_or_cancel(duties)
+        finally:
+            self._election.resign()
+            for client in (heartbeats, self._control):
+                await client.close()
+
+    async def _coordinate(self, term_revision: int) -> None:
+        node = self._node
+        term = Term(
+            node.config, node.schema, node.metadata, node.network, self._control, term_revision
+        )
+        await Coordinator(term).run()
+
+    async def _update_health(self) -> None:
+        node = self._node
+        has_contact = time.monotonic() - self._election.last_contact_at < _READY_SECONDS
+        health = ServerHealth(
+            is_ready=has_contact and node.table.has_majority(),
+            is_complete=self._maintainer.is_complete,
+            missing_shard_count=len(self._maintainer.missing or ()),
+            free_disk_bytes=node.network.local.get_free_bytes(),
+            metadata_bytes=self._metadata_bytes,
+        )
+        node.table.set_health(node.config.server_index, health)
+
+    async def _index_archive(self) -> None:
+        await self._node.ledger.index.synchronize(self._node.metadata, self._node.network)
+
+    async def _cache_published_model(self) -> None:
+        """Have the model ready before the first download, after a restart or a missed round."""
+        node = self._node
+        snapshot = await node.metadata.read(keys.PUBLISHED)
+        if published := find_record(snapshot, keys.PUBLISHED, Published):
+            await asyncio.to_thread(
+                node.scratch.models.evict_models, published.model.reference.object_id
+            )
+            await node.scratch.models.ensure_cached(node.network, published.model)
+        await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, _READY_SECONDS)
+
+    async def _reclaim_space(self) -> None:
+        await asyncio.to_thread(delete_expired_uploads, self._node.scratch.uploads)
+        await self._maintainer.collect_garbage()
+        with suppress(UnavailableError):
+            self._metadata_bytes = await self._node.metadata.get_size_bytes()
+
+    async def _scrub_periodically(self) -> None:
+        interval = self._node.config.limits.scrub_interval_seconds
+        # The first pass comes early, so that a server that restarts often is scrubbed too.
+        await asyncio.sleep(min(interval, _MAX_FIRST_SCRUB_SECONDS))
+        await repeat_forever(self._maintainer.scrub_shards, interval)

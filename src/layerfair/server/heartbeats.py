@@ -1,0 +1,49 @@
+"""Keep the peer table current, by asking every server for its health."""
+
+import logging
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from layerfair.peers import PeerClient, PeerError, PeerTable, ServerHealth
+from layerfair.serialization import decode_json, encode_json
+
+logger = logging.getLogger(__name__)
+
+HEARTBEAT_INTERVAL_SECONDS = 0.25
+_HEARTBEAT_PATH = "/heartbeat"
+_HEARTBEAT_TIMEOUT_SECONDS = 2.0
+
+
+def create_heartbeat_route(table: PeerTable, server_index: int) -> web.RouteDef:
+    async def send_health(request: web.Request) -> web.Response:
+        if not table.is_up(server_index):
+            return web.Response(status=503, text="the server is starting")
+        return web.Response(body=encode_json(table.get_health(server_index)))
+
+    return web.post(_HEARTBEAT_PATH, send_health)
+
+
+@dataclass(frozen=True)
+class PeerMonitor:
+    """`client` must not be shared, so that a heartbeat never queues behind bulk data."""
+
+    client: PeerClient
+    server_index: int
+    server_name: str
+
+    async def check_health(self) -> None:
+        table, index = self.client.table, self.server_index
+        was_up = table.is_up(index)
+        try:
+            response = await self.client.send(
+                index, _HEARTBEAT_PATH, b"", None, _HEARTBEAT_TIMEOUT_SECONDS
+            )
+        except PeerError as error:
+            table.mark_down(index)
+            if was_up:
+                logger.warning("%s is down: %s", self.server_name, error)
+        else:
+            table.set_health(index, decode_json(ServerHealth, response))
+            if not was_up:
+                logger.info("%s is up", self.server_name)

@@ -1,0 +1,91 @@
+"""An HTTP worker process: the API for members and administrators, and bulk data for peers."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+
+import uvloop
+from aiohttp import web
+
+from layerfair.cluster.tls import (
+    create_api_context,
+    create_peer_server_context,
+    reload_certificates,
+)
+from layerfair.concurrency import PrioritySemaphore
+from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError
+from layerfair.peers import PeerTable
+from layerfair.processes import initialize_child_process
+from layerfair.server import downloads, reports, status, updates
+from layerfair.server.access import LIMITER, RateLimiter, control_access
+from layerfair.server.listener import start_listener
+from layerfair.server.node import NODE, Node, open_node
+from layerfair.server.parsing import MAX_JSON_BYTES
+from layerfair.server.peer_routes import create_peer_application
+from layerfair.server.problems import report_problems
+from layerfair.tensors import ModelSchema
+
+_INGEST_SLOT_COUNT = 3
+_MIN_SLOT_BYTES = 4 << 20
+_MAX_SLOT_COUNT = 64
+_DISK_THREAD_COUNT = 32
+_API_READ_BUFFER_BYTES = 256 * 1024
+_PEER_READ_BUFFER_BYTES = 2 << 20
+
+
+def create_api_application(node: Node) -> web.Application:
+    application = web.Application(
+        middlewares=[report_problems, control_access], client_max_size=MAX_JSON_BYTES
+    )
+    # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
+    batch_ratio = max(1, _MIN_SLOT_BYTES // (4 * node.schema.coordinate_count))
+    application[NODE] = node
+    application[LIMITER] = RateLimiter(node.config.limits)
+    application[updates.INGEST_SLOTS] = PrioritySemaphore(
+        min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
+    )
+    application[downloads.WATCHER] = downloads.VersionWatcher(node.metadata)
+    application[reports.REPORTS] = reports.ReportCache()
+    for module in (downloads, updates, reports, status):
+        application.add_routes(module.routes)
+    return application
+
+
+async def _serve(
+    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Connection
+) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREAD_COUNT))
+    node, address = open_node(config, schema, table), config.address
+    try:
+        await start_listener(
+            create_peer_application(node),
+            config.listen_host,
+            address.peer_port,
+            create_peer_server_context(config),
+            is_shared=True,
+            read_bufsize=_PEER_READ_BUFFER_BYTES,
+        )
+        await start_listener(
+            create_api_application(node),
+            config.listen_host,
+            address.api_port,
+            create_api_context(config),
+            is_shared=True,
+            read_bufsize=_API_READ_BUFFER_BYTES,
+            max_field_size=MAX_JSON_BYTES,
+            max_headers=64,
+        )
+    except ConfigurationError as error:
+        parent.send_bytes(str(error).encode())
+        return
+    parent.send_bytes(b"")
+    await reload_certificates(config)
+
+
+def run_http_worker(
+    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Connection
+) -> None:
+    """Send `parent` an empty message once listening, or the reason why that is impossible."""
+    initialize_child_process(config)
+    uvloop.run(_serve(config, schema, table, parent))

@@ -1,0 +1,110 @@
+"""Stream an upload through validation and erasure coding, then admit it."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from blake3 import blake3
+
+from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
+from layerfair.concurrency import PrioritySemaphore
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Snapshot
+from layerfair.rounds.admission import Submission, admit_update
+from layerfair.rounds.records import Receipt
+from layerfair.serialization import encode_json
+from layerfair.server.node import Node
+from layerfair.server.spool import Spool
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import create_reference
+from layerfair.storage.writer import write_object
+from layerfair.tensors.header import (
+    LENGTH_PREFIX_BYTES,
+    SafetensorsError,
+    get_header_size,
+    parse_header,
+)
+from layerfair.tensors.update_file import UpdateFile, get_max_header_size
+
+# An upload slower than this is received whole first, so that it holds nothing on other servers.
+_STREAMING_PROBE_BYTES = 4 << 20
+_STREAMING_PROBE_SECONDS = 10.0
+_WRITE_ATTEMPT_COUNT = 2
+
+
+async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
+    """Check the header against the model and the body's size before reading tensor data."""
+    prefix = await spool.read_prefix(LENGTH_PREFIX_BYTES)
+    header_size = get_header_size(prefix, min(spool.total_size, get_max_header_size(node.schema)))
+    header = parse_header(await spool.read_prefix(header_size))
+    update_file = UpdateFile(node.schema, header, spool.descriptor)
+    if header.file_size != spool.total_size:
+        raise SafetensorsError(
+            f"the safetensors header describes {header.file_size} bytes, received {spool.total_size}"
+        )
+    return update_file
+
+
+class UpdateStream:
+    """The update as a validated float32 vector, hashed the first time that it is read.
+
+    Batches of older uploads go first. In a burst, uploads then finish one after another, each at
+    full speed, instead of all at the end with their last bytes queued in socket buffers.
+    """
+
+    def __init__(
+        self, submission: Submission, spool: Spool, file: UpdateFile, slots: PrioritySemaphore
+    ) -> None:
+        self._spool = spool
+        self._file = file
+        self._slots = slots
+        self._started_at = time.monotonic()
+        self._hash = blake3(encode_json(submission.base))
+        self._hashed_size = 0
+
+    @asynccontextmanager
+    async def read_range(self, start: int, stop: int) -> AsyncIterator[memoryview]:
+        first, last = start // COORDINATE_BYTES, stop // COORDINATE_BYTES
+
+        def read_and_hash() -> memoryview:
+            content = self._file.read_coordinates(first, last).data.cast("B")
+            if start == self._hashed_size:
+                self._hash.update(content)
+                self._hashed_size = stop
+            return content
+
+        await self._spool.receive_until(self._file.get_required_size(first, last))
+        async with self._slots.acquire(self._started_at):
+            yield await asyncio.to_thread(read_and_hash)
+
+    async def compute_digest(self, node: Node) -> str:
+        """The digest covers values, base version and evaluation, but not tensor order or dtype."""
+        layout = get_vector_layout(node.schema, node.table.server_count)
+        for start, stop in map(layout.get_byte_range, layout.list_batches()):
+            if start == self._hashed_size < stop:
+                async with self.read_range(start, stop):
+                    pass
+        return self._hash.hexdigest(16)
+
+
+async def ingest_update(
+    node: Node,
+    submission: Submission,
+    snapshot: Snapshot,
+    spool: Spool,
+    stream: UpdateStream,
+    is_resumed: bool,
+) -> Receipt:
+    started_at = time.monotonic()
+    await spool.receive_until(_STREAMING_PROBE_BYTES)
+    if is_resumed or time.monotonic() - started_at > _STREAMING_PROBE_SECONDS:
+        await spool.receive_until(spool.total_size)
+    for _ in range(_WRITE_ATTEMPT_COUNT):
+        reference = create_reference("update", node.schema.coordinate_count * COORDINATE_BYTES)
+        async with declare_intent(node.metadata, reference) as intent:
+            await write_object(node.network, reference, stream.read_range, node.reserved_bytes)
+            digest = await stream.compute_digest(node)
+            if receipt := await admit_update(node.ledger, submission, snapshot, digest, intent):
+                return receipt
+    raise UnavailableError("storing the update took too long and was aborted")

@@ -1,0 +1,36 @@
+"""Listen on one of a server's TLS ports."""
+
+import ssl
+from typing import Any
+
+from aiohttp import web
+
+from layerfair.errors import ConfigurationError
+
+_BACKLOG = 4096
+# Longer than the clients' own limit, so that they never reuse a connection as it is closed.
+_KEEPALIVE_SECONDS = 120
+
+
+async def start_listener(
+    application: web.Application,
+    host: str,
+    port: int,
+    tls: ssl.SSLContext,
+    is_shared: bool = False,
+    **handler_options: Any,
+) -> None:
+    """With `is_shared`, the kernel spreads connections over all processes that listen."""
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        keepalive_timeout=_KEEPALIVE_SECONDS,
+        auto_decompress=False,
+        **handler_options,
+    )
+    await runner.setup()
+    site = web.TCPSite(runner, host, port, ssl_context=tls, backlog=_BACKLOG, reuse_port=is_shared)
+    try:
+        await site.start()
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error

@@ -1,0 +1,45 @@
+"""What the request handlers of one process share."""
+
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from layerfair.cluster import open_metadata_store
+from layerfair.compute.worker import get_reserved_bytes
+from layerfair.config import ServerConfig
+from layerfair.metadata import MetadataStore
+from layerfair.peers import PeerTable
+from layerfair.rounds.archive_index import ArchiveIndex
+from layerfair.rounds.ledger import Ledger
+from layerfair.storage.network import ShardNetwork, open_shard_network
+from layerfair.storage.scratch import Scratch
+from layerfair.tensors import ModelSchema
+
+
+@dataclass(frozen=True)
+class Node:
+    config: ServerConfig
+    schema: ModelSchema
+    table: PeerTable
+    metadata: MetadataStore
+    network: ShardNetwork
+    ledger: Ledger
+    scratch: Scratch
+    reserved_bytes: int
+
+
+NODE = web.AppKey("node", Node)
+
+
+def open_node(config: ServerConfig, schema: ModelSchema, table: PeerTable) -> Node:
+    metadata = open_metadata_store(config)
+    return Node(
+        config=config,
+        schema=schema,
+        table=table,
+        metadata=metadata,
+        network=open_shard_network(config, table),
+        ledger=Ledger(metadata, ArchiveIndex(config.data_directory)),
+        scratch=Scratch(config.data_directory),
+        reserved_bytes=get_reserved_bytes(config, schema),
+    )

@@ -1,0 +1,91 @@
+"""The routes between servers. Their listeners require a certificate of the deployment's CA."""
+
+import asyncio
+import errno
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from layerfair.compute import messages
+from layerfair.compute.assignment import get_vector_layout
+from layerfair.compute.service import ComputeService
+from layerfair.compute.tasks import read_direction_chunks
+from layerfair.errors import UnavailableError
+from layerfair.serialization import decode_json, encode_json
+from layerfair.server.node import Node
+from layerfair.storage import network
+from layerfair.storage.codec import Buffer
+from layerfair.storage.shards import RecordAddress, ShardWrite
+
+T = TypeVar("T")
+_MAX_BODY_BYTES = 256 << 20
+
+
+@web.middleware
+async def _report_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except (UnavailableError, OSError) as error:
+        is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
+        return web.Response(status=507 if is_disk_full else 503, text=str(error))
+
+
+def create_route(
+    path: str, message_type: type[T], call: Callable[[T], Awaitable[Buffer]]
+) -> web.RouteDef:
+    async def handle(request: web.Request) -> web.Response:
+        return web.Response(body=await call(decode_json(message_type, await request.read())))
+
+    return web.post(path, handle)
+
+
+def _create_application(routes: list[web.RouteDef]) -> web.Application:
+    application = web.Application(middlewares=[_report_failures], client_max_size=_MAX_BODY_BYTES)
+    application.add_routes(routes)
+    return application
+
+
+def create_peer_application(node: Node) -> web.Application:
+    """Bulk data, served by every HTTP worker."""
+    store, layout = node.network.local, get_vector_layout(node.schema, node.table.server_count)
+
+    async def append_records(request: web.Request) -> web.Response:
+        write = decode_json(ShardWrite, request.query["write"].encode())
+        await asyncio.to_thread(store.append, write, await request.content.read())
+        return web.Response()
+
+    async def read_records(addresses: list[RecordAddress]) -> Buffer:
+        return await asyncio.to_thread(store.read_records, addresses)
+
+    async def list_shards(query: network.ShardQuery) -> Buffer:
+        return encode_json(await asyncio.to_thread(network.answer_query, store, query))
+
+    async def read_direction(request: messages.DirectionRequest) -> Buffer:
+        return await asyncio.to_thread(read_direction_chunks, node.scratch, layout, request)
+
+    return _create_application(
+        [
+            web.post(network.APPEND_PATH, append_records),
+            create_route(network.READ_PATH, list[RecordAddress], read_records),
+            create_route(network.LIST_PATH, network.ShardQuery, list_shards),
+            create_route(messages.DIRECTION_PATH, messages.DirectionRequest, read_direction),
+        ]
+    )
+
+
+def create_control_application(compute: ComputeService, heartbeat: web.RouteDef) -> web.Application:
+    """The stages of a round, served by the one process that holds their state."""
+    return _create_application(
+        [
+            heartbeat,
+            create_route(messages.GRAM_PATH, messages.GramRequest, compute.compute_grams),
+            create_route(messages.PARTIALS_PATH, messages.PartialsRequest, compute.get_partials),
+            create_route(messages.REDUCE_PATH, messages.JobRequest, compute.reduce_grams),
+            create_route(messages.SOLVE_PATH, messages.SolveRequest, compute.solve_layers),
+            create_route(messages.COMBINE_PATH, messages.CombineRequest, compute.combine_rows),
+            create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, compute.assemble_model),
+            create_route(messages.RELEASE_PATH, messages.JobRequest, compute.release_job),
+        ]
+    )

@@ -1,0 +1,92 @@
+"""Turn every failure into RFC 9457 problem details with a stable code."""
+
+import errno
+import logging
+from http import HTTPStatus
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler
+
+from layerfair.errors import ConfigurationError, InvalidUpdateError, RequestError, UnavailableError
+from layerfair.storage.writer import InsufficientStorageError
+from layerfair.tensors.header import SafetensorsError
+
+logger = logging.getLogger(__name__)
+
+# The first code of a status is the one for errors that aiohttp raises itself.
+STATUS_BY_CODE = {
+    "invalid_request": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "update_not_found": 404,
+    "report_not_found": 404,
+    "method_not_allowed": 405,
+    "request_timeout": 408,
+    "conflict": 409,
+    "update_id_conflict": 409,
+    "stale_update": 409,
+    "upload_offset_mismatch": 409,
+    "evaluation_window_closed": 410,
+    "length_required": 411,
+    "model_superseded": 412,
+    "body_too_large": 413,
+    "invalid_range": 416,
+    "invalid_update": 422,
+    "rate_limited": 429,
+    "internal_error": 500,
+    "unavailable": 503,
+    "insufficient_storage": 507,
+}
+_RETRY_AFTER_SECONDS = {429: 1, 503: 1, 507: 10}
+
+
+def create_problem(code: str, detail: str) -> web.Response:
+    status = STATUS_BY_CODE[code]
+    headers = {"WWW-Authenticate": "Bearer"} if status == 401 else {}
+    if status in _RETRY_AFTER_SECONDS:
+        headers["Retry-After"] = str(_RETRY_AFTER_SECONDS[status])
+    problem = {"title": HTTPStatus(status).phrase, "status": status, "code": code, "detail": detail}
+    return web.json_response(
+        problem, status=status, headers=headers, content_type="application/problem+json"
+    )
+
+
+def _classify_error(error: Exception) -> str:
+    match error:
+        case RequestError():
+            return error.code
+        case InvalidUpdateError() | SafetensorsError():
+            return "invalid_update"
+        case (
+            ConfigurationError()
+            | ConnectionError()
+            | HttpProcessingError()
+            | web.RequestPayloadError()
+        ):
+            return "invalid_request"
+        case InsufficientStorageError() | OSError(errno=errno.ENOSPC):
+            return "insufficient_storage"
+        case UnavailableError() | OSError():
+            return "unavailable"
+        case web.HTTPException():
+            codes = (code for code, status in STATUS_BY_CODE.items() if status == error.status)
+            return next(codes, "invalid_request")
+    logger.error("unexpected error in a request", exc_info=error)
+    return "internal_error"
+
+
+@web.middleware
+async def report_problems(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except web.HTTPRedirection:
+        raise
+    except Exception as error:
+        code = _classify_error(error)
+        if request.writer.output_size and request.transport:
+            request.transport.abort()  # Part of a response is out, so only a reset can signal this.
+        return create_problem(
+            code, "see the server's log" if code == "internal_error" else str(error)
+        )

@@ -1,0 +1,128 @@
+"""The local file that an upload is received into.
+
+It is never synced. It lets tensors arrive in any order, lets a write start over with more parity
+when a server fails, and lets a broken upload resume.
+"""
+
+import asyncio
+import hashlib
+import os
+import re
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+from aiohttp import StreamReader
+
+from layerfair.errors import InvalidUpdateError, RequestError
+from layerfair.server.parsing import BODY_TIMEOUT_SECONDS
+from layerfair.tensors.header import SafetensorsError
+
+_WRITE_BYTES = 2 << 20
+_MAX_WRITE_PIECES = 512
+_PARTIAL_UPLOADS_PER_MEMBER = 2
+_EXPIRY_SECONDS = 3600
+
+
+@dataclass
+class Spool:
+    descriptor: int
+    body: StreamReader
+    received_size: int
+    total_size: int
+
+    async def receive_until(self, size: int) -> None:
+        """Write the body to the file until it has `size` bytes, or all that the request has."""
+        while self.received_size < min(size, self.total_size):
+            target = min(size, self.total_size, self.received_size + _WRITE_BYTES)
+            pieces: list[bytes] = []
+            try:
+                await self._read_pieces(pieces, target - self.received_size)
+            finally:
+                # What arrived before a failure is kept, for the upload to resume from.
+                await asyncio.to_thread(self._write_pieces, pieces)
+
+    async def read_prefix(self, size: int) -> bytes:
+        await self.receive_until(size)
+        return os.pread(self.descriptor, size, 0)
+
+    async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
+        while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:
+            try:
+                piece = self.body.read_nowait() or await asyncio.wait_for(
+                    self.body.readany(), BODY_TIMEOUT_SECONDS
+                )
+            except TimeoutError:
+                raise RequestError("request_timeout", "the body stopped arriving") from None
+            if not piece:
+                raise ConnectionResetError("the body ended early")
+            pieces.append(piece)
+            byte_count -= len(piece)
+
+    def _write_pieces(self, pieces: list[bytes]) -> None:
+        # Two requests of one upload ID write the same bytes to the same offsets, so need no lock.
+        stop = self.received_size + sum(map(len, pieces))
+        if (
+            pieces
+            and self.received_size + os.pwritev(self.descriptor, pieces, self.received_size) < stop
+        ):
+            raise OSError(f"the upload could not be written up to byte {stop}")
+        self.received_size = stop
+
+
+def get_upload_path(directory: Path, member_id: str, upload_id: str) -> Path:
+    if not re.fullmatch(r"[A-Za-z0-9_-]{16,64}", upload_id):
+        raise RequestError(
+            "invalid_request",
+            f"the upload ID must be 16 to 64 letters, digits, - or _, received {upload_id!r:.80}",
+        )
+    return directory / f"{hashlib.sha256(member_id.encode()).hexdigest()}.{upload_id}"
+
+
+def get_upload_size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0
+
+
+@contextmanager
+def open_spool(
+    directory: Path, path: Path | None, body: StreamReader, offset: int, total_size: int
+) -> Iterator[Spool]:
+    """A named file is kept after any failure that a retry could overcome."""
+    with tempfile.TemporaryFile(dir=directory) if path is None else _open_named(path) as file:
+        if (size := os.fstat(file.fileno()).st_size) < offset:
+            raise RequestError(
+                "upload_offset_mismatch", f"this server holds {size} bytes, not {offset}"
+            )
+        is_finished = False
+        try:
+            yield Spool(file.fileno(), body, offset, total_size)
+            is_finished = True
+        except (InvalidUpdateError, SafetensorsError, RequestError) as error:
+            is_finished = getattr(error, "code", None) != "request_timeout"
+            raise
+        finally:
+            if path and is_finished:
+                path.unlink(missing_ok=True)
+
+
+def _open_named(path: Path) -> BinaryIO:
+    with suppress(FileNotFoundError):
+        others = [other for other in path.parent.glob(f"{path.stem}.*") if other != path]
+        others.sort(key=lambda other: other.stat().st_mtime, reverse=True)
+        for other in others[_PARTIAL_UPLOADS_PER_MEMBER - 1 :]:
+            other.unlink()
+    return open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0)
+
+
+def delete_expired_uploads(directory: Path) -> None:
+    for path in directory.iterdir():
+        with suppress(FileNotFoundError):
+            if time.time() - path.stat().st_mtime > _EXPIRY_SECONDS:
+                path.unlink()

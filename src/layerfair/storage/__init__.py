@@ -1,0 +1,1 @@
+"""Immutable, checksummed, erasure-coded objects that survive the loss of any minority."""

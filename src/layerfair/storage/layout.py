@@ -1,0 +1,83 @@
+"""How an object is cut into stripes, fragments and shards.
+
+A stripe is k consecutive chunks of the object. Its fragments 0 to k - 1 are those chunks, and the
+rest are parity. A shard is a file with one fragment of every stripe, so any k distinct shards
+recover the object. Shard i < N is at home on server i, and rotates through the fragment indexes
+such that chunk c lies in shard c mod N. Shards from N on are extra parity for degraded writes.
+"""
+
+import uuid
+from dataclasses import dataclass
+from functools import lru_cache
+
+MAX_CHUNK_BYTES = 64 * 1024
+_CHUNK_ALIGNMENT_BYTES = 256
+CHECKSUM_BYTES = 8
+CODEC_HEADER_BYTES = 80
+RECORD_PREFIX_BYTES = CHECKSUM_BYTES + CODEC_HEADER_BYTES
+_BATCH_BYTES = 4 << 20
+
+
+@dataclass(frozen=True)
+class ObjectReference:
+    object_id: str
+    size: int
+
+
+def create_reference(kind: str, size: int) -> ObjectReference:
+    """Every write attempt gets a new ID, so that two attempts never share a shard."""
+    return ObjectReference(f"{kind}-{uuid.uuid4().hex}", size)
+
+
+def get_data_count(server_count: int) -> int:
+    """Return k, the number of servers that remain after the loss of a largest minority."""
+    return server_count // 2 + 1
+
+
+@dataclass(frozen=True)
+class Layout:
+    size: int
+    server_count: int
+    data_count: int
+    stripe_count: int
+    chunk_size: int
+
+    @property
+    def stripe_size(self) -> int:
+        return self.data_count * self.chunk_size
+
+    @property
+    def record_size(self) -> int:
+        return RECORD_PREFIX_BYTES + self.chunk_size
+
+    @property
+    def chunk_count(self) -> int:
+        """The number of chunks that hold more than padding."""
+        return -(-self.size // self.chunk_size)
+
+    def get_fragment_index(self, shard_index: int, stripe_index: int) -> int:
+        if shard_index >= self.server_count:
+            return shard_index
+        return (shard_index - stripe_index * self.data_count) % self.server_count
+
+    def list_data_shards(self, stripe_index: int) -> tuple[int, ...]:
+        """Return the shards that hold the stripe's chunks, in the chunks' order."""
+        first_chunk = stripe_index * self.data_count
+        return tuple((first_chunk + i) % self.server_count for i in range(self.data_count))
+
+    def get_byte_range(self, stripes: range) -> tuple[int, int]:
+        return stripes.start * self.stripe_size, min(self.size, stripes.stop * self.stripe_size)
+
+    def list_batches(self) -> list[range]:
+        """Split the stripes into the runs that are transferred in one request."""
+        length = max(1, _BATCH_BYTES // self.stripe_size)
+        starts = range(0, self.stripe_count, length)
+        return [range(start, min(start + length, self.stripe_count)) for start in starts]
+
+
+@lru_cache(maxsize=256)
+def get_layout(size: int, server_count: int) -> Layout:
+    data_count = get_data_count(server_count)
+    stripe_count = max(1, -(-size // (data_count * MAX_CHUNK_BYTES)))
+    unit_count = max(1, -(-size // (stripe_count * data_count * _CHUNK_ALIGNMENT_BYTES)))
+    return Layout(size, server_count, data_count, stripe_count, unit_count * _CHUNK_ALIGNMENT_BYTES)

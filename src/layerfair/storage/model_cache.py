@@ -1,0 +1,127 @@
+"""Whole model files on the local disk, for downloads and as the base of the next version.
+
+The cache is derived data: it is never synced, and is emptied at start-up. A file is the model
+followed by one checksum per block, so that a corrupt block is never served or trained on.
+"""
+
+import asyncio
+import fcntl
+import hashlib
+import os
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+from xxhash import xxh3_64_digest
+
+from layerfair.errors import UnavailableError
+from layerfair.storage.layout import CHECKSUM_BYTES, ObjectReference
+from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import open_reader
+
+BLOCK_BYTES = 512 * 1024
+_LOCK_POLL_SECONDS = 0.02
+_RETAINED_COUNT = 2
+
+
+@dataclass(frozen=True)
+class StoredModel:
+    reference: ObjectReference
+    digest: str
+
+
+@dataclass(frozen=True)
+class CachedModel:
+    """An open cache file. It stays readable after the cache has evicted it."""
+
+    file: BinaryIO
+    path: Path
+    size: int
+
+    def read(self, start: int, stop: int) -> memoryview:
+        """Return verified bytes. On corruption, evict the file and raise UnavailableError."""
+        blocks = range(start // BLOCK_BYTES, -(-stop // BLOCK_BYTES))
+        offset = blocks.start * BLOCK_BYTES
+        length = min(self.size, blocks.stop * BLOCK_BYTES) - offset
+        content = memoryview(os.pread(self.file.fileno(), length, offset))
+        checksums = os.pread(
+            self.file.fileno(),
+            len(blocks) * CHECKSUM_BYTES,
+            self.size + blocks.start * CHECKSUM_BYTES,
+        )
+        actual = (
+            xxh3_64_digest(content[i : i + BLOCK_BYTES]) for i in range(0, length, BLOCK_BYTES)
+        )
+        if b"".join(actual) != checksums:
+            self.path.unlink(missing_ok=True)
+            raise UnavailableError(f"cached model {self.path.name} is corrupt and will be rebuilt")
+        return content[start - offset : stop - offset]
+
+
+@dataclass(frozen=True)
+class ModelCache:
+    directory: Path
+
+    def get_temporary_path(self) -> Path:
+        return self.directory / f"partial-{uuid.uuid4().hex}"
+
+    def insert(self, path: Path, object_id: str, expected_digest: str | None = None) -> str:
+        """Move the model file at `path` into the cache, and return its SHA-256 digest."""
+        digest, checksums = hashlib.sha256(), []
+        with path.open("r+b") as file:
+            while block := file.read(BLOCK_BYTES):
+                digest.update(block)
+                checksums.append(xxh3_64_digest(block))
+            file.write(b"".join(checksums))
+        if expected_digest not in (None, digest.hexdigest()):
+            raise UnavailableError(
+                f"model {object_id} has digest {digest.hexdigest()}, expected {expected_digest}"
+            )
+        path.rename(self.directory / object_id)
+        return digest.hexdigest()
+
+    def contains(self, reference: ObjectReference) -> bool:
+        return (self.directory / reference.object_id).exists()
+
+    @contextmanager
+    def open(self, reference: ObjectReference) -> Iterator[CachedModel]:
+        path = self.directory / reference.object_id
+        with path.open("rb", buffering=0) as file:
+            yield CachedModel(file, path, reference.size)
+
+    async def ensure_cached(self, network: ShardNetwork, model: StoredModel) -> None:
+        """Rebuild an absent model from its shards, in at most one process at a time."""
+        while not self.contains(model.reference):
+            lock = os.open(self.directory, os.O_RDONLY)
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                if not self.contains(model.reference):
+                    await self._rebuild(network, model.reference, model.digest)
+            except BlockingIOError:
+                await asyncio.sleep(_LOCK_POLL_SECONDS)
+            finally:
+                os.close(lock)
+
+    def evict_models(self, published_id: str) -> None:
+        """Keep the published model and the newest files, one of which may be about to follow it."""
+        with suppress(FileNotFoundError):
+            paths = sorted(self.directory.glob("model-*"), key=lambda path: path.stat().st_mtime)
+            for path in paths[:-_RETAINED_COUNT]:
+                if path.name != published_id:
+                    path.unlink()
+
+    async def _rebuild(
+        self, network: ShardNetwork, reference: ObjectReference, digest: str
+    ) -> None:
+        reader = await open_reader(network, [reference.object_id])
+        path = self.get_temporary_path()
+        try:
+            with path.open("wb") as file:
+                async for content in reader.stream_object(reference):
+                    await asyncio.to_thread(file.write, content)
+            await asyncio.to_thread(self.insert, path, reference.object_id, digest)
+        finally:
+            path.unlink(missing_ok=True)

@@ -1,0 +1,66 @@
+"""The shard stores of all servers, local or remote, behind one interface."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from layerfair.config import ServerConfig
+from layerfair.peers import PeerClient, PeerTable
+from layerfair.serialization import decode_json, encode_json
+from layerfair.storage.codec import Buffer
+from layerfair.storage.layout import Layout, ObjectReference, get_layout
+from layerfair.storage.shards import RecordAddress, ShardStore, ShardWrite
+
+APPEND_PATH = "/shards/append"
+READ_PATH = "/shards/read"
+LIST_PATH = "/shards/list"
+_READ_TIMEOUT_SECONDS = 30
+
+
+@dataclass(frozen=True)
+class ShardQuery:
+    object_ids: Sequence[str]
+    is_intact_required: bool
+
+
+def answer_query(store: ShardStore, query: ShardQuery) -> dict[str, list[int]]:
+    shards = store.list_intact_shards() if query.is_intact_required else store.list_shards()
+    return {object_id: shards[object_id] for object_id in query.object_ids if object_id in shards}
+
+
+@dataclass(frozen=True)
+class ShardNetwork:
+    server_index: int
+    local: ShardStore
+    peers: PeerClient
+
+    @property
+    def table(self) -> PeerTable:
+        return self.peers.table
+
+    def get_layout(self, reference: ObjectReference) -> Layout:
+        return get_layout(reference.size, self.table.server_count)
+
+    async def append(self, server_index: int, write: ShardWrite, records: bytes) -> None:
+        if server_index == self.server_index:
+            await asyncio.to_thread(self.local.append, write, records)
+        else:
+            query = {"write": encode_json(write).decode()}
+            await self.peers.request(server_index, APPEND_PATH, records, query)
+
+    async def read_records(self, server_index: int, addresses: list[RecordAddress]) -> Buffer:
+        if server_index == self.server_index:
+            return await asyncio.to_thread(self.local.read_records, addresses)
+        body = encode_json(addresses)
+        return await self.peers.request(server_index, READ_PATH, body, None, _READ_TIMEOUT_SECONDS)
+
+    async def list_shards(self, server_index: int, query: ShardQuery) -> dict[str, list[int]]:
+        if server_index == self.server_index:
+            return await asyncio.to_thread(answer_query, self.local, query)
+        response = await self.peers.request(server_index, LIST_PATH, encode_json(query))
+        return decode_json(dict[str, list[int]], response)
+
+
+def open_shard_network(config: ServerConfig, table: PeerTable) -> ShardNetwork:
+    store = ShardStore(config.data_directory, table.server_count)
+    return ShardNetwork(config.server_index, store, PeerClient(config, table, "peer_port"))

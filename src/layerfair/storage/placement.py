@@ -1,0 +1,52 @@
+"""Which shards each server must hold for an object to survive the loss of any f servers."""
+
+import itertools
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+
+from layerfair.storage.layout import get_data_count
+
+Placement = Mapping[int, frozenset[int]]
+
+
+def is_durable(placement: Placement, server_count: int) -> bool:
+    """Check the durability invariant by enumeration, independently of `plan_placement`."""
+    return _check_survivors(frozenset(placement.items()), server_count)
+
+
+@lru_cache(maxsize=1024)
+def _check_survivors(holdings: frozenset[tuple[int, frozenset[int]]], server_count: int) -> bool:
+    data_count = get_data_count(server_count)
+    survivor_count = len(holdings) - (server_count - data_count)
+    return survivor_count > 0 and all(
+        len(frozenset().union(*(shards for _, shards in survivors))) >= data_count
+        for survivors in itertools.combinations(holdings, survivor_count)
+    )
+
+
+def plan_placement(
+    server_indexes: Sequence[int], server_count: int, stored: Placement, rotation: int = 0
+) -> dict[int, frozenset[int]]:
+    """Extend `stored` to a durable placement on `server_indexes`, which must be a majority.
+
+    Absent servers' home shards are assigned before extra parity, since they hold raw chunks and
+    can be copied home later. `rotation` varies which servers take the larger share.
+    """
+    data_count = get_data_count(server_count)
+    survivor_count = len(server_indexes) - (server_count - data_count)
+    share, remainder = divmod(data_count, survivor_count)
+    placement = {index: {index, *stored.get(index, ())} for index in server_indexes}
+    ordered = sorted(
+        server_indexes, key=lambda i: (len(placement[i]), (i + rotation) % server_count)
+    )
+    absent = [index for index in range(server_count) if index not in placement]
+    for rank, index in enumerate(ordered):
+        shards = placement[index]
+        # A sole survivor needs k distinct shards of its own, and may duplicate the others'.
+        used = shards if survivor_count == 1 else set().union(*placement.values())
+        unused = (
+            i for i in itertools.chain(absent, itertools.count(server_count)) if i not in used
+        )
+        required_count = share + (rank >= survivor_count - remainder)
+        shards.update(list(itertools.islice(unused, max(0, required_count - len(shards)))))
+    return {index: frozenset(shards) for index, shards in placement.items()}

@@ -1,0 +1,38 @@
+"""The directories of data that can be recomputed. They are emptied whenever a server starts."""
+
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+from layerfair.storage.model_cache import ModelCache
+
+
+@dataclass(frozen=True)
+class Scratch:
+    data_directory: Path
+
+    @property
+    def root(self) -> Path:
+        return self.data_directory / "scratch"
+
+    @property
+    def models(self) -> ModelCache:
+        return ModelCache(self.root / "models")
+
+    @property
+    def uploads(self) -> Path:
+        return self.root / "uploads"
+
+    @property
+    def decoded(self) -> Path:
+        """Chunks that this server computes in place of an absent server."""
+        return self.root / "decoded"
+
+    @property
+    def jobs(self) -> Path:
+        return self.root / "jobs"
+
+    def reset(self) -> None:
+        shutil.rmtree(self.root, ignore_errors=True)
+        for directory in (self.models.directory, self.uploads, self.decoded, self.jobs):
+            directory.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,170 @@
+"""One server's shard files. Every method blocks, and is safe across threads and processes."""
+
+import errno
+import logging
+import os
+import shutil
+import time
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from layerfair.storage.codec import Buffer, unwrap_record
+from layerfair.storage.layout import Layout, ObjectReference, get_layout
+
+logger = logging.getLogger(__name__)
+_WRITEBACK_BYTES = 4 << 20
+_ABANDONED_SECONDS = 3600
+
+
+@dataclass(frozen=True)
+class ShardWrite:
+    """One of a writer's consecutive appends. The last one makes the shard durable and visible."""
+
+    object_id: str
+    shard_index: int
+    writer_id: str
+    offset: int
+    is_last: bool
+    reserved_bytes: int = 0
+    """Refuse the write if it would leave less free disk space than this."""
+
+    @classmethod
+    def for_stripes(
+        cls,
+        object_id: str,
+        shard_index: int,
+        writer_id: str,
+        layout: Layout,
+        stripes: range,
+        reserved_bytes: int = 0,
+    ) -> Self:
+        offset, is_last = stripes.start * layout.record_size, stripes.stop == layout.stripe_count
+        return cls(object_id, shard_index, writer_id, offset, is_last, reserved_bytes)
+
+
+@dataclass(frozen=True)
+class RecordAddress:
+    reference: ObjectReference
+    shard_index: int
+    stripe_index: int
+
+
+class ShardStore:
+    def __init__(self, data_directory: Path, server_count: int) -> None:
+        self._server_count = server_count
+        self._root = data_directory / "shards-v1"
+        self._sealed = self._root / "sealed"
+        self._incoming = self._root / "incoming"
+        self._damaged = self._root / "damaged"
+
+    def prepare(self) -> None:
+        """Discard partial writes, which a power loss may have left with holes."""
+        shutil.rmtree(self._incoming, ignore_errors=True)
+        for directory in (self._sealed, self._incoming, self._damaged):
+            directory.mkdir(parents=True, exist_ok=True)
+        for directory in (self._root, self._root.parent):
+            _sync_directory(directory)
+
+    def get_path(self, object_id: str, shard_index: int) -> str:
+        return f"{self._sealed}/{object_id}.{shard_index}"
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._root).free
+
+    def append(self, write: ShardWrite, records: Buffer) -> None:
+        if write.reserved_bytes and self.get_free_bytes() < write.reserved_bytes + len(records):
+            raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
+        name = f"{write.object_id}.{write.shard_index}"
+        path = self._incoming / f"{name}.{write.writer_id}"
+        with path.open("r+b" if write.offset else "xb") as file:
+            if (size := file.seek(0, os.SEEK_END)) != write.offset:
+                raise OSError(f"shard {name} has {size} bytes, expected {write.offset}")
+            file.write(records)
+            file.flush()
+            # Syncing as the shard grows keeps the last sync, which delays the receipt, short.
+            if write.is_last or size // _WRITEBACK_BYTES != file.tell() // _WRITEBACK_BYTES:
+                os.fdatasync(file.fileno())
+        if write.is_last:
+            path.rename(self._sealed / name)
+            _sync_directory(self._sealed)
+            (self._damaged / name).unlink(missing_ok=True)
+
+    def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
+        """Concatenate the records. One that is missing or corrupt fails its checksum."""
+        sizes = [get_layout(a.reference.size, self._server_count).record_size for a in addresses]
+        records = bytearray(sum(sizes))
+        offset = 0
+        for address, size in zip(addresses, sizes, strict=True):
+            record = memoryview(records)[offset : offset + size]
+            offset += size
+            object_id = address.reference.object_id
+            try:
+                with open(self.get_path(object_id, address.shard_index), "rb", buffering=0) as file:
+                    os.preadv(file.fileno(), [record], address.stripe_index * size)
+            except FileNotFoundError:
+                continue
+            except OSError as error:
+                logger.warning("cannot read shard %s.%d: %s", object_id, address.shard_index, error)
+            if unwrap_record(object_id, address.shard_index, address.stripe_index, record) is None:
+                self.mark_damaged(object_id, address.shard_index)
+        return records
+
+    def mark_damaged(self, object_id: str, shard_index: int) -> None:
+        """Schedule a repair. The shard stays readable, since its other records may be needed."""
+        with suppress(OSError):
+            (self._damaged / f"{object_id}.{shard_index}").touch(exist_ok=False)
+            logger.warning("shard %s.%d is corrupt and will be rebuilt", object_id, shard_index)
+
+    def list_shards(self) -> dict[str, list[int]]:
+        return _group_by_object(os.listdir(self._sealed))
+
+    def list_intact_shards(self) -> dict[str, list[int]]:
+        """List only shards that are durable and not known to be damaged."""
+        names = set(os.listdir(self._sealed)) - set(os.listdir(self._damaged))
+        _sync_directory(self._sealed)
+        return _group_by_object(names)
+
+    def list_damaged_shards(self) -> set[tuple[str, int]]:
+        shards = _group_by_object(os.listdir(self._damaged))
+        return {(object_id, index) for object_id, indexes in shards.items() for index in indexes}
+
+    def list_object_ids(self) -> set[str]:
+        return {path.name.partition(".")[0] for path in self._list_files()}
+
+    def delete_shard(self, object_id: str, shard_index: int) -> None:
+        for directory in (self._sealed, self._damaged):
+            (directory / f"{object_id}.{shard_index}").unlink(missing_ok=True)
+
+    def delete_objects(self, object_ids: Collection[str]) -> None:
+        """Delete every file of these objects, and partial files whose writer is long gone."""
+        for path in self._list_files():
+            with suppress(FileNotFoundError):
+                if path.name.partition(".")[0] in object_ids or (
+                    path.parent == self._incoming
+                    and time.time() - path.stat().st_mtime > _ABANDONED_SECONDS
+                ):
+                    path.unlink()
+
+    def _list_files(self) -> list[Path]:
+        return [*self._sealed.iterdir(), *self._incoming.iterdir(), *self._damaged.iterdir()]
+
+
+def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:
+    shards = defaultdict(list)
+    for name in names:
+        object_id, _, shard_index = name.partition(".")
+        if shard_index.isdecimal():
+            shards[object_id].append(int(shard_index))
+    return dict(shards)
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
