@@ -75,3 +75,10 @@ def test_importing_the_client_loads_no_server_code():
     modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
     assert "layerfair.client" in modules
     assert not modules & {"aiohttp", "scipy", "torch", "layerfair.server", "layerfair.aggregation"}
+
+
+@pytest.mark.parametrize("offset", [0, 501, 100_001])
+def test_a_bfloat16_file_holds_the_rounded_delta(offset):
+    expected = save({name: array.astype(ml_dtypes.bfloat16) for name, array in DELTA.items()})
+    blocks = DeltaFile(TRAINED, BASE, dtype_code="BF16").iterate_blocks(offset)
+    assert b"".join(blocks) == expected[offset:]

@@ -177,3 +177,11 @@ def test_https_proxy_and_no_proxy(cluster, monkeypatch):
         monkeypatch.setenv("NO_PROXY", "127.0.0.1")
         with Client(kit_directory) as client:
             assert client.get_status(timeout=60)["member_id"] == "member-001"
+
+
+def test_bfloat16_halves_the_upload_and_is_idempotent(client, proxy):
+    with Client(client.transport.kit.directory, upload_dtype="bfloat16") as rounding_client:
+        model = rounding_client.fetch_model()
+        receipt = rounding_client.submit_update(model, perturb_weights(model), EVALUATION)
+        assert 0.5 < proxy.uploaded_bytes / MODEL_BYTES < 0.51
+        assert_update_was_saved_intact(rounding_client, model, receipt)

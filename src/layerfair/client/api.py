@@ -110,7 +110,6 @@ class Client:
                 f"upload_dtype must be 'float32' or 'bfloat16', received {upload_dtype!r}"
             )
         self._dtype_code = _CODE_BY_UPLOAD_DTYPE[upload_dtype]
-        self._residuals: Mapping[str, Any] = {}
         self.transport = Transport(
             kit_directory, retry_timeout=retry_timeout, state_directory=state_directory
         )
@@ -186,23 +185,15 @@ class Client:
                 f"update_id must be 1 to {_MAX_UPDATE_ID_LENGTH} printable characters, other than "
                 f"'.' and '..', received {update_id!r:.200}"
             )
-        file = DeltaFile(
-            trained_weights,
-            model.published_weights,
-            dtype_code=self._dtype_code,
-            residuals=self._residuals,
-        )
+        file = DeltaFile(trained_weights, model.published_weights, dtype_code=self._dtype_code)
         upload = Upload(update_id, model.version, encoded_evaluation, file, self.on_progress)
         try:
             with _translate_refusals():
                 description = f"submit_update({update_id=})"
-                document = self.transport.execute(description, upload.attempt, timeout)
+                return _parse_receipt(self.transport.execute(description, upload.attempt, timeout))
         except RequestTimeoutError as error:
             error.update_id = update_id
             raise
-        if self._dtype_code != "F32":
-            self._residuals = file.compute_residuals()
-        return _parse_receipt(document)
 
     def get_receipt(self, update_id: str, timeout: float | None = None) -> Receipt | None:
         """Return the update's current receipt, or None if it was never admitted."""

@@ -37,7 +37,6 @@ class DeltaFile:
         base: Mapping[str, NDArray[Any]],
         metadata: dict[str, str] | None = None,
         dtype_code: str = "F32",
-        residuals: Mapping[str, NDArray[Any]] | None = None,
     ) -> None:
         if not isinstance(trained, Mapping):
             raise InvalidUpdateError(
@@ -45,7 +44,6 @@ class DeltaFile:
             )
         self._trained = {name: convert_to_array(name, value) for name, value in trained.items()}
         self._base = base
-        self._residuals = residuals or {}
         check_delta_layout(
             {name: array.shape for name, array in base.items()},
             {name: array.shape for name, array in self._trained.items()},
@@ -79,19 +77,8 @@ class DeltaFile:
             for start in range(first_index, base.size, _BLOCK_VALUES):
                 block = slice(start, start + _BLOCK_VALUES)
                 delta = compute_delta(name, trained[block], base[block])
-                if name in self._residuals:
-                    delta += self._residuals[name].reshape(-1)[block]
                 yield delta.astype(location.dtype, copy=False).view(np.uint8).data[skipped_bytes:]
                 skipped_bytes = 0
-
-    def compute_residuals(self) -> dict[str, NDArray[Any]]:
-        """Return the rounding errors of this file, to be added to the next update."""
-        residuals = {}
-        for name, location in self.header.locations.items():
-            delta = compute_delta(name, self._trained[name], self._base[name])
-            delta += self._residuals.get(name, 0)
-            residuals[name] = delta - delta.astype(location.dtype).astype(np.float32)
-        return residuals
 
     def validate(self) -> None:
         for _ in self._iterate_pieces(0):
