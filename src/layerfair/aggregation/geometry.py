@@ -1,4 +1,4 @@
-"""Norms and cosines from a Gram matrix, and verification of a direction against them."""
+"""Norms and cosines from a Gram matrix."""
 
 import math
 
@@ -6,10 +6,6 @@ import numpy as np
 
 from layerfair.aggregation.records import BoolArray, FloatArray
 
-MIN_COSINE = -1e-6
-# Error of <unit row, direction> per unit of the coefficients' L1 norm, from the float32 products
-# in the Gram matrix and the float32 weighted sum.
-ROUNDING_ERROR = 3e-7
 # Products of float32 values lose precision below 1e-38, so a smaller mean square counts as zero.
 _MIN_MEAN_SQUARE = 1e-36
 # Rounding errors hide a direction shorter than this times the L2 norm of its coefficients.
@@ -53,20 +49,7 @@ def compute_length(cosines: FloatArray, coefficients: FloatArray) -> float:
     return math.sqrt(max(0.0, float(coefficients @ cosines @ coefficients)))
 
 
-def estimate_squared_length_error(coefficients: FloatArray) -> float:
-    return ROUNDING_ERROR * float(np.abs(coefficients).sum()) ** 2
-
-
 def is_negligible(cosines: FloatArray, coefficients: FloatArray) -> bool:
     """Return whether the rows cancel, so that the direction cannot be told from zero."""
     length = compute_length(cosines, coefficients)
     return not length > _MIN_RELATIVE_NORM * float(np.linalg.norm(coefficients))
-
-
-def verify_direction(cosines: FloatArray, is_live: BoolArray, coefficients: FloatArray) -> bool:
-    """Return whether the direction is nonzero and, after rounding, conflicts with no live row."""
-    if is_negligible(cosines, coefficients):
-        return False
-    error = ROUNDING_ERROR * np.abs(coefficients).sum()
-    lowest_product = (cosines @ coefficients)[is_live].min() - error
-    return bool(lowest_product >= MIN_COSINE * compute_length(cosines, coefficients))

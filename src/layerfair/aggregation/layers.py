@@ -12,9 +12,7 @@ from layerfair.aggregation.geometry import (
     compute_cosines,
     compute_length,
     compute_norms,
-    estimate_squared_length_error,
     invert_norms,
-    verify_direction,
 )
 from layerfair.aggregation.min_norm import solve_min_norm
 from layerfair.aggregation.problem import LayerProblem
@@ -28,6 +26,7 @@ from layerfair.aggregation.records import (
     LayerSolution,
     RoundPlan,
 )
+from layerfair.aggregation.rounding import estimate_squared_length_error
 
 _STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
 
@@ -118,7 +117,8 @@ def _solve_trainable(
         relaxed_member_ids=assessment.outlier_member_ids,
     )
     zeros = (0.0,) * len(plan.rows)
-    norms = compute_norms(gram, sum(layer.size for layer in layers))
+    size = sum(layer.size for layer in layers)
+    norms = compute_norms(gram, size)
     is_constraint = is_live & (norms > 0)
     if not is_constraint.any():
         return LayerSolution(zeros, report)
@@ -126,6 +126,7 @@ def _solve_trainable(
     cosines = compute_cosines(gram, norms)
     problem = LayerProblem(
         settings=settings,
+        size=size,
         cosines=cosines,
         clipped_norms=clip_norms(norms * assessment.norm_scales, is_live, settings.max_norm_ratio),
         loss_ratios=np.array(assessment.loss_ratios),
@@ -169,13 +170,14 @@ def _limit_history(
     live_length = compute_length(problem.cosines, live)
     distance = compute_length(problem.cosines, full - live)
     # The limit must hold for the true vectors, so both lengths take their worst rounding error.
-    min_live_length = math.sqrt(max(0.0, live_length**2 - estimate_squared_length_error(live)))
-    max_distance = math.sqrt(distance**2 + estimate_squared_length_error(full - live))
+    live_error = estimate_squared_length_error(live, problem.size)
+    min_live_length = math.sqrt(max(0.0, live_length**2 - live_error))
+    max_distance = math.sqrt(distance**2 + estimate_squared_length_error(full - live, problem.size))
     max_share = problem.settings.max_history_share
     allowed_distance = min_live_length * max_share / (1 - max_share)
     fraction = allowed_distance / max_distance if max_distance > allowed_distance else 1.0
     coefficients = live + fraction * (full - live)
-    if not verify_direction(problem.cosines, problem.is_constraint, coefficients):
+    if not problem.verify_direction(coefficients):
         return live, 0.0
     return coefficients, fraction * distance / (live_length + fraction * distance)
 

@@ -9,7 +9,7 @@ member's right-hand side and multiplier bound are proportional to its fade.
 import numpy as np
 
 from layerfair.aggregation.box_qp import BoxProblem, BoxSolution, solve_box_qp
-from layerfair.aggregation.geometry import compute_length, is_negligible, verify_direction
+from layerfair.aggregation.geometry import compute_length, is_negligible
 from layerfair.aggregation.problem import Direction, LayerProblem
 from layerfair.aggregation.records import FloatArray
 
@@ -40,7 +40,7 @@ def solve_min_norm(problem: LayerProblem, live_direction: Direction | None) -> D
             continue
         multipliers = solution.values
         coefficients = multipliers[:-1] + multipliers[-1] * row
-        if verify_direction(problem.cosines, problem.is_constraint, coefficients):
+        if problem.verify_direction(coefficients):
             length = compute_length(problem.cosines, coefficients)
             coefficients *= compute_length(problem.cosines, mean) / length
             return Direction(

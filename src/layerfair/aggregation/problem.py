@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair.aggregation.records import BoolArray, FloatArray
+from layerfair.aggregation.rounding import verify_direction
 from layerfair.aggregation.settings import AggregationSettings
 
 
@@ -13,6 +14,7 @@ class LayerProblem:
     """Each vector has one entry per row. See `Assessment` for the weights."""
 
     settings: AggregationSettings
+    size: int
     cosines: FloatArray
     clipped_norms: FloatArray
     loss_ratios: FloatArray
@@ -22,6 +24,13 @@ class LayerProblem:
     is_live: BoolArray
     is_constraint: BoolArray
     is_direction: BoolArray
+
+    def verify_direction(
+        self, coefficients: FloatArray, is_orthogonal: BoolArray | None = None
+    ) -> bool:
+        return verify_direction(
+            self.cosines, self.size, self.is_constraint, coefficients, is_orthogonal
+        )
 
     def compute_fair_mean(self, use_history: bool) -> FloatArray:
         """Return the coefficients of the priority-weighted mean of the clipped updates."""

@@ -10,19 +10,20 @@ from dataclasses import replace
 import numpy as np
 
 from layerfair.aggregation.box_qp import BoxProblem, BoxSolution, solve_box_qp
-from layerfair.aggregation.geometry import compute_length, is_negligible, verify_direction
+from layerfair.aggregation.geometry import compute_length, is_negligible
 from layerfair.aggregation.problem import Direction, LayerProblem
 from layerfair.aggregation.records import FloatArray
+from layerfair.aggregation.rounding import estimate_product_error
 
 # Sum of the absent members' multipliers, in units of |target|.
 _HISTORY_BUDGET = 10.0
-# (margin, ridge), tried in order. The margin, relative to the L1 norm of the target's
-# coefficients, absorbs rounding errors and the ridge's bias.
-_MARGIN_ATTEMPTS = ((1e-5, 1e-6), (2e-4, 1e-5))
-_EXACT_RIDGE = 1e-9
-_OPPOSED_COSINE = -1 + 1e-6
-# With no margin, a direction shorter than this times its coefficients' L1 norm fails verification.
-_MIN_EXACT_LENGTH = 0.25
+# The second ridge covers a Gram matrix that rounding made indefinite.
+_RIDGES = (1e-6, 2e-5)
+# The constraints' margin is this multiple of the errors that it has to absorb.
+_MARGIN_FACTOR = 4.0
+_EXACT_RIDGE = 1e-7
+# Rows with at least this fraction of the largest multiplier are the ones that cancel each other.
+_CANCELLING_FRACTION = 0.2
 
 
 def solve_projected(problem: LayerProblem, live_direction: Direction | None) -> Direction | None:
@@ -47,37 +48,48 @@ def solve_projected(problem: LayerProblem, live_direction: Direction | None) -> 
 def _project_target(
     problem: LayerProblem, target: FloatArray, live_direction: Direction | None
 ) -> Direction | None:
-    cosines, is_constraint = problem.cosines, problem.is_constraint
-    if is_negligible(cosines, target):
+    if is_negligible(problem.cosines, target):
         return None
-    for margin, ridge in _MARGIN_ATTEMPTS:
-        solution = _solve_dual(problem, target, live_direction, margin, ridge)
+    coefficients = target
+    for ridge in _RIDGES:
+        margin = _compute_margin(problem, coefficients, ridge)
+        solution = _solve_dual(
+            problem, target, live_direction, margin * problem.is_constraint, ridge
+        )
         coefficients = target + solution.values
         if solution.is_below_floor:
             break
-        if verify_direction(cosines, is_constraint, coefficients):
+        if problem.verify_direction(coefficients):
             return Direction(coefficients, solution.values, is_fallback=not solution.is_optimal)
 
-    # Exactly opposed updates admit no positive margin, only directions orthogonal to them. Their
-    # part of the target projects to zero, and leaving it out avoids its cancellation error.
-    is_opposed = is_constraint & (cosines[is_constraint] < _OPPOSED_COSINE).any(axis=0)
-    target = target * ~is_opposed
-    # Any multipliers give an upper bound on the length of the exact projection.
-    max_length = compute_length(cosines, coefficients)
-    if not target.any() or max_length < _MIN_EXACT_LENGTH * target.sum():
+    # Updates that cancel exactly admit no margin, only directions orthogonal to them. Their part
+    # of the target projects to zero, and leaving it out avoids its cancellation error.
+    multipliers = solution.values * problem.is_constraint
+    is_orthogonal = multipliers > _CANCELLING_FRACTION * multipliers.max()
+    target = target * ~is_orthogonal
+    if is_negligible(problem.cosines, target):
         return None
-    solution = _solve_dual(problem, target, live_direction, 0.0, _EXACT_RIDGE)
+    margins = _compute_margin(problem, target, _RIDGES[0]) * (
+        problem.is_constraint & ~is_orthogonal
+    )
+    solution = _solve_dual(problem, target, live_direction, margins, _EXACT_RIDGE)
     coefficients = target + solution.values
-    if not verify_direction(cosines, is_constraint, coefficients):
+    if not problem.verify_direction(coefficients, is_orthogonal):
         return None
     return Direction(coefficients, solution.values, is_fallback=not solution.is_optimal)
+
+
+def _compute_margin(problem: LayerProblem, coefficients: FloatArray, ridge: float) -> float:
+    """Return a margin for a solution similar to `coefficients`. A ridge biases each product too."""
+    ridge_error = ridge * float(np.linalg.norm(coefficients))
+    return _MARGIN_FACTOR * (estimate_product_error(coefficients, problem.size) + ridge_error)
 
 
 def _solve_dual(
     problem: LayerProblem,
     target: FloatArray,
     live_direction: Direction | None,
-    margin: float,
+    margins: FloatArray,
     ridge: float,
 ) -> BoxSolution:
     """Return the multipliers. The QP is scaled so that the target's coefficients sum to 1."""
@@ -85,7 +97,7 @@ def _solve_dual(
     length = compute_length(problem.cosines, target) / scale
     box_problem = BoxProblem(
         hessian=problem.cosines,
-        linear=problem.cosines @ target / scale - margin * problem.is_constraint,
+        linear=(problem.cosines @ target - margins) / scale,
         upper_bounds=problem.compute_multiplier_bounds(
             _HISTORY_BUDGET * length if live_direction else 0.0
         ),
