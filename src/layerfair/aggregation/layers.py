@@ -78,15 +78,16 @@ def solve_layers(
         group_layers = [layers[index] for index in indices]
         return _Group(indices, _solve_trainable(plan, assessment, is_live, group_layers, gram))
 
-    solutions = {}
+    solutions = []
     groups = []
     for index, layer in enumerate(layers):
         if layer.is_buffer:
-            solutions[index] = _average_buffer(plan, is_live, layer, grams[index])
-        elif (group := solve_group([index])).status == "frozen":
-            # Merging would let history and momentum change a frozen layer.
-            solutions[index] = group.solution
-        else:
+            solutions.append(_average_buffer(plan, is_live, layer, grams[index]))
+            continue
+        group = solve_group([index])
+        solutions.append(group.solution)
+        # Merging would let history and momentum change a frozen layer.
+        if group.status != "frozen":
             groups.append(group)
 
     position = 0
@@ -96,11 +97,15 @@ def solve_layers(
         if group.status == "blocked" and is_small:
             position = max(0, position - 1)
             left, right = groups[position : position + 2]
-            groups[position : position + 2] = [solve_group(left.indices + right.indices)]
+            merged = solve_group(left.indices + right.indices)
+            groups[position : position + 2] = [merged]
+            # After a merge that found no direction, the neighbour keeps its own.
+            if merged.status != "blocked":
+                for index in merged.indices:
+                    solutions[index] = merged.solution
         else:
             position += 1
-    solutions.update({index: group.solution for group in groups for index in group.indices})
-    return [solutions[index] for index in range(len(layers))]
+    return solutions
 
 
 def _solve_trainable(

@@ -54,7 +54,7 @@ def _project_target(
     for ridge in _RIDGES:
         margin = _compute_margin(problem, coefficients, ridge)
         solution = _solve_dual(
-            problem, target, live_direction, margin * problem.is_constraint, ridge
+            problem, target, live_direction, np.where(problem.is_constraint, margin, 0.0), ridge
         )
         coefficients = target + solution.values
         if solution.is_below_floor:

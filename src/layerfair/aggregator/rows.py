@@ -38,8 +38,11 @@ class DeltaView:
         self._starts = [tensor.start for tensor in schema.tensors]
         self._arrays = []
         for tensor in schema.tensors:
-            check_delta_values(tensor.name, arrays[tensor.name])
-            self._arrays.append(np.asarray(arrays[tensor.name], np.float32, order="C").ravel())
+            values = arrays[tensor.name]
+            # Narrow dtypes convert exactly, and are faster to check as float32.
+            values = values.astype(np.promote_types(values.dtype, np.float32), "C", copy=False)
+            check_delta_values(tensor.name, values)
+            self._arrays.append(values.astype(np.float32, copy=False).ravel())
 
     def __getitem__(self, columns: slice) -> Vector:
         first_index = bisect.bisect_right(self._starts, columns.start) - 1

@@ -1,0 +1,167 @@
+"""Priorities, history, step size, outliers, the regression guard and the round's records."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from pydantic import TypeAdapter
+from support.aggregation import STRATEGIES, RoundRunner, compute_cosines
+
+from layerfair.aggregation import AggregationSettings, AggregatorState
+from layerfair.errors import ConfigurationError
+
+SIZE = 400
+
+
+def generate_aligned_deltas(member_count, seed=0):
+    signal = np.random.default_rng(99).standard_normal(SIZE)
+    return signal + 0.5 * np.random.default_rng(seed).standard_normal((member_count, SIZE))
+
+
+def run_rounds_with_losses(losses_by_round, member_count=40):
+    runner = RoundRunner([SIZE])
+    records = [
+        runner.run_round(generate_aligned_deltas(member_count, seed), losses)
+        for seed, losses in enumerate(losses_by_round)
+    ]
+    return runner, records
+
+
+def test_member_with_a_higher_loss_gets_more_weight():
+    direction = RoundRunner([3]).run_round(np.eye(3), losses=[0.2, 0.4, 0.8]).direction
+    assert 0 < direction[0] < direction[1] < direction[2]
+
+
+def test_late_update_is_a_constraint_with_faded_priority():
+    runner = RoundRunner([3])
+    for _ in range(3):
+        runner.run_round([[0, 0, 1]] * 2)
+    direction = runner.run_round([[1, 0, 0], [0, 1, 0]], staleness=[0, 3]).direction
+    assert 0 < direction[1] < direction[0]
+    deltas = [[1, 0, 0], [-1, 0.1, 0]]
+    assert compute_cosines(deltas, runner.run_round(deltas, staleness=[0, 3]).direction).min() >= 0
+
+
+def test_history_fades_with_age_and_expires():
+    runner = RoundRunner([2], max_history_age=6, history_half_life=3, momentum=0)
+    runner.run_round([[1, 0]] * 9 + [[0, 1]])
+    pulls = np.array([runner.run_round([[1, 0]] * 9).direction[1] for _ in range(8)])
+    assert (np.diff(pulls[:7]) < 0).all()
+    assert not pulls[6:].any()
+    assert "0009" not in runner.state.stored_member_ids
+
+
+def test_history_fades_faster_when_returning_members_disagree_with_it():
+    fades = []
+    for sign in (1, -1):
+        runner = RoundRunner([SIZE])
+        runner.run_round(generate_aligned_deltas(100))
+        for seed in range(1, 6):
+            runner.run_round(generate_aligned_deltas(60, seed))
+        record = runner.run_round(sign * generate_aligned_deltas(60, seed=6))
+        stored_ids = {row.member_id for row in record.plan.rows if row.kind == "stored"}
+        assert len(stored_ids & {update.member_id for update in record.plan.updates}) <= 32
+        fades.append(sum(record.assessment.fades))
+    assert fades[1] < fades[0]
+
+
+def test_step_size_follows_the_losses():
+    _, improving = run_rounds_with_losses(0.9 ** np.arange(8))
+    _, worsening = run_rounds_with_losses(1.1 ** np.arange(8))
+    assert improving[0].outcome.step_size == 1
+    assert worsening[-1].outcome.step_size < 1 < improving[-1].outcome.step_size
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_few_members_cannot_veto_with_a_negated_mean(strategy):
+    honest = generate_aligned_deltas(97)
+    deltas = np.vstack([honest, np.tile(-10 * honest.mean(axis=0), (3, 1))])
+    record = RoundRunner([SIZE], strategy=strategy).run_round(deltas, [0.3] * 97 + [1e6] * 3)
+    assert record.outcome.layers[0].relaxed_member_ids == ("0097", "0098", "0099")
+    assert compute_cosines(honest, record.direction).min() > 0.5
+
+
+@pytest.mark.parametrize(("member_count", "suspect_count"), [(100, 6), (3, 1), (10, 2)])
+def test_relaxed_members_stay_within_the_limits(member_count, suspect_count):
+    scales = np.array([-10.0] * suspect_count + [1.0] * (member_count - suspect_count))
+    deltas = generate_aligned_deltas(member_count) * scales[:, None]
+    record = RoundRunner([SIZE]).run_round(deltas, np.where(scales < 0, 1e6, 0.3))
+    relaxed_count = len(record.outcome.outlier_member_ids)
+    assert relaxed_count <= max(1, 0.05 * member_count)
+    assert 3 * relaxed_count < member_count
+
+
+@pytest.mark.parametrize("minority_count", [1, 4, 30])
+def test_honest_opposing_minority_is_protected(minority_count):
+    deltas = generate_aligned_deltas(100)
+    deltas[:minority_count] *= -2
+    record = RoundRunner([SIZE]).run_round(
+        deltas, np.where(np.arange(100) < minority_count, 0.9, 0.2)
+    )
+    assert record.outcome.outlier_member_ids == ()
+    assert compute_cosines(deltas, record.direction).min() > 0
+
+
+def test_sharply_worse_version_is_replaced_by_the_last_good_one():
+    runner, records = run_rounds_with_losses([0.5, 0.45, 0.4, 5.0])
+    guarded = records[-1]
+    assert (guarded.plan.base_version, runner.state.version) == (2, 4)
+    assert "version 3" in guarded.plan.restore_reason
+    assert len(guarded.plan.rejections) == 40
+    assert not guarded.direction.any()
+    assert guarded.outcome.step_size < records[-2].outcome.step_size
+    record = runner.run_round(generate_aligned_deltas(2), 0.4, staleness=[0, 1])
+    assert list(record.plan.rejections) == ["0001"]
+    assert record.direction.any()
+
+
+def test_lasting_loss_increase_does_not_stop_training():
+    _, records = run_rounds_with_losses([0.1, 0.1, 5.0, 5.0, 5.0, 5.0])
+    assert [bool(record.plan.restore_reason) for record in records].count(True) == 1
+
+
+def test_minority_cannot_force_a_restore():
+    runner, records = run_rounds_with_losses([0.5, 0.5, [50.0] * 19 + [0.5] * 21])
+    assert records[-1].plan.restore_reason is None
+    assert runner.run_round(generate_aligned_deltas(2), 1e6).plan.restore_reason is None
+
+
+def test_removed_member_leaves_no_state():
+    runner, _ = run_rounds_with_losses([0.5], member_count=4)
+    record = runner.run_round(generate_aligned_deltas(2), 0.5, removed_member_ids=("0001", "0003"))
+    assert list(record.plan.rejections) == ["0001"]
+    assert runner.state.stored_member_ids == ("0000", "0002")
+    serialized_state = TypeAdapter(AggregatorState).dump_json(runner.state)
+    assert b'"0001"' not in serialized_state
+    assert b'"0003"' not in serialized_state
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_records_round_trip_through_json(strategy):
+    runner = RoundRunner([SIZE - 2, 2], strategy=strategy)
+    runner.run_round(generate_aligned_deltas(20), [0.0, 1e30] * 10)
+    record = runner.run_round(generate_aligned_deltas(10, seed=1), [0.0, 1e30] * 5)
+    for value in (record.plan, record.assessment, *record.solutions, record.outcome):
+        adapter = TypeAdapter(type(value))
+        assert adapter.validate_json(adapter.dump_json(value)) == value
+
+
+def test_unknown_state_format_is_refused():
+    with pytest.raises(ConfigurationError, match="format_version=99"):
+        replace(AggregatorState(), format_version=99)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("strategy", "average"),
+        ("max_history_share", 0.5),
+        ("momentum", float("nan")),
+        ("momentum", "0.5"),
+        ("max_history_age", 1.5),
+        ("min_step_size", 999),
+    ],
+)
+def test_invalid_setting_is_named_with_its_value(name, value):
+    with pytest.raises(ConfigurationError, match=f"{name}.*{value}"):
+        AggregationSettings(**{name: value})

@@ -1,0 +1,99 @@
+"""Each strategy and the QP solver, against independent float64 solutions."""
+
+import numpy as np
+import pytest
+from scipy.optimize import nnls
+from support.aggregation import RoundRunner, compute_cosines, generate_matrix
+
+from layerfair.aggregation.box_qp import (
+    BoxProblem,
+    solve_box_qp,
+    solve_by_pivoting,
+    solve_by_working_sets,
+)
+
+
+def normalize_rows(rows):
+    return rows / np.linalg.norm(rows, axis=-1, keepdims=True)
+
+
+def find_min_norm_point(rows):
+    weights, _ = nnls(np.vstack([rows.T, np.ones(len(rows))]), [0] * rows.shape[1] + [1])
+    return weights @ rows / weights.sum()
+
+
+def create_box_problem(row_count, rank, seed):
+    generator = np.random.default_rng(seed)
+    rows = normalize_rows(generator.standard_normal((row_count, rank)) + 0.3)
+    return BoxProblem(
+        hessian=rows @ rows.T,
+        linear=rows @ generator.standard_normal(rank),
+        upper_bounds=generator.choice([np.inf, 0.05, 0.0], row_count, p=[0.6, 0.3, 0.1]),
+        ridge=1e-6,
+    )
+
+
+def check_kkt_conditions(problem, solution):
+    values = solution.values
+    gradient = problem.hessian @ values + problem.ridge * values + problem.linear
+    assert solution.is_optimal
+    assert values.any()
+    np.testing.assert_allclose(
+        values, np.clip(values - gradient, 0, problem.upper_bounds), atol=1e-6
+    )
+
+
+@pytest.mark.parametrize("solve", [solve_by_pivoting, solve_by_working_sets])
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_each_solver_meets_the_kkt_conditions(solve, is_warm):
+    problem = create_box_problem(200, 500, seed=0)
+    initial = np.random.default_rng(0).choice([0, 0.01, 1], 200) * is_warm
+    check_kkt_conditions(problem, solve(problem, initial))
+
+
+@pytest.mark.parametrize(("row_count", "rank"), [(30, 3), (200, 20), (600, 100), (600, 900)])
+@pytest.mark.parametrize("seed", range(3))
+def test_solver_meets_the_kkt_conditions_at_any_rank(row_count, rank, seed):
+    problem = create_box_problem(row_count, rank, seed)
+    check_kkt_conditions(problem, solve_box_qp(problem, np.zeros(row_count)))
+
+
+@pytest.mark.parametrize("solve", [solve_by_pivoting, solve_by_working_sets])
+def test_solver_reports_infeasible_margins(solve):
+    hessian = np.array([[1.0, -1.0], [-1.0, 1.0]])
+    problem = BoxProblem(hessian, -np.ones(2), np.full(2, np.inf), 1e-6, objective_floor=-1e3)
+    assert solve(problem, np.zeros(2)).is_below_floor
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_projected_direction_is_the_nearest_point_of_the_cone(seed):
+    deltas = generate_matrix("clustered", 30, 200, np.random.default_rng(seed)).astype(np.float64)
+    record = RoundRunner([200]).run_round(deltas)
+    priorities = np.array(record.assessment.priorities)
+    target = priorities @ deltas / priorities.sum()
+    multipliers, _ = nnls(deltas.T, -target)
+    expected = target + multipliers @ deltas
+    assert record.outcome.layers[0].conflict_count == (deltas @ target < 0).sum() > 0
+    assert np.linalg.norm(record.direction - expected) < 2e-3 * np.linalg.norm(expected)
+
+
+def test_projected_drops_momentum_that_opposes_every_update():
+    runner = RoundRunner([2], momentum=0.9)
+    runner.run_round([[1.0, 2.0]])
+    record = runner.run_round([[-1.0, -2.0]])
+    np.testing.assert_allclose(record.direction, [-1, -2], rtol=1e-5)
+
+
+@pytest.mark.parametrize("has_equal_losses", [True, False])
+def test_min_norm_direction_is_the_rescaled_min_norm_point(has_equal_losses):
+    generator = np.random.default_rng(3)
+    deltas = generate_matrix("clustered", 30, 200, generator).astype(np.float64)
+    losses = np.ones(30) if has_equal_losses else generator.uniform(0.5, 1, 30)
+    record = RoundRunner([200], strategy="min-norm").run_round(deltas, losses)
+    rows = deltas
+    if not has_equal_losses:
+        rows = np.vstack([deltas, (losses * losses.sum() / (losses @ losses) - 1) @ deltas])
+    expected = find_min_norm_point(normalize_rows(rows))
+    assert compute_cosines([expected], record.direction)[0] > 1 - 1e-6
+    mean_norm = np.linalg.norm(deltas.mean(axis=0))
+    assert np.linalg.norm(record.direction) == pytest.approx(mean_norm, rel=1e-4)
