@@ -206,6 +206,19 @@ async def test_corrupt_disk_rejoins(start_metadata_cluster, damage):
     assert await read_member_id(c) != old_member_id
 
 
+async def test_silently_altered_value_is_replaced(start_metadata_cluster):
+    cluster = await start_metadata_cluster(3)
+    a, _, c = cluster.servers
+    await write_value(c, b"original value")
+    await wait_until_recorded(c, [a])
+    c.stop()
+    path = get_etcd_directory(c.config) / "member" / "snap" / "db"
+    path.write_bytes(path.read_bytes().replace(b"original value", b"modified value"))
+    c.start()
+    wait_until(lambda: "the etcd database is corrupt" in c.log_path.read_text(), timeout=200)
+    await assert_recovered(cluster, b"original value")
+
+
 async def test_intact_disks_resume_under_their_old_ids(start_metadata_cluster):
     cluster = await start_metadata_cluster(5)
     old_members = (await read_membership(cluster.servers[0])).members

@@ -23,7 +23,8 @@ MEMBER_IDS = ["007", "Crédit, Nord", "../x", "=SUM(A1)"]
     [
         'member_id\n007\n"Crédit, Nord"\n../x\n=SUM(A1)\n',
         "member_id\n007\nCrédit, Nord\n../x\n=SUM(A1)",
-        "\ufeffCity;Member ID\r\nA;007\r\n;\r\nB; Cre\u0301dit,\xa0Nord \r\n\r\nC;../x\r\nD;=SUM(A1)\r\n",
+        "\ufeffCity;Member ID\r\nA;007\r\n;\r\n"
+        "B; Cre\u0301dit,\xa0Nord \r\n\r\nC;../x\r\nD;=SUM(A1)\r\n",
         "sep=;\nAlliance roster;\n;\nname;id;\nA;007;\nB;Crédit, Nord;\nC;../x;\nD;=SUM(A1);\n",
         "Members\tnotes\n007\t\nCrédit, Nord\tx\nMembers\tnotes\n../x\t\n=SUM(A1)\t\n",
     ],

@@ -19,6 +19,7 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
+HASH_TIMEOUT = aiohttp.ClientTimeout(total=30, connect=1.5)
 
 
 class PeerReport(BaseModel):
@@ -123,6 +124,18 @@ class Peers:
 
         await asyncio.gather(*map(fetch_listed_id, self.list_others()))
         return listed_ids
+
+    async def fetch_database_hash(
+        self, server: ServerAddress, revision: int
+    ) -> tuple[int, int] | None:
+        """Return the hash of the keys up to `revision`, with the compaction that it starts at."""
+        url, body = f"{server.etcd_peer_url}/members/hashkv", {"revision": revision}
+        try:
+            async with self._session.get(url, json=body, timeout=HASH_TIMEOUT) as response:
+                reply = await response.json()
+        except (aiohttp.ClientError, OSError, ValueError):
+            return None
+        return reply.get("hash", 0), reply.get("compact_revision", 0)
 
     async def _fetch_report(self, server: ServerAddress) -> PeerReport | None:
         try:

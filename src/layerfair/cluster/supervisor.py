@@ -8,6 +8,8 @@ import subprocess
 import time
 from typing import NoReturn
 
+from pydantic import ValidationError
+
 from layerfair.cluster import disk, etcd_cluster
 from layerfair.cluster.certificates import warn_before_expiry
 from layerfair.cluster.disk import DiskRecord, Position
@@ -16,6 +18,7 @@ from layerfair.cluster.etcd_process import find_etcd, get_peer_listen_port, has_
 from layerfair.cluster.peers import PeerReport, Peers, serve_report
 from layerfair.cluster.ports import listen_on_port
 from layerfair.cluster.rejoin import add_learner, promote_learner
+from layerfair.cluster.scrub import wait_for_corruption
 from layerfair.cluster.standalone import prepare_database
 from layerfair.cluster.stores import open_local_etcd
 from layerfair.cluster.waiting import RETRY_DELAY_SECONDS, WaitLog
@@ -41,6 +44,7 @@ class _Supervisor:
         self._record = disk.load_record(config)
         self._is_etcd_running = False
         self._failure_count = 0
+        self._is_corrupt = False
 
     def get_report(self) -> PeerReport:
         return PeerReport(
@@ -70,14 +74,17 @@ class _Supervisor:
         self._record = disk.load_record(config)
         if self._record is None:
             fault: str | None = "the disk holds no usable etcd member"
+        elif self._is_corrupt:
+            fault = "the etcd database is corrupt"
         else:
             is_failing = self._failure_count >= MAX_CONSECUTIVE_FAILURES
             fault = await find_disk_fault(config, self._record, self._peers, is_failing)
 
         if self._record is None or fault is not None:
             logger.warning("rejoining as a new etcd member, because %s", fault)
-            self._record, self._failure_count = None, 0
+            self._record = None
             disk.discard_disk(config)
+            self._failure_count, self._is_corrupt = 0, False
             learner = await add_learner(config, self._peers)
             record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
             await self._save_record(record)
@@ -101,17 +108,27 @@ class _Supervisor:
 
     async def _monitor_process(self, process: subprocess.Popen[bytes], record: DiskRecord) -> None:
         store = open_local_etcd(self._config)
-        task = asyncio.create_task(self._maintain_member(store, record))
+        tasks = [
+            asyncio.create_task(self._maintain_member(store, record)),
+            asyncio.create_task(self._scrub_database(store)),
+        ]
         self._is_etcd_running = True
         try:
             while process.poll() is None:
-                if (await asyncio.wait([task], timeout=RETRY_DELAY_SECONDS))[0]:
-                    return task.result()
+                done, _ = await asyncio.wait(tasks, timeout=RETRY_DELAY_SECONDS)
+                if done:
+                    return done.pop().result()
         finally:
             self._is_etcd_running = False
-            task.cancel()
-            await asyncio.wait([task])
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
             await store.close()
+
+    async def _scrub_database(self, store: EtcdStore) -> None:
+        await wait_for_corruption(self._config.address, self._peers, store)
+        logger.error("the etcd database differs from that of a majority of servers")
+        self._is_corrupt = True
 
     async def _maintain_member(self, store: EtcdStore, record: DiskRecord) -> None:
         """Promote the member, then record positions for ever. Returns if etcd must be stopped."""
@@ -130,7 +147,7 @@ class _Supervisor:
                 await self._save_record(record)
                 await etcd_cluster.publish_position(store, state, record)
                 wait_log = WaitLog("reach a majority of servers")
-            except (UnavailableError, OSError) as error:
+            except (UnavailableError, OSError, ValidationError) as error:
                 wait_log.report(error)
             await asyncio.sleep(RECORD_INTERVAL_SECONDS)
 
