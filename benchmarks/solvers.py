@@ -57,7 +57,7 @@ def create_plan(strategy, live_count, absent_count, generator):
 
 
 def time_layer_solves(arguments, strategy, workload):
-    """Return (seconds of each repeat, statuses)."""
+    """Return (seconds of each repeat, mean core-seconds, statuses)."""
     generator = np.random.default_rng(0)
     plan = create_plan(strategy, arguments.live, arguments.absent, generator)
     row_count = len(plan.rows)
@@ -73,10 +73,12 @@ def time_layer_solves(arguments, strategy, workload):
             gram = grams[index % len(grams)]
             return aggregation.solve_layers(plan, assessment, [layer], [gram])[0]
 
+        start_cpu_time = time.process_time()
         for _ in range(arguments.repeats):
             start_time = time.perf_counter()
             solutions = list(map_tasks(solve_layer, range(arguments.layers)))
             durations.append(time.perf_counter() - start_time)
+        cpu_seconds = (time.process_time() - start_cpu_time) / arguments.repeats
     is_constraint = [
         row.kind == "live" and row.member_id not in assessment.outlier_member_ids
         for row in plan.rows
@@ -88,7 +90,7 @@ def time_layer_solves(arguments, strategy, workload):
         limits = -1e-6 * np.linalg.norm(rows, axis=1) * np.linalg.norm(direction)
         if not (rows @ direction >= limits).all():
             raise SystemExit(f"{strategy}, {workload}: layer {index} conflicts with a live update")
-    return durations, sorted({solution.report.status for solution in solutions})
+    return durations, cpu_seconds, sorted({solution.report.status for solution in solutions})
 
 
 def solve_with_daqp(hessian, linear, upper_bounds):
@@ -135,10 +137,13 @@ def main():
         for workload in WORKLOADS:
             for name, solve in solvers.items():
                 with patch(f"{module}.solve_box_qp", solve):
-                    durations, statuses = time_layer_solves(arguments, strategy, workload)
+                    durations, cpu_seconds, statuses = time_layer_solves(
+                        arguments, strategy, workload
+                    )
                 print(
                     f"{strategy:10}{workload:16}{name:22}"
-                    f"{min(durations):7.3f} to {max(durations):7.3f} s  {', '.join(statuses)}",
+                    f"{min(durations):7.3f} to {max(durations):7.3f} s"
+                    f"{cpu_seconds:8.2f} core-seconds  {', '.join(statuses)}",
                     flush=True,
                 )
 

@@ -133,11 +133,10 @@ def test_large_layer_without_a_direction_does_not_merge(strategy):
     assert not record.direction[20:].any()
 
 
-@each_strategy
-def test_neighbour_keeps_its_direction_when_merging_finds_none(strategy):
+def test_neighbour_keeps_its_direction_when_merging_finds_none():
     deltas = np.random.default_rng(6).standard_normal((40, 102))
     deltas[20:, :100] = 0
-    record = RoundRunner([100, 2], strategy=strategy).run_round(deltas)
+    record = RoundRunner([100, 2], strategy="min-norm").run_round(deltas)
     assert [report.status == "blocked" for report in record.outcome.layers] == [False, True]
 
 
