@@ -30,6 +30,8 @@ class Kit:
     server_urls: tuple[str, ...]
     ca_path: Path
     credential: str = field(repr=False)
+    member_index: int | None = None
+    """Position in the member list, with which members spread evenly over the servers."""
 
 
 def generate_credential() -> str:
@@ -76,12 +78,14 @@ def write_kit(
     server_urls: Sequence[str],
     ca_certificate: bytes,
     credential: str,
+    member_index: int | None = None,
 ) -> Kit:
     """Create or replace the kit in `directory`. `ca_certificate` is in PEM format."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     settings = {
         "format_version": FORMAT_VERSION,
         "member_id": member_id,
+        "member_index": member_index,
         "server_urls": list(server_urls),
     }
     settings_text = json.dumps(settings, indent=2, ensure_ascii=False) + "\n"
@@ -121,4 +125,9 @@ def load_kit(directory: str | os.PathLike[str]) -> Kit:
     if not re.fullmatch(r"[!-~]+", credential):
         raise ConfigurationError(f"{directory / 'credential'} must hold one line of ASCII text")
     server_urls = tuple(url.rstrip("/") for url in urls)
-    return Kit(directory, settings.get("member_id"), server_urls, directory / "ca.pem", credential)
+    member_id, member_index = settings.get("member_id"), settings.get("member_index")
+    if not isinstance(member_index, int | None):
+        raise ConfigurationError(
+            f"{settings_path} has member_index {member_index!r}; expected an integer or null"
+        )
+    return Kit(directory, member_id, server_urls, directory / "ca.pem", credential, member_index)

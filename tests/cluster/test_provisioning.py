@@ -97,7 +97,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
     ]
 
     kits, admin_kit = deployment.load_member_kits(), load_kit(deployment.admin_kit)
-    assert sorted(kit.member_id for kit in kits) == sorted(MEMBER_IDS)
+    assert {kit.member_index: kit.member_id for kit in kits} == dict(enumerate(MEMBER_IDS))
     assert json.loads(config.bootstrap_path.read_text()) == {
         "format_version": 1,
         "admin_credential_hash": hash_credential(admin_kit.credential),

@@ -73,7 +73,8 @@ def replace_machine(deployment: Deployment, server_name: str, host: str | None) 
     old_url, new_url = target.address.url, replacement.address.url
     for kit in kits:
         urls = [new_url if url == old_url else url for url in kit.server_urls]
-        write_kit(kit.directory, kit.member_id, urls, kit.ca_path.read_bytes(), kit.credential)
+        certificate = kit.ca_path.read_bytes()
+        write_kit(kit.directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
     return replacement
 
 

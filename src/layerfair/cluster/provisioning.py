@@ -149,19 +149,20 @@ def _write_deployment(
     server_urls = [server.url for server in plan.servers]
     ca_certificate = authority.certificate_pem
 
-    def issue_kit(directory: Path, member_id: str | None) -> str:
-        kit = write_kit(directory, member_id, server_urls, ca_certificate, generate_credential())
-        return hash_credential(kit.credential)
+    def issue_kit(directory: Path, member_id: str | None, member_index: int | None) -> str:
+        credential = generate_credential()
+        write_kit(directory, member_id, server_urls, ca_certificate, credential, member_index)
+        return hash_credential(credential)
 
     deployment.members_directory.mkdir(mode=0o700)
     bootstrap = {
         "format_version": 1,
-        "admin_credential_hash": issue_kit(deployment.admin_kit, None),
+        "admin_credential_hash": issue_kit(deployment.admin_kit, None, None),
         "members": {
             member_id: issue_kit(
-                deployment.members_directory / derive_directory_name(member_id), member_id
+                deployment.members_directory / derive_directory_name(member_id), member_id, index
             )
-            for member_id in member_ids
+            for index, member_id in enumerate(member_ids)
         },
     }
     for config in configs:
