@@ -34,7 +34,7 @@ _WRITE_ATTEMPT_COUNT = 2
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
-    """Check the header against the model and the body's size before reading tensor data."""
+    """Check the header against the model and the body's size first."""
     prefix = await spool.read_prefix(LENGTH_PREFIX_BYTES)
     header_size = get_header_size(prefix, min(spool.total_size, get_max_header_size(node.schema)))
     header = parse_header(await spool.read_prefix(header_size))

@@ -47,6 +47,6 @@ def plan_placement(
         unused = (
             i for i in itertools.chain(absent, itertools.count(server_count)) if i not in used
         )
-        required_count = share + (rank >= survivor_count - remainder)
+        required_count = share + (remainder > 0 and rank >= survivor_count - remainder)
         shards.update(list(itertools.islice(unused, max(0, required_count - len(shards)))))
     return {index: frozenset(shards) for index, shards in placement.items()}

@@ -1,0 +1,122 @@
+import ml_dtypes
+import numpy as np
+import pytest
+from support.cluster import start_cluster, wait_until
+
+from layerfair import Client, Evaluation, FairAggregator, MemberUpdate
+
+MEMBER_COUNT = 12
+ROUND_COUNT = 6
+LIVE_COUNT = 7
+
+
+def create_weights():
+    """Layers that span several stripes, share a chunk, are tied, frozen, empty or buffers."""
+    generator = np.random.default_rng(0)
+    shapes = {
+        "embedding.weight": (1001, 211),
+        "block.0.weight": (129, 300),
+        "block.0.bias": (129,),
+        "block.1.weight": (3,),
+        "empty.weight": (0, 4),
+        "frozen.weight": (50, 50),
+        "norm.running_mean": (33,),
+    }
+    weights = {name: generator.standard_normal(shape, np.float32) for name, shape in shapes.items()}
+    return weights | {
+        "head.weight": weights["embedding.weight"].copy(),
+        "head.bias": np.zeros(1001, np.float32),
+        "half.weight": generator.standard_normal(777).astype(ml_dtypes.bfloat16),
+        "double.weight": generator.standard_normal(555),
+        "norm.running_var": np.ones(33, np.float32),
+        "norm.num_batches_tracked": np.array(5, np.int64),
+    }
+
+
+def train_weights(weights, member_index, round_number):
+    """A third of the members oppose the rest, so that constraints and history matter."""
+    shared, own = np.random.default_rng(99), np.random.default_rng([member_index, round_number])
+    sign = -0.8 if member_index % 3 == 0 else 1.0
+    trained = {}
+    for name, array in sorted(weights.items()):
+        change = 0.05 * (
+            sign * shared.standard_normal(array.shape) + own.standard_normal(array.shape)
+        )
+        trained[name] = (array.astype(np.float64) + change).astype(array.dtype)
+    return trained | {
+        "head.weight": trained["embedding.weight"],
+        "frozen.weight": weights["frozen.weight"],
+        "norm.running_var": np.abs(trained["norm.running_var"]),
+        "norm.num_batches_tracked": weights["norm.num_batches_tracked"] + 4,
+    }
+
+
+def assert_weights_close(actual, expected):
+    assert actual.keys() == expected.keys()
+    for name, array in expected.items():
+        assert (actual[name].dtype, actual[name].shape) == (array.dtype, array.shape)
+        # Float32 rounding of the step may move a bfloat16 result to the neighbouring value.
+        relative_tolerance = 2**-6 if array.dtype == ml_dtypes.bfloat16 else 1e-6
+        np.testing.assert_allclose(
+            actual[name].astype(np.float64),
+            array.astype(np.float64),
+            relative_tolerance,
+            2e-6,
+            err_msg=name,
+        )
+
+
+@pytest.mark.parametrize(
+    ("server_count", "killed_count", "strategy"),
+    [
+        (1, 0, "projected"),
+        (3, 0, "projected"),
+        (3, 1, "projected"),
+        (5, 0, "projected"),
+        (5, 1, "projected"),
+        (5, 2, "projected"),
+        (3, 1, "min-norm"),
+    ],
+)
+def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_count, strategy):
+    initial = create_weights()
+    aggregator = FairAggregator(initial, strategy=strategy)
+    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": LIVE_COUNT}
+    with start_cluster(
+        tmp_path, initial, server_count, MEMBER_COUNT, strategy=strategy, **settings
+    ) as cluster:
+        clients = [Client(kit) for kit in cluster.member_kits.values()]
+        model, history_shares = clients[0].fetch_model(), []
+        for round_number in range(1, ROUND_COUNT + 1):
+            updates = []
+            for position in range(LIVE_COUNT):
+                # Mid-round, so that one round mixes healthy and degraded writes.
+                if round_number == 3 and position == 4:
+                    for server in cluster.servers[:killed_count]:
+                        server.kill()
+                index = (5 * round_number + position) % MEMBER_COUNT
+                trained = train_weights(model.weights, index, round_number)
+                evaluation = Evaluation((1 + index % 3) / (1 + 0.1 * round_number), 0.5, 100)
+                clients[index].submit_update(model, trained, evaluation, timeout=120)
+                delta = {
+                    name: trained[name].astype(np.float64) - array.astype(np.float64)
+                    for name, array in model.weights.items()
+                }
+                updates.append(MemberUpdate(clients[index].member_id, delta, evaluation.loss, 100))
+            model = clients[0].fetch_model(after_version=model.version, timeout=120)
+            clients[0].submit_evaluation(
+                model, Evaluation(1 / (1.1 + 0.1 * round_number), 0.5, 100)
+            )
+            report = wait_until(lambda number=round_number: clients[0].get_report(number))
+            evaluations = {key: Evaluation(**value) for key, value in report["evaluations"].items()}
+            result = aggregator.aggregate(updates, evaluations)
+            assert model.version == result.version == round_number
+            assert_weights_close(model.weights, result.weights)
+            assert model.weights["frozen.weight"].tobytes() == initial["frozen.weight"].tobytes()
+            assert (
+                model.weights["head.weight"].tobytes()
+                == model.weights["embedding.weight"].tobytes()
+            )
+            history_shares += [layer["history_share"] for layer in report["layers"]]
+        assert max(history_shares) > 0.01
+        assert sum(not server.is_running() for server in cluster.servers) == killed_count
