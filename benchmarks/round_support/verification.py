@@ -66,6 +66,9 @@ def _map_blocks(workload: Workload, function: Callable[[Block], Any]) -> Iterato
     context = multiprocessing.get_context("fork")
     with context.Pool(process_count, _worker_functions.append, (function,)) as pool:
         yield from pool.imap(_run_task, tasks)
+        # Leaving the block would send SIGTERM, which the inherited handler reports as an error.
+        pool.close()
+        pool.join()
 
 
 # Fork passes a closure to the workers, which pickle could not.
