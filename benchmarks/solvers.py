@@ -1,6 +1,6 @@
 """Time the layer solves of one round, and compare QP solvers on the same problems.
 
-    python benchmarks/solvers.py --live 400 --absent 200 --threads 8
+    python benchmarks/solvers.py --live 400 --absent 200
     python benchmarks/solvers.py --compare
 
 Every timed direction is verified against its float32 updates in float64.
@@ -123,7 +123,7 @@ def main():
     parser.add_argument("--live", type=int, default=400)
     parser.add_argument("--absent", type=int, default=200)
     parser.add_argument("--layers", type=int, default=40)
-    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--compare", action="store_true", help="also time the other solvers")
     arguments = parser.parse_args()

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,28 +23,26 @@ from layerfair.aggregation import (
 )
 from layerfair.aggregation.settings import Strategy
 from layerfair.aggregator.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
-from layerfair.aggregator.inputs import MemberUpdate, summarize_evaluations, summarize_update
+from layerfair.aggregator.inputs import MemberUpdate, admit_updates, summarize_evaluations
 from layerfair.aggregator.rows import (
     DeltaView,
     RowData,
+    RowMatrix,
     Vector,
-    compute_direction,
-    compute_grams,
     copy_row,
 )
 from layerfair.aggregator.threads import MapFunction, get_core_count, open_thread_pool
-from layerfair.errors import ConfigurationError, InvalidUpdateError
+from layerfair.errors import ConfigurationError
 from layerfair.evaluation import Evaluation
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE, check_delta_values
 
 Evaluations = Mapping[str, Evaluation | EvaluationSummary]
-_Update = TypeVar("_Update", MemberUpdate, UpdateSummary)
 
 _MAX_RETAINED_VERSIONS = 144
 _RETAINED_BYTES = 2**29
 # Below this model size, contention for the GIL costs more than threads gain.
-_MIN_THREADED_COORDINATES = 50_000
+_MIN_THREADED_COORDINATES = 200_000
 
 
 @dataclass(frozen=True)
@@ -213,7 +211,7 @@ class FairAggregator:
 
     def _run_round(
         self,
-        updates: Sequence[_Update],
+        updates: Sequence[MemberUpdate | UpdateSummary],
         read_delta: Callable[[int], RowData],
         evaluations: Evaluations | None,
         restore_version: int | None,
@@ -228,7 +226,9 @@ class FairAggregator:
             removed_member_ids = [removed_member_ids]
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:
-            summaries, live_rows, rejections = self._admit_updates(updates, read_delta, map_tasks)
+            summaries, live_rows, rejections = admit_updates(
+                updates, read_delta, self.version, self._max_staleness, map_tasks
+            )
             inputs = RoundInputs(
                 summaries,
                 evaluation_summaries,
@@ -261,32 +261,6 @@ class FairAggregator:
             restore_reason=plan.restore_reason,
         )
 
-    def _admit_updates(
-        self,
-        updates: Sequence[_Update],
-        read_delta: Callable[[int], RowData],
-        map_tasks: MapFunction,
-    ) -> tuple[tuple[UpdateSummary, ...], dict[str | None, RowData], dict[str, str]]:
-        """Return the valid updates' summaries and rows, and the reasons for the others."""
-
-        def validate_update(index: int) -> tuple[UpdateSummary, RowData] | str:
-            try:
-                summary = summarize_update(updates[index], self.version, self._max_staleness)
-                return summary, read_delta(index)
-            except InvalidUpdateError as error:
-                return str(error)
-
-        summaries, rows, rejections = {}, {}, {}
-        results = map_tasks(validate_update, range(len(updates)))
-        for update, result in zip(updates, results, strict=True):
-            if isinstance(result, str):
-                rejections[str(update.member_id)] = result
-                continue
-            if update.member_id in summaries:
-                rejections[update.member_id] = "superseded by a later update of the same member"
-            summaries[update.member_id], rows[result[0].member_id] = result
-        return tuple(summaries.values()), rows, rejections
-
     def _store_history(
         self,
         plan: RoundPlan,
@@ -305,17 +279,15 @@ class FairAggregator:
         self, plan: RoundPlan, rows: Sequence[RowData], map_tasks: MapFunction
     ) -> tuple[RoundOutcome, Vector]:
         shapes = [LayerShape(item.name, item.size, item.is_buffer) for item in self.schema.layers]
-        grams = compute_grams(self.schema, rows, map_tasks)
+        matrix = RowMatrix(self.schema, rows, map_tasks)
+        grams = matrix.compute_grams()
         assessment = aggregation.assess_round(plan, aggregation.summarize_layers(shapes, grams))
-
-        def solve_partition(indices: range) -> list[aggregation.LayerSolution]:
+        # A solve is many short NumPy calls, which threads made up to 15x slower.
+        solutions = []
+        for indices in aggregation.partition_layers(shapes, len(rows)):
             part = slice(indices.start, indices.stop)
-            return aggregation.solve_layers(plan, assessment, shapes[part], grams[part])
-
-        partitions = aggregation.partition_layers(shapes, len(rows))
-        solutions = [item for part in map_tasks(solve_partition, partitions) for item in part]
-        coefficients = [solution.coefficients for solution in solutions]
-        direction = compute_direction(self.schema, rows, coefficients, map_tasks)
+            solutions += aggregation.solve_layers(plan, assessment, shapes[part], grams[part])
+        direction = matrix.compute_direction([solution.coefficients for solution in solutions])
         return aggregation.finish_round(plan, assessment, solutions), direction
 
     def _apply_direction(

@@ -1,11 +1,13 @@
-"""Validation of the scalar inputs of `FairAggregator`, as the server's admission does it."""
+"""Validation of the inputs of `FairAggregator`, as the server's admission does it."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 from typing import Any
 
 from layerfair.aggregation import EvaluationSummary, UpdateSummary
+from layerfair.aggregator.rows import RowData
+from layerfair.aggregator.threads import MapFunction
 from layerfair.errors import InvalidUpdateError
 from layerfair.evaluation import (
     Evaluation,
@@ -29,7 +31,40 @@ class MemberUpdate:
     base_version: int | None = None
 
 
-def summarize_update(
+def admit_updates(
+    updates: Sequence[MemberUpdate | UpdateSummary],
+    read_delta: Callable[[int], RowData],
+    latest_version: int,
+    max_staleness: int,
+    map_tasks: MapFunction,
+) -> tuple[tuple[UpdateSummary, ...], dict[str | None, RowData], dict[str, str]]:
+    """Return the valid updates' summaries and rows, and the reasons for the others.
+
+    `read_delta(index)` returns the row of `updates[index]`, or raises InvalidUpdateError.
+    """
+
+    def validate_update(index: int) -> tuple[UpdateSummary, RowData] | str:
+        try:
+            return _summarize_update(updates[index], latest_version, max_staleness), read_delta(
+                index
+            )
+        except InvalidUpdateError as error:
+            return str(error)
+
+    summaries, rows, rejections = {}, {}, {}
+    for update, result in zip(
+        updates, map_tasks(validate_update, range(len(updates))), strict=True
+    ):
+        if isinstance(result, str):
+            rejections[str(update.member_id)] = result
+            continue
+        if update.member_id in summaries:
+            rejections[update.member_id] = "superseded by a later update of the same member"
+        summaries[update.member_id], rows[result[0].member_id] = result
+    return tuple(summaries.values()), rows, rejections
+
+
+def _summarize_update(
     update: MemberUpdate | UpdateSummary, latest_version: int, max_staleness: int
 ) -> UpdateSummary:
     """Return the update's scalars as built-in types, or raise InvalidUpdateError."""

@@ -67,70 +67,66 @@ def copy_row(row: RowData, previous: RowData | None) -> Vector:
     return row.flatten(out) if isinstance(row, DeltaView) else np.concatenate([row], out=out)
 
 
-def compute_grams(
-    schema: ModelSchema, rows: Sequence[RowData], map_tasks: MapFunction
-) -> list[FloatArray]:
-    """Return each layer's Gram matrix. Partial sums are added in a fixed order."""
-    shape = (len(rows), len(rows))
-    scratch = threading.local()
+class RowMatrix:
+    """The rows of one round, processed in column ranges by the threads behind `map_tasks`."""
 
-    def compute_partial_gram(task: _Task) -> FloatArray:
-        gram = np.zeros(shape)
-        for _, block in _iterate_blocks(rows, task, scratch):
-            accumulate_gram(gram, block)
-        return gram
+    def __init__(
+        self, schema: ModelSchema, rows: Sequence[RowData], map_tasks: MapFunction
+    ) -> None:
+        self._schema = schema
+        self._rows = rows
+        self._map_tasks = map_tasks
+        self._scratch = threading.local()
+        self._tasks = [
+            (layer_index, start, min(stop, start + _TASK_COLUMNS))
+            for layer_index, segment_start, stop in schema.list_segments(0, schema.coordinate_count)
+            for start in range(segment_start, stop, _TASK_COLUMNS)
+            if rows
+        ]
 
-    tasks = _list_tasks(schema)
-    grams: dict[int, FloatArray] = {}
-    for (layer_index, _, _), gram in zip(
-        tasks, map_tasks(compute_partial_gram, tasks), strict=True
-    ):
-        if layer_index in grams:
-            grams[layer_index] += gram
-        else:
-            grams[layer_index] = gram
-    return [grams[i] if i in grams else np.zeros(shape) for i in range(len(schema.layers))]
+    def compute_grams(self) -> list[FloatArray]:
+        """Return each layer's Gram matrix. Partial sums are added in a fixed order."""
+        shape = (len(self._rows), len(self._rows))
 
+        def compute_partial_gram(task: _Task) -> FloatArray:
+            gram = np.zeros(shape)
+            for _, block in self._iterate_blocks(task):
+                accumulate_gram(gram, block)
+            return gram
 
-def compute_direction(
-    schema: ModelSchema,
-    rows: Sequence[RowData],
-    coefficients: Sequence[Sequence[float]],
-    map_tasks: MapFunction,
-) -> Vector:
-    """Return the sum of `rows`, weighted by each layer's `coefficients`."""
-    direction = np.zeros(schema.coordinate_count, np.float32)
-    scratch = threading.local()
+        grams: dict[int, FloatArray] = {}
+        partial_grams = self._map_tasks(compute_partial_gram, self._tasks)
+        for (layer_index, _, _), gram in zip(self._tasks, partial_grams, strict=True):
+            if layer_index in grams:
+                grams[layer_index] += gram
+            else:
+                grams[layer_index] = gram
+        return [
+            grams[i] if i in grams else np.zeros(shape) for i in range(len(self._schema.layers))
+        ]
 
-    def combine_task(task: _Task) -> None:
-        weights = np.array(coefficients[task[0]], np.float32)
-        for columns, block in _iterate_blocks(rows, task, scratch):
-            direction[columns] = combine_rows(weights, block)
+    def compute_direction(self, coefficients: Sequence[Sequence[float]]) -> Vector:
+        """Return the sum of the rows, weighted by each layer's `coefficients`."""
+        direction = np.zeros(self._schema.coordinate_count, np.float32)
 
-    list(map_tasks(combine_task, _list_tasks(schema)))
-    return direction
+        def combine_task(task: _Task) -> None:
+            weights = np.array(coefficients[task[0]], np.float32)
+            for columns, block in self._iterate_blocks(task):
+                direction[columns] = combine_rows(weights, block)
 
+        list(self._map_tasks(combine_task, self._tasks))
+        return direction
 
-def _list_tasks(schema: ModelSchema) -> list[_Task]:
-    return [
-        (layer_index, start, min(stop, start + _TASK_COLUMNS))
-        for layer_index, segment_start, stop in schema.list_segments(0, schema.coordinate_count)
-        for start in range(segment_start, stop, _TASK_COLUMNS)
-    ]
-
-
-def _iterate_blocks(
-    rows: Sequence[RowData], task: _Task, scratch: threading.local
-) -> Iterator[tuple[slice, Vector]]:
-    """Gather the task's columns of every row into this thread's buffer, and yield its blocks."""
-    if not rows:
-        return
-    _, task_start, task_stop = task
-    size = len(rows) * (task_stop - task_start)
-    if len(getattr(scratch, "buffer", ())) < size:
-        scratch.buffer = np.empty(size, np.float32)
-    pieces = [row[task_start:task_stop] for row in rows]
-    matrix = np.concatenate(pieces, out=scratch.buffer[:size]).reshape(len(rows), -1)
-    for start in range(0, matrix.shape[1], _BLOCK_COLUMNS):
-        block = matrix[:, start : start + _BLOCK_COLUMNS]
-        yield slice(task_start + start, task_start + start + block.shape[1]), block
+    def _iterate_blocks(self, task: _Task) -> Iterator[tuple[slice, Vector]]:
+        """Gather the task's columns of every row into this thread's buffer; yield its blocks."""
+        _, task_start, task_stop = task
+        row_count = len(self._rows)
+        if not hasattr(self._scratch, "buffer"):
+            max_width = max(stop - start for _, start, stop in self._tasks)
+            self._scratch.buffer = np.empty(row_count * max_width, np.float32)
+        buffer = self._scratch.buffer[: row_count * (task_stop - task_start)]
+        np.concatenate([row[task_start:task_stop] for row in self._rows], out=buffer)
+        matrix = buffer.reshape(row_count, -1)
+        for start in range(0, matrix.shape[1], _BLOCK_COLUMNS):
+            block = matrix[:, start : start + _BLOCK_COLUMNS]
+            yield slice(task_start + start, task_start + start + block.shape[1]), block
