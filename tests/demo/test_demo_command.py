@@ -3,9 +3,14 @@ import re
 import subprocess
 import sys
 
+import psutil
+from support.cluster import wait_until
+
+DEMO_COMMAND = (sys.executable, "-m", "layerfair.cli", "demo")
+
 
 def run_demo(directory, *arguments, **environment):
-    command = [sys.executable, "-m", "layerfair.cli", "demo", *arguments]
+    command = [*DEMO_COMMAND, *arguments]
     environment = os.environ | {"TMPDIR": str(directory)} | environment
     return subprocess.run(command, capture_output=True, text=True, env=environment, cwd=directory)
 
@@ -32,3 +37,15 @@ def test_several_servers_without_etcd_name_the_cause(tmp_path):
     assert result.returncode == 1
     assert result.stderr.startswith("error:")
     assert "etcd" in result.stderr
+
+
+def test_sigterm_stops_the_servers_and_removes_their_files(tmp_path):
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(DEMO_COMMAND, stdout=subprocess.PIPE, env=environment) as demo:
+        assert any(line.startswith(b"Version  10") for line in demo.stdout)
+        children = psutil.Process(demo.pid).children(recursive=True)
+        demo.terminate()
+        assert demo.wait(timeout=60) == 143
+    assert children
+    wait_until(lambda: not any(child.is_running() for child in children))
+    assert not list(tmp_path.iterdir())

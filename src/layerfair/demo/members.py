@@ -90,6 +90,7 @@ class DemoMembers:
         return report
 
     def close(self) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
+        """Call this while the servers run, or requests in progress retry until their timeout."""
+        self._executor.shutdown(cancel_futures=True)
         for client in self.clients.values():
             client.close()
