@@ -47,7 +47,7 @@ def create_loaders(seed, row_count=4096, batch_size=64):
 def train_member(kit_directory, round_count, once):
     training_loader, validation_loader = create_loaders(zlib.crc32(kit_directory.name.encode()))
     model = create_model()
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.03)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.2)
 
     def evaluate(model):
         return layerfair.torch.evaluate_classifier(model, validation_loader)

@@ -61,8 +61,14 @@ def test_a_round_from_download_to_report(client):
 def test_training_in_place_sends_the_change(client):
     model = client.fetch_model()
     model.weights["fc1.weight"] -= 0.01
-    next_model = finish_round(client, client.submit_update(model, model.weights, EVALUATION))
-    assert (next_model.weights["fc1.weight"] < model.published_weights["fc1.weight"]).all()
+    receipt = client.submit_update(model, model.weights, EVALUATION)
+    # Repeating an ID succeeds only with the same values.
+    expected = dict(model.published_weights)
+    with pytest.raises(UpdateIdConflictError):
+        client.submit_update(model, expected, EVALUATION, receipt.update_id)
+    expected["fc1.weight"] = expected["fc1.weight"] - 0.01
+    client.submit_update(model, expected, EVALUATION, receipt.update_id)
+    finish_round(client, receipt)
     with pytest.raises(ValueError, match="read-only"):
         model.published_weights["fc1.weight"] -= 1
 

@@ -105,13 +105,13 @@ def test_server_urls_are_learned_and_kept_across_restarts(cluster, tmp_path):
         assert client.fetch_model(timeout=100).version == 0
 
 
-def test_identically_seeded_members_spread_over_the_servers(tmp_path):
-    cluster = start_cluster(tmp_path, server_count=3)
+def test_members_spread_evenly_and_fail_over_randomly(tmp_path):
+    cluster = start_cluster(tmp_path, server_count=3, member_count=90)
     cluster.close()
-    counts = Counter()
-    for _ in range(300):
+    orders = []
+    for kit_directory in cluster.member_kits.values():
         random.seed(0)
-        with Client(cluster.member_kits["member-001"]) as client:
-            counts[client.transport.pool.get_preferred_url()] += 1
-    assert len(counts) == 3
-    assert min(counts.values()) > 50  # Six standard deviations below the mean.
+        with Client(kit_directory) as client:
+            orders.append(tuple(client.transport.pool.urls))
+    assert list(Counter(order[0] for order in orders).values()) == [30, 30, 30]
+    assert len(set(orders)) == 6

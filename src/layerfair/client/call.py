@@ -21,7 +21,8 @@ logger = logging.getLogger("layerfair.client")
 
 # Short, because a probe with a longer timeout follows and leaves its connection in the pool.
 _CONNECT_TIMEOUT_SECONDS = 1.5
-_CONNECTION_FAILURES_PER_SERVER = 3
+_FAILURES_PER_SERVER = 3
+_LONG_TRANSFER_SECONDS = 30.0
 _WARNING_INTERVAL_SECONDS = 60.0
 
 
@@ -33,7 +34,8 @@ class Call:
             raise ValueError(f"timeout must be None or at least 0, received {timeout!r}")
         self._pool = pool
         self.credential = credential
-        self._deadline = math.inf if timeout is None else time.monotonic() + timeout
+        self._started_at = time.monotonic()
+        self._deadline = math.inf if timeout is None else self._started_at + timeout
         self.url = pool.get_preferred_url()
         self._failing_since: float | None = None
         self.errors: dict[str, RetryableError] = {}
@@ -72,10 +74,13 @@ class Call:
         self._failing_since = self._failing_since or time.monotonic()
         if isinstance(error, RateLimitedError):
             return
-        is_server_failure = isinstance(error, ServerFailedError)
-        self._failure_counts[self.url] += (
-            _CONNECTION_FAILURES_PER_SERVER if is_server_failure else 1
+        # A long upload stays on a server that has its bytes through a brief 503, such as during
+        # an election, because another server would need all of them again.
+        is_long_transfer = self._positions[self.url] > 0 and (
+            time.monotonic() - self._started_at > _LONG_TRANSFER_SECONDS
         )
+        should_switch = isinstance(error, ServerFailedError) and not is_long_transfer
+        self._failure_counts[self.url] += _FAILURES_PER_SERVER if should_switch else 1
 
     def describe_errors(self) -> str:
         return "".join(f"; {url}: {error}" for url, error in sorted(self.errors.items()))
@@ -91,7 +96,7 @@ class Call:
         return sorted(
             self._pool.urls,
             key=lambda url: (
-                self._failure_counts[url] // _CONNECTION_FAILURES_PER_SERVER,
+                self._failure_counts[url] // _FAILURES_PER_SERVER,
                 -self._positions[url],
             ),
         )

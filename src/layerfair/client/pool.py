@@ -36,13 +36,16 @@ class Probe:
 
 
 class ServerPool:
-    """Thread-safe. Each pool orders the servers randomly, which spreads members over them.
+    """Thread-safe. `member_index` selects the first server, and the others are in random order.
 
-    A failed server keeps its position in the order and is skipped until a probe succeeds, so the
-    spread is restored after a failure, and no request waits to find out whether it recovered.
+    A failed server keeps its position in the order and is skipped until a probe succeeds, so an
+    even spread returns after a failure, and no request waits to find out whether it recovered.
     """
 
-    def __init__(self, urls: Sequence[str], context: ssl.SSLContext) -> None:
+    def __init__(
+        self, urls: Sequence[str], context: ssl.SSLContext, member_index: int | None
+    ) -> None:
+        self._member_index = member_index
         self.context = context
         self.urls: list[str] = []
         self._lock = threading.RLock()
@@ -54,9 +57,13 @@ class ServerPool:
         self.set_urls(urls)
 
     def set_urls(self, urls: Sequence[str]) -> None:
-        if set(urls) != set(self.urls):
-            # SystemRandom, because training scripts seed the global generator identically.
-            self.urls = random.SystemRandom().sample(sorted(set(urls)), len(set(urls)))
+        sorted_urls = sorted(set(urls))
+        # SystemRandom, because training scripts seed the global generator identically.
+        order = random.SystemRandom().sample(sorted_urls, len(sorted_urls))
+        if self._member_index is not None:
+            first_url = sorted_urls[self._member_index % len(sorted_urls)]
+            order.sort(key=lambda url: url != first_url)
+        self.urls = order
 
     def get_preferred_url(self) -> str:
         """Return the first server that has not failed, and probe the failed ones before it."""

@@ -61,9 +61,8 @@ class Transport:
         self.state_file = StateFile(self.state_directory)
         state = self.state_file.read()
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
-        self.pool = ServerPool(
-            state["server_urls"] if is_same_kit else self.kit.server_urls, context
-        )
+        urls = state["server_urls"] if is_same_kit else self.kit.server_urls
+        self.pool = ServerPool(urls, context, self.kit.member_index)
         self.failure_count = 0
 
     def execute(
