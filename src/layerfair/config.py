@@ -16,6 +16,7 @@ from pydantic import (
     ConfigDict,
     Field,
     ValidationError,
+    ValidationInfo,
     field_validator,
     model_validator,
 )
@@ -65,9 +66,10 @@ class Settings(BaseModel):
 
     @field_validator("*", mode="before")
     @classmethod
-    def _refuse_boolean(cls, value: Any) -> Any:
-        if isinstance(value, bool):  # pydantic would read it as 0 or 1.
-            raise ValueError("no setting is a boolean")
+    def _refuse_boolean(cls, value: Any, info: ValidationInfo) -> Any:
+        is_boolean_field = cls.model_fields[info.field_name or ""].annotation is bool
+        if isinstance(value, bool) and not is_boolean_field:  # pydantic would read it as 0 or 1.
+            raise ValueError("this setting is not a boolean")
         return value
 
 

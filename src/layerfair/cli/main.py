@@ -6,7 +6,19 @@ from typing import Annotated
 
 import typer
 
-from layerfair.cli import demo, init, local_cluster, server, simulate
+from layerfair.cli import (
+    audit,
+    cluster,
+    demo,
+    init,
+    local_cluster,
+    member,
+    model,
+    report,
+    server,
+    simulate,
+    status,
+)
 from layerfair.errors import LayerfairError
 
 # Plain tracebacks: rich ones can print local variables, which include credentials.
@@ -17,6 +29,12 @@ app.command("simulate")(simulate.simulate)
 app.command("init")(init.initialize_deployment)
 app.command("server")(server.start_server)
 app.command("local-cluster")(local_cluster.run_local_cluster)
+app.command("status")(status.show_status)
+app.command("report")(report.show_report)
+app.command("audit")(audit.show_audit_log)
+app.add_typer(member.app, name="member")
+app.add_typer(model.app, name="model")
+app.add_typer(cluster.app, name="cluster")
 
 
 def _print_version(is_requested: bool) -> None:
@@ -40,6 +58,6 @@ def accept_global_options(
 def main() -> None:
     try:
         app(prog_name="layerfair")
-    except LayerfairError as error:
+    except (LayerfairError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(1)

@@ -12,6 +12,7 @@ COMMITTED = "committed"  # The last committed version
 SETTINGS = "settings"  # The administrator's overrides of the configured round settings
 ROLLBACK = "rollback"  # The version whose weights the next round restores
 ARCHIVE = "archive"  # Archive
+AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 
 MEMBERS = "member/"  # Member
 CREDENTIALS = "credential/"  # Identity, by credential hash
@@ -19,6 +20,9 @@ SERVED_VERSIONS = "served/"  # The newest version that a member has been given
 LATEST_EVALUATIONS = "latest-evaluation/"  # StoredEvaluation, by member
 VERSIONS = "version/"  # RetainedVersion
 ADMISSIONS = "admission/"  # Update, by round and member, until the round is published
+AUDIT_ENTRIES = "audit/"  # audit.AuditEntry, by number
+AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request ID
+HOLDS = "hold/"  # holds.Hold, by backup ID
 
 # These are deleted when their round is archived.
 UPDATES = "update/"  # Update, by member and update ID

@@ -1,0 +1,1 @@
+"""What the operator's commands do on the operator's machine: requests, kits and backups."""

@@ -1,0 +1,118 @@
+"""Issue members' kits. Credentials are generated here, and servers see only their hashes.
+
+A new credential is saved in a pending file before any server learns of it, and moves into the kit
+once the change is confirmed. An interrupted command therefore loses nothing, and the same command
+completes it.
+"""
+
+import json
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from layerfair.administration.session import Session
+from layerfair.cluster.files import replace_file
+from layerfair.errors import ConfigurationError
+from layerfair.kit import (
+    derive_directory_name,
+    generate_credential,
+    hash_credential,
+    load_kit,
+    write_kit,
+)
+
+ROSTER_FILE_NAME = "roster.json"
+# The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
+_BATCH_SIZE = 250
+
+
+def fetch_roster(session: Session) -> dict[str, dict[str, Any]]:
+    return {member["member_id"]: member for member in session.get("/v1/admin/members")["members"]}
+
+
+def save_roster(session: Session) -> None:
+    """Keep the members beside the kit, so that restoring an older backup undoes no revocation."""
+    directory = session.transport.kit.directory
+    if os.access(directory, os.W_OK):
+        roster = {"format_version": 1} | session.get("/v1/admin/members")
+        replace_file(directory / ROSTER_FILE_NAME, json.dumps(roster).encode())
+
+
+@dataclass(frozen=True)
+class KitIssuer:
+    session: Session
+    output_directory: Path
+
+    def get_kit_directory(self, member_id: str) -> Path:
+        return self.output_directory / derive_directory_name(member_id)
+
+    def add_members(self, member_ids: Sequence[str]) -> list[str]:
+        """Return the members whose kits were written. The others were already enrolled."""
+        roster, credentials = fetch_roster(self.session), {}
+        for member_id in member_ids:
+            known = roster.get(member_id)
+            if known is None:
+                credentials[member_id] = self._prepare_credential(member_id)
+            elif known["revoked_at"] is not None:
+                credentials[member_id] = self._prepare_credential(
+                    member_id, known["credential_hash"]
+                )
+            elif (pending := self._read_pending(member_id)) and (
+                hash_credential(pending) == known["credential_hash"]
+            ):
+                credentials[member_id] = pending
+        members = [
+            {"member_id": member_id, "credential_hash": hash_credential(credential)}
+            for member_id, credential in credentials.items()
+        ]
+        for start in range(0, len(members), _BATCH_SIZE):
+            body = {"members": members[start : start + _BATCH_SIZE]}
+            self.session.apply("POST", "/v1/admin/members", body)
+        self._write_kits(credentials, first_index=len(roster))
+        return list(credentials)
+
+    def rotate_credential(self, member_id: str) -> None:
+        roster = fetch_roster(self.session)
+        if member_id not in roster:
+            raise ConfigurationError(f"there is no member {member_id!r}")
+        credential = self._prepare_credential(member_id)
+        body = {"member_id": member_id, "credential_hash": hash_credential(credential)}
+        self.session.apply("POST", "/v1/admin/members/rotate", body)
+        self._write_kits({member_id: credential}, first_index=list(roster).index(member_id))
+
+    def _get_pending_path(self, member_id: str) -> Path:
+        return self.output_directory / f".{derive_directory_name(member_id)}.pending"
+
+    def _read_pending(self, member_id: str) -> str | None:
+        path = self._get_pending_path(member_id)
+        return path.read_text() if path.exists() else None
+
+    def _prepare_credential(self, member_id: str, revoked_hash: str | None = None) -> str:
+        directory, authority = self.get_kit_directory(member_id), self.session.transport.kit.ca_path
+        if (directory / "kit.json").exists():
+            kit = load_kit(directory)
+            is_same_deployment = kit.ca_path.read_bytes().split() == authority.read_bytes().split()
+            if kit.member_id != member_id or not is_same_deployment:
+                raise ConfigurationError(
+                    f"{directory} holds the kit of another member or deployment; "
+                    "choose another --output directory"
+                )
+        credential = self._read_pending(member_id)
+        if credential is None or hash_credential(credential) == revoked_hash:
+            credential = generate_credential()
+            replace_file(self._get_pending_path(member_id), credential.encode())
+        return credential
+
+    def _write_kits(self, credentials: dict[str, str], first_index: int) -> None:
+        transport = self.session.transport
+        transport.get_status()  # Learns the addresses of replaced machines.
+        urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
+        for index, (member_id, credential) in enumerate(credentials.items(), first_index):
+            directory = self.get_kit_directory(member_id)
+            write_kit(directory, member_id, urls, authority, credential, index)
+            replace_file(directory / "credential", f"{credential}\n".encode())
+        save_roster(self.session)
+        for member_id in credentials:
+            self._get_pending_path(member_id).unlink()

@@ -1,0 +1,57 @@
+"""Requests with the administrator kit."""
+
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from layerfair.client.errors import RequestTimeoutError
+from layerfair.client.transport import Transport
+from layerfair.errors import ConfigurationError, UnavailableError
+
+
+@dataclass(frozen=True)
+class Session:
+    transport: Transport
+
+    def get(self, path: str, **query: Any) -> Any:
+        return self.transport.request_json("GET", path, query=query)
+
+    def apply(self, method: str, path: str, body: Any = None) -> Any:
+        """Send an action. All attempts share one request ID, so it is applied at most once."""
+        query = {"request_id": uuid.uuid4().hex}
+        try:
+            return self.transport.request_json(method, path, body=body, query=query)
+        except RequestTimeoutError as error:
+            raise UnavailableError(
+                f"{describe_outage(error)}\nThe change may or may not have been applied; "
+                "`layerfair audit` shows which."
+            ) from None
+
+
+def describe_outage(error: RequestTimeoutError) -> str:
+    causes = str(error).replace("; https://", "\n  https://")
+    return (
+        f"{causes}\nNo server that reaches a majority answered. Rounds are delayed until a "
+        "majority runs, and nothing is lost. Start the servers that are down with "
+        "`layerfair server DIRECTORY`, and check their logs and the network between them."
+    )
+
+
+@contextmanager
+def open_session(
+    kit_directory: Path, timeout: float, is_member_allowed: bool = False
+) -> Iterator[Session]:
+    """A request fails after `timeout` seconds of failed attempts without progress."""
+    with Transport(kit_directory, retry_timeout=timeout) as transport:
+        if transport.kit.member_id is not None and not is_member_allowed:
+            raise ConfigurationError(
+                f"{kit_directory} is the kit of member {transport.kit.member_id!r}; "
+                "this command needs the administrator kit"
+            )
+        try:
+            yield Session(transport)
+        except RequestTimeoutError as error:
+            raise UnavailableError(describe_outage(error)) from None

@@ -1,0 +1,75 @@
+"""`layerfair cluster`."""
+
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from layerfair.cli import machines
+from layerfair.cli.output import print_json, print_table
+from layerfair.cli.session_options import (
+    WRITE_TIMEOUT_SECONDS,
+    AsJson,
+    KitDirectory,
+    Timeout,
+    connect,
+)
+from layerfair.errors import ConfigurationError
+
+app = typer.Typer(no_args_is_help=True, help="Change settings and maintain servers.")
+
+_SETTINGS_PATH = "/v1/admin/settings"
+
+
+def _patch_settings(kit: Path | None, timeout: float, patch: dict[str, Any]) -> Any:
+    with connect(kit, timeout) as session:
+        return session.apply("PATCH", _SETTINGS_PATH, patch)
+
+
+@app.command("pause")
+def pause_training(kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS) -> None:
+    """Keep the open round open. Uploads, downloads and a round that has closed continue."""
+    _patch_settings(kit, timeout, {"paused": True})
+    typer.echo("Training is paused: no round closes until `layerfair cluster resume`.")
+
+
+@app.command("resume")
+def resume_training(kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS) -> None:
+    """Let rounds close again."""
+    _patch_settings(kit, timeout, {"paused": None})
+    typer.echo("Training is running.")
+
+
+@app.command("set")
+def set_settings(
+    assignments: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="[NAME=VALUE]...",
+            help="Such as round_seconds=300. NAME=default returns to layerfair.toml's value.",
+        ),
+    ] = None,
+    kit: KitDirectory = None,
+    as_json: AsJson = False,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Change round settings while running, and show all of them."""
+    patch = {}
+    for assignment in assignments or ():
+        name, separator, value = assignment.partition("=")
+        if not separator:
+            raise ConfigurationError(f"expected NAME=VALUE, received {assignment!r}")
+        patch[name.replace("-", "_")] = None if value == "default" else value
+    result = _patch_settings(kit, timeout, patch)
+    if as_json:
+        print_json(result)
+        return
+    rows = (
+        [name, value, "override" if name in result["overrides"] else "default"]
+        for name, value in result["settings"].items()
+    )
+    print_table(["Setting", "Value", "Source"], rows)
+
+
+app.command("replace")(machines.replace_server)
+app.command("renew-certificates")(machines.renew_certificates)

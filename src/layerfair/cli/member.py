@@ -1,0 +1,134 @@
+"""`layerfair member`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfair.cli.output import format_percentage, format_time, print_json, print_table
+from layerfair.cli.provisioning_options import IdColumn
+from layerfair.cli.session_options import (
+    READ_TIMEOUT_SECONDS,
+    WRITE_TIMEOUT_SECONDS,
+    AsJson,
+    KitDirectory,
+    Timeout,
+    connect,
+)
+from layerfair.errors import ConfigurationError
+from layerfair.kit import validate_member_id
+
+if TYPE_CHECKING:
+    from layerfair.administration.kits import KitIssuer
+    from layerfair.administration.session import Session
+
+app = typer.Typer(no_args_is_help=True, help="Add, list, rotate and revoke members.")
+
+MemberId = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
+OutputDirectory = Annotated[
+    Path | None,
+    typer.Option(
+        "--output",
+        file_okay=False,
+        help="Receives one kit directory per member.",
+        show_default="members/ beside the administrator kit",
+    ),
+]
+
+
+def _create_issuer(session: "Session", output_directory: Path | None) -> "KitIssuer":
+    from layerfair.administration.kits import KitIssuer
+
+    return KitIssuer(
+        session, output_directory or session.transport.kit.directory.parent / "members"
+    )
+
+
+@app.command("add")
+def add_members(
+    member_ids: Annotated[list[str] | None, typer.Argument(metavar="[MEMBER_ID]...")] = None,
+    csv_path: Annotated[
+        Path | None,
+        typer.Option("--csv", help="A member list, as for init. Enrolled members are skipped."),
+    ] = None,
+    id_column: IdColumn = None,
+    output_directory: OutputDirectory = None,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Enroll members and write their kits. If it is interrupted, run it again."""
+    from layerfair.cluster.member_list import read_member_list
+
+    named_ids = [validate_member_id(member_id) for member_id in member_ids or ()]
+    if path_ids := [one for one in named_ids if one.lower().endswith(".csv")]:
+        raise ConfigurationError(f"{path_ids[0]!r} looks like a file; pass it with --csv")
+    listed_ids = read_member_list(csv_path, id_column) if csv_path else []
+    if not (requested_ids := list(dict.fromkeys(named_ids + listed_ids))):
+        raise ConfigurationError("name at least one MEMBER_ID, or pass --csv FILE")
+    with connect(kit, timeout) as session:
+        issuer = _create_issuer(session, output_directory)
+        added_ids = issuer.add_members(requested_ids)
+    if added_ids:
+        print_table(["Member", "Kit"], ([one, issuer.get_kit_directory(one)] for one in added_ids))
+        typer.echo(f"Added {len(added_ids)} member(s). Send each its own kit, privately.")
+    if enrolled_ids := [one for one in named_ids if one not in added_ids]:
+        raise ConfigurationError(
+            f"already enrolled: {', '.join(map(repr, enrolled_ids))}; "
+            "`layerfair member rotate` issues a new kit"
+        )
+    if skipped_count := len(requested_ids) - len(added_ids):
+        typer.echo(f"Skipped {skipped_count} member(s) that were already enrolled.")
+
+
+@app.command("list")
+def list_members(
+    kit: KitDirectory = None, as_json: AsJson = False, timeout: Timeout = READ_TIMEOUT_SECONDS
+) -> None:
+    """List every member with its last evaluation."""
+    with connect(kit, timeout) as session:
+        members = session.get("/v1/admin/members")["members"]
+    if as_json:
+        print_json(members)
+        return
+    rows = (
+        [
+            member["member_id"],
+            "enrolled" if member["revoked_at"] is None else "revoked",
+            format_time(member["revoked_at"] or member["enrolled_at"]),
+            member["last_known_version"],
+            format_percentage(member["last_known_accuracy"]),
+        ]
+        for member in members
+    )
+    print_table(["Member", "State", "Since", ">Last version", ">Accuracy"], rows)
+
+
+@app.command("rotate")
+def rotate_credential(
+    member_id: MemberId,
+    output_directory: OutputDirectory = None,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Replace a member's credential and write its new kit. If it is interrupted, run it again."""
+    member_id = validate_member_id(member_id)
+    with connect(kit, timeout) as session:
+        issuer = _create_issuer(session, output_directory)
+        issuer.rotate_credential(member_id)
+    typer.echo(
+        f"The old credential of {member_id} no longer works. Send it the new kit, privately:\n"
+        f"  {issuer.get_kit_directory(member_id)}"
+    )
+
+
+@app.command("revoke")
+def revoke_member(
+    member_id: MemberId, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+) -> None:
+    """End a member's access at once, and drop its pending update and history at the next close."""
+    from layerfair.administration.kits import save_roster
+
+    with connect(kit, timeout) as session:
+        session.apply("POST", "/v1/admin/members/revoke", {"member_id": member_id})
+        typer.echo(f"Revoked {member_id}.")
+        save_roster(session)

@@ -1,0 +1,117 @@
+"""`layerfair model`."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from layerfair.cli.output import format_size, format_time, print_json, print_table
+from layerfair.cli.session_options import (
+    READ_TIMEOUT_SECONDS,
+    WRITE_TIMEOUT_SECONDS,
+    AsJson,
+    KitDirectory,
+    Timeout,
+    connect,
+)
+from layerfair.errors import ConfigurationError, LayerfairError
+
+app = typer.Typer(no_args_is_help=True, help="List, export, pin and roll back model versions.")
+
+Version = Annotated[int, typer.Argument(min=0)]
+
+
+@app.command("list")
+def list_versions(
+    kit: KitDirectory = None, as_json: AsJson = False, timeout: Timeout = READ_TIMEOUT_SECONDS
+) -> None:
+    """List the retained versions."""
+    with connect(kit, timeout) as session:
+        versions = session.get("/v1/admin/versions")["versions"]
+    if as_json:
+        print_json(versions)
+        return
+    rows = (
+        [
+            one["version"],
+            format_time(one["published_at"]),
+            format_size(one["size_bytes"]),
+            one["digest"][:12],
+            "yes" if one["is_pinned"] else "",
+        ]
+        for one in versions
+    )
+    print_table([">Version", "Published", ">Size", "SHA-256", "Pinned"], rows)
+
+
+@app.command("export")
+def export_model(
+    version: Annotated[int | None, typer.Argument(min=0, show_default="the latest")] = None,
+    output_path: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", dir_okay=False, show_default="model-VERSION.safetensors"),
+    ] = None,
+    force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Save a version as a safetensors file, verified against its digest."""
+    from layerfair.administration.downloads import download_file
+
+    with connect(kit, timeout) as session:
+        retained = {one["version"]: one for one in session.get("/v1/admin/versions")["versions"]}
+        version = max(retained) if version is None else version
+        if version not in retained:
+            raise ConfigurationError(
+                f"version {version} is not retained; the latest is {max(retained)}, "
+                "and `layerfair model list` shows the others"
+            )
+        path = output_path or Path(f"model-{version}.safetensors")
+        if path.exists() and not force:
+            raise ConfigurationError(f"{path} already exists; pass --force to replace it")
+        if not path.parent.is_dir():
+            raise ConfigurationError(f"the directory of --output does not exist: {path.parent}")
+        size, expected_digest = retained[version]["size_bytes"], retained[version]["digest"]
+        partial_path = path.with_name(f".{path.name}.{os.getpid()}")
+        try:
+            target = f"/v1/admin/versions/{version}/model"
+            if (digest := download_file(session, target, size, partial_path)) != expected_digest:
+                raise LayerfairError(f"received SHA-256 {digest}, expected {expected_digest}")
+            partial_path.replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+    typer.echo(f"Wrote version {version} to {path} ({format_size(size)}, SHA-256 {digest}).")
+
+
+@app.command("pin")
+def pin_version(
+    version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+) -> None:
+    """Keep a version until it is unpinned."""
+    with connect(kit, timeout) as session:
+        session.apply("PUT", f"/v1/admin/versions/{version}/pin")
+    typer.echo(f"Version {version} is pinned.")
+
+
+@app.command("unpin")
+def unpin_version(
+    version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+) -> None:
+    """Let a version expire. One that is older than retained_versions is deleted at once."""
+    with connect(kit, timeout) as session:
+        session.apply("DELETE", f"/v1/admin/versions/{version}/pin")
+    typer.echo(f"Version {version} is not pinned.")
+
+
+@app.command("rollback")
+def roll_back_model(
+    version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+) -> None:
+    """Publish an earlier version's weights as a new version, rejecting the open round's updates."""
+    with connect(kit, timeout) as session:
+        session.apply("POST", "/v1/admin/rollback", {"version": version})
+    typer.echo(
+        f"The open round closes now, and will publish the weights of version {version} as a new "
+        "version. `layerfair status` shows its progress."
+    )

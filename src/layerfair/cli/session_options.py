@@ -1,0 +1,44 @@
+"""Options shared by the commands that talk to a running deployment."""
+
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfair.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from layerfair.administration.session import Session
+
+_DEFAULT_KIT_DIRECTORIES = (Path("deployment/admin"), Path("admin"))
+READ_TIMEOUT_SECONDS = 10.0
+WRITE_TIMEOUT_SECONDS = 30.0
+
+KitDirectory = Annotated[
+    Path | None,
+    typer.Option(
+        "--kit",
+        envvar="LAYERFAIR_KIT",
+        help="The administrator kit.",
+        show_default="deployment/admin or admin",
+    ),
+]
+Timeout = Annotated[
+    float, typer.Option(min=0, help="Seconds to retry while no server makes progress.")
+]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def connect(
+    kit_directory: Path | None, timeout: float, is_member_allowed: bool = False
+) -> AbstractContextManager["Session"]:
+    from layerfair.administration.session import open_session
+
+    defaults = (path for path in _DEFAULT_KIT_DIRECTORIES if (path / "kit.json").is_file())
+    if (kit_directory := kit_directory or next(defaults, None)) is None:
+        raise ConfigurationError(
+            "no kit was found; pass --kit DIRECTORY or set LAYERFAIR_KIT. "
+            "`layerfair init` writes the administrator kit to deployment/admin"
+        )
+    return open_session(kit_directory, timeout, is_member_allowed)
