@@ -1,12 +1,11 @@
 """Replacing machines and renewing certificates on a running cluster."""
 
 import asyncio
-import shutil
 import socket
 import ssl
 
 import pytest
-from support.cluster import start_cluster, wait_until
+from support.cluster import copy_deployment, start_cluster, wait_until
 from support.metadata_cluster import (
     read_membership,
     read_value,
@@ -23,12 +22,6 @@ from layerfair.cluster.tls import create_peer_client_context
 from layerfair.config import CONFIG_FILE_NAME, load_server_config
 from layerfair.errors import ConfigurationError
 from layerfair.kit import load_kit
-
-
-def copy_deployment(cluster, directory):
-    """Return the operator's copy, which the running servers do not read."""
-    shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data", "logs"))
-    return Deployment(directory)
 
 
 @pytest.mark.parametrize("is_old_machine_running", [False, True])

@@ -120,6 +120,7 @@ async def test_wiped_minority_rejoins_and_then_carries_the_data(
 
     for server in wiped:
         server.wipe()
+    await read_value(intact[0])  # The monitor must not spend the rejoin waiting for an election.
     monitor = asyncio.create_task(count_voters())
     await start_servers(wiped)
     monitor.cancel()

@@ -139,7 +139,9 @@ async def test_batched_reads_return_only_their_own_keys(store):
 async def test_largest_transactions_and_a_large_read(store):
     keys = [f"t/{index:05d}" for index in range(MAX_TRANSACTION_OPERATIONS)]
     value = bytes(MAX_TRANSACTION_BYTES // len(keys) - len(keys[0]))
-    assert await store.commit(Transaction(dict.fromkeys(keys, 0), dict.fromkeys(keys, value)))
+    revision = await store.commit(Transaction(dict.fromkeys(keys, 0), dict.fromkeys(keys, value)))
+    await asyncio.wait_for(store.wait_for_change("t/", revision - 1, 500), 60)
+    assert (await store.read(*keys[:5000])).count("t/") == 5000
     entries = (await store.read(PREFIX)).list("t/")
     assert [(entry.key, entry.value) for entry in entries] == [(key, value) for key in keys]
     assert await store.get_size_bytes() > 0

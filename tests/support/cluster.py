@@ -5,12 +5,14 @@ with start_cluster(tmp_path, weights, server_count=3, round_seconds=0.5) as clus
     Client(cluster.member_kits["member-001"])
 """
 
+import shutil
 import time
 
 import numpy as np
 
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
+from layerfair.cluster.provisioning import Deployment
 from layerfair.config import RoundSettings
 from layerfair.tensors.model_file import write_model
 
@@ -35,6 +37,12 @@ def start_cluster(directory, weights=None, server_count=1, member_count=3, **set
     settings = {"cpu_count": 2, "rounds": RoundSettings(**round_values)} | settings
     member_ids = generate_member_ids(member_count)
     return LocalCluster.create(directory, model_path, server_count, member_ids, **settings)
+
+
+def copy_deployment(cluster, directory):
+    """Return the operator's copy, which the running servers do not read."""
+    shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data", "logs"))
+    return Deployment(directory)
 
 
 def restart_server(server):

@@ -40,7 +40,7 @@ def _render_with_address(config: ServerConfig, server_index: int, address: Serve
     """Edit one `[[servers]]` entry, keeping the operator's other settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
     document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
-    entry = document["servers"][server_index]  # type: ignore[index]
+    entry = document["servers"][server_index]
     entry.update(address.model_dump(include={"host", "base_port", "generation"}))
     parse_settings(ConfigFile, document.unwrap(), f"cannot update {path}")
     return tomlkit.dumps(document).encode()

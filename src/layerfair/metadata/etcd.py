@@ -8,7 +8,12 @@ from contextlib import aclosing
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import ChangeNotifier
-from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
+from layerfair.metadata.gateway import (
+    REQUEST_TIMEOUT_SECONDS,
+    EtcdGateway,
+    Json,
+    ReplyTooLargeError,
+)
 from layerfair.metadata.store import (
     MAX_TRANSACTION_OPERATIONS,
     Entry,
@@ -25,6 +30,7 @@ LARGE_READ_TIMEOUT_SECONDS = 60.0
 RETRY_DELAY_SECONDS = 0.1
 MAX_READ_ATTEMPTS = 3
 MAX_BATCHED_RANGES = 32
+MAX_PAGE_SIZE = 4**6
 MIN_COMMIT_BYTES_PER_SECOND = 2**20
 MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 
@@ -44,8 +50,10 @@ def _encode_bounds(key_range: Range) -> Json:
     return {"key": _encode_bytes(start)}
 
 
-def _encode_range(key_range: Range) -> Json:
+def _encode_range(key_range: Range, revision: int = 0) -> Json:
     request = _encode_bounds(key_range)
+    if revision:
+        request["revision"] = revision
     if key_range.keys_only:
         request["keys_only"] = True
     if key_range.count_only:
@@ -53,15 +61,17 @@ def _encode_range(key_range: Range) -> Json:
     return {"request_range": request}
 
 
-def _decode_range(key_range: Range, response: Json) -> RangeResult:
-    if key_range.count_only:
-        return int(response.get("count", 0))
+def _decode_entries(response: Json) -> list[Entry]:
     return [
         Entry(
             b64decode(kv["key"]).decode(), b64decode(kv.get("value", "")), int(kv["mod_revision"])
         )
         for kv in response.get("kvs", ())
     ]
+
+
+def _decode_range(key_range: Range, response: Json) -> RangeResult:
+    return int(response.get("count", 0)) if key_range.count_only else _decode_entries(response)
 
 
 def _encode_transaction(transaction: Transaction) -> Json:
@@ -157,26 +167,69 @@ class EtcdStore:
         self, requests: Sequence[list[Range]], timeout: float = REQUEST_TIMEOUT_SECONDS
     ) -> list[Snapshot]:
         unique_ranges = list({item for ranges in requests for item in ranges})
-        body = {"success": [_encode_range(item) for item in unique_ranges]}
+        try:
+            revision, results = await self._fetch_ranges(unique_ranges, 0, timeout)
+        except ReplyTooLargeError:
+            revision, _ = await self._fetch_ranges([_LINEARIZING_RANGE], 0, timeout)
+            results = await self._fetch_in_parts(unique_ranges, revision, timeout)
+        return [Snapshot(revision, {item: results[item] for item in ranges}) for ranges in requests]
+
+    async def _fetch_ranges(
+        self, ranges: list[Range], revision: int, timeout: float
+    ) -> tuple[int, dict[Range, RangeResult]]:
+        """Read at `revision`, or with 0 at the latest one."""
+        body = {"success": [_encode_range(item, revision) for item in ranges]}
         reply = await self.gateway.call("kv/txn", body, timeout)
         results = {
             item: _decode_range(item, response["response_range"])
-            for item, response in zip(unique_ranges, reply["responses"], strict=True)
+            for item, response in zip(ranges, reply["responses"], strict=True)
         }
-        revision = int(reply["header"]["revision"])
-        return [Snapshot(revision, {item: results[item] for item in ranges}) for ranges in requests]
+        return int(reply["header"]["revision"]), results
+
+    async def _fetch_in_parts(
+        self, ranges: list[Range], revision: int, timeout: float
+    ) -> dict[Range, RangeResult]:
+        if len(ranges) == 1 and ranges[0].is_prefix and not ranges[0].count_only:
+            return {ranges[0]: await self._fetch_pages(ranges[0], revision, timeout)}
+        try:
+            return (await self._fetch_ranges(ranges, revision, timeout))[1]
+        except ReplyTooLargeError:
+            if len(ranges) == 1:
+                raise
+        results = await self._fetch_in_parts(ranges[::2], revision, timeout)
+        return results | await self._fetch_in_parts(ranges[1::2], revision, timeout)
+
+    async def _fetch_pages(self, key_range: Range, revision: int, timeout: float) -> list[Entry]:
+        request = _encode_range(key_range, revision)["request_range"] | {"limit": MAX_PAGE_SIZE}
+        entries: list[Entry] = []
+        while True:
+            try:
+                reply = await self.gateway.call("kv/range", request, timeout)
+            except ReplyTooLargeError:
+                request["limit"] //= 4
+                if request["limit"] == 0:
+                    raise
+                continue
+            entries += _decode_entries(reply)
+            if not reply.get("more"):
+                return entries
+            request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
 
     async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[int, None]:
         request = _encode_bounds(Range(prefix, is_prefix=True)) | {"start_revision": revision + 1}
-        async with aclosing(self.gateway.stream("watch", {"create_request": request})) as stream:
-            async for message in stream:
-                result = message.get("result", {"canceled": True})
-                if "events" in result:
-                    yield int(result["events"][-1]["kv"]["mod_revision"])
-                if "compact_revision" in result:  # Changes before it can no longer be listed.
-                    yield int(result["compact_revision"])
-                if result.get("canceled"):
-                    return
+        try:
+            async with aclosing(
+                self.gateway.stream("watch", {"create_request": request})
+            ) as stream:
+                async for message in stream:
+                    if "events" in message:
+                        yield int(message["events"][-1]["kv"]["mod_revision"])
+                    if "compact_revision" in message:  # Earlier changes can no longer be listed.
+                        yield int(message["compact_revision"])
+                    if message.get("canceled"):
+                        return
+        except ReplyTooLargeError:
+            yield (await self.read()).revision
 
 
 class _ReadFailedError(UnavailableError):

@@ -19,6 +19,15 @@ MAX_CONNECTIONS = 128
 Json = dict[str, Any]
 
 
+class ReplyTooLargeError(UnavailableError):
+    """The gateway of older 3.4 releases, such as 3.4.16, refuses a reply over 4 MiB."""
+
+
+def _describe_refusal(url: str, path: str, content: bytes) -> UnavailableError:
+    error_type = ReplyTooLargeError if b"larger than max" in content else UnavailableError
+    return error_type(f"etcd at {url} refused {path}: {content[:300].decode(errors='replace')}")
+
+
 class EtcdGateway:
     def __init__(self, url: str, context: ssl.SSLContext) -> None:
         self.url = url
@@ -35,8 +44,7 @@ class EtcdGateway:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"etcd at {self.url} is unreachable: {error}") from error
         if response.status != 200:
-            reason = content[:300].decode(errors="replace")
-            raise UnavailableError(f"etcd at {self.url} refused {path}: {reason}")
+            raise _describe_refusal(self.url, path, content)
         reply: Json = json.loads(content)
         return reply
 
@@ -50,9 +58,13 @@ class EtcdGateway:
                     if b"\n" in chunk:
                         *lines, buffer = buffer.split(b"\n")
                         for line in filter(None, lines):
-                            yield json.loads(line)
+                            if "result" not in (message := json.loads(line)):
+                                raise _describe_refusal(self.url, path, bytes(line))
+                            yield message["result"]
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnavailableError(f"etcd at {self.url} ended a stream: {error}") from error
+        if buffer:  # An error that ends the stream has no newline.
+            raise _describe_refusal(self.url, path, bytes(buffer))
 
     async def close(self) -> None:
         if self._session is not None:
