@@ -18,6 +18,7 @@ from layerfair.cli import (
     server,
     simulate,
     status,
+    verify,
 )
 from layerfair.errors import LayerfairError
 
@@ -26,6 +27,7 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 app.command("demo")(demo.start_demo)
 app.command("simulate")(simulate.simulate)
+app.command("verify")(verify.verify_deployment)
 app.command("init")(init.initialize_deployment)
 app.command("server")(server.start_server)
 app.command("local-cluster")(local_cluster.run_local_cluster)

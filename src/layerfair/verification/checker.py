@@ -1,0 +1,55 @@
+"""Runs every check on a history."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from layerfair.verification import check_reports, check_responses, check_updates, check_versions
+from layerfair.verification.gaps import FaultGap, measure_gaps
+from layerfair.verification.history import History, Violation
+from layerfair.verification.replay import replay_rounds
+from layerfair.verification.updates import build_update_traces
+
+_CHECKS = (
+    check_updates.check_receipts,
+    check_updates.check_stale_refusals,
+    check_updates.check_round_membership,
+    check_versions.check_downloads,
+    check_versions.check_resumed_downloads,
+    check_versions.check_digests,
+    check_versions.check_isolated_servers,
+    check_reports.check_report_permanence,
+    check_reports.check_report_statistics,
+    check_reports.check_evaluations,
+    check_responses.check_errors,
+    check_responses.check_completion,
+)
+
+
+@dataclass(frozen=True)
+class CheckResult:
+    """`response_counts` has keys such as "update 409 stale_update"; status 0 is no response."""
+
+    violations: list[Violation]
+    replayed_round_count: int
+    max_replay_error: float
+    receipt_counts: dict[str, int]
+    response_counts: dict[str, int]
+    longest_gap_seconds: float
+    fault_gaps: list[FaultGap]
+
+
+def check_history(history: History) -> CheckResult:
+    violations = [violation for check in _CHECKS for violation in check(history)]
+    replay = replay_rounds(history)
+    if replay.violation:
+        violations.append(replay.violation)
+    receipts = [trace.final_receipt for trace in build_update_traces(history).values()]
+    responses = sorted(f"{e.kind} {e.status} {e.code}".strip() for e in history.events)
+    return CheckResult(
+        violations,
+        replay.round_count,
+        replay.max_error,
+        dict(Counter(receipt["state"] for receipt in receipts if receipt)),
+        dict(Counter(responses)),
+        *measure_gaps(history),
+    )

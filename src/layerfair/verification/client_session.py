@@ -1,0 +1,107 @@
+"""A member's calls through `Client`, recorded with the statuses of the equivalent requests."""
+
+from collections.abc import Callable
+from dataclasses import asdict
+
+from layerfair.client import Client, Model
+from layerfair.client.errors import ApiError
+from layerfair.errors import InvalidUpdateError, LayerfairError
+from layerfair.evaluation import Evaluation
+from layerfair.kit import Kit, derive_directory_name
+from layerfair.verification.content import ReceivedModel, Update
+from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter
+
+_TIMEOUT_SECONDS = 10.0
+_LONG_POLL_SECONDS = 0.5
+
+
+class ClientSession:
+    def __init__(self, kit: Kit, writer: HistoryWriter) -> None:
+        self.member_id = str(kit.member_id)
+        self._writer = writer
+        state_directory = writer.directory / "clients" / derive_directory_name(self.member_id)
+        self._client = Client(kit.directory, state_directory=state_directory)
+
+    def fetch_model(self, after_version: int | None = None) -> ReceivedModel | None:
+        received: ReceivedModel | None = None
+
+        def call() -> Document:
+            nonlocal received
+            timeout = _TIMEOUT_SECONDS if after_version is None else _LONG_POLL_SECONDS
+            model = self._client.fetch_model(after_version, timeout)
+            weights = dict(model.published_weights)
+            received = ReceivedModel(model.version, model.digest, weights, model)
+            return {"version": model.version, "digest": model.digest}
+
+        self._record("model", {"after_version": after_version}, call)
+        if received:
+            self._writer.write_weights(received.digest, received.weights)
+        return received
+
+    def submit_update(self, update: Update) -> Event:
+        model, evaluation = _convert_arguments(update.base, update.evaluation)
+        trained = update.create_trained_weights()
+
+        def call() -> Document:
+            submit = self._client.submit_update
+            return asdict(submit(model, trained, evaluation, update.update_id, _TIMEOUT_SECONDS))
+
+        return self._record("update", update.describe(), call)
+
+    def submit_evaluation(self, model: ReceivedModel, evaluation: Document) -> Event:
+        def call() -> Document:
+            self._client.submit_evaluation(*_convert_arguments(model, evaluation), _TIMEOUT_SECONDS)
+            return {}
+
+        request = {"version": model.version, "evaluation": evaluation}
+        return self._record("evaluation", request, call, success_status=204)
+
+    def get_receipt(self, update_id: str) -> Event:
+        def call() -> Document | None:
+            receipt = self._client.get_receipt(update_id, _TIMEOUT_SECONDS)
+            return asdict(receipt) if receipt else None
+
+        return self._record("receipt", {"update_id": update_id}, call)
+
+    def get_report(self, round_number: int | None, revision: int | None = None) -> Event:
+        def call() -> Document | None:
+            get_report = self._client.get_report
+            return get_report(round_number or "latest", _TIMEOUT_SECONDS, revision=revision)
+
+        return self._record("report", {"round_number": round_number, "revision": revision}, call)
+
+    def get_status(self) -> Event:
+        return self._record("status", {}, lambda: self._client.get_status(_TIMEOUT_SECONDS))
+
+    def close(self) -> None:
+        self._client.close()
+
+    def _record(
+        self,
+        kind: str,
+        request: Document,
+        call: Callable[[], Document | None],
+        success_status: int = 200,
+    ) -> Event:
+        start, code = self._writer.get_time(), ""
+        try:
+            response = call()
+            status = 404 if response is None else success_status
+        except LayerfairError as error:
+            response = {"detail": str(error)}
+            if isinstance(error, ApiError):
+                status, code = error.status, error.code
+            elif isinstance(error, InvalidUpdateError):
+                status, code = 422, "invalid_update"
+            else:
+                status, code = UNKNOWN_OUTCOME, type(error).__name__
+        end = self._writer.get_time()
+        event = Event(kind, self.member_id, None, start, end, request, status, code, response or {})
+        return self._writer.write_event(event)
+
+
+def _convert_arguments(model: ReceivedModel, evaluation: Document) -> tuple[Model, Evaluation]:
+    if model.client_model is None:
+        raise TypeError(f"version {model.version} was not fetched through Client")
+    values = Evaluation(evaluation["loss"], evaluation["accuracy"], evaluation["sample_count"])
+    return model.client_model, values
