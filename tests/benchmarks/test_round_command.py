@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from safetensors.numpy import load_file
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 
 SCRIPT_PATH = Path(__file__).parents[2] / "benchmarks" / "round.py"
 WORKLOAD = ("--members", 6, "--live", 4, "--rounds", 3, "--parameters", "2e5", "--layers", 5)
@@ -41,22 +41,43 @@ def test_local_run_survives_the_kill_of_its_coordinator(tmp_path):
     assert first["peak_memory_gb"] > 0.01
 
 
-def test_shards_run_against_an_existing_deployment(tmp_path):
+def test_close_delay(tmp_path):
+    json_path = tmp_path / "figures.json"
+    run_script("local", "--servers", 1, *WORKLOAD, "--close-delay", 1, "--json", json_path)
+    delays = [
+        figures["last_ack_to_close"] for figures in json.loads(json_path.read_text())["rounds"]
+    ]
+    assert len(delays) == 3
+    assert min(delays) > 0.5
+
+
+def test_shards_and_monitors_run_against_an_existing_deployment(tmp_path):
     run_script("model", *WORKLOAD, "--output", tmp_path / "model.safetensors")
     weights = load_file(tmp_path / "model.safetensors")
     settings = {"min_updates": 4, "round_seconds": 0.05, "evaluation_timeout": 600}
-    paths = [tmp_path / f"{name}.jsonl" for name in ("shard-0", "shard-1", "monitor")]
-    with start_cluster(tmp_path, weights, member_count=6, **settings) as cluster:
-        server, kits = cluster.servers[0], cluster.member_kits["member-001"].parent
-        monitor = start_script("monitor", "--pid", server.pid, "--name", "a", "--output", paths[2])
-        command = ("members", *WORKLOAD, "--kits", kits, "--processes", 1)
-        shards = [start_script(*command, "--shard", f"{i}/2", "--output", paths[i]) for i in (0, 1)]
+    with start_cluster(tmp_path, weights, server_count=3, member_count=6, **settings) as cluster:
+        monitors = [
+            start_script(
+                *("monitor", "--pid", server.pid, "--name", server.config.address.name),
+                *("--kill-round", 2, "--admin-kit", cluster.admin_kit),
+                *("--output", tmp_path / f"{server.pid}.jsonl"),
+            )
+            for server in cluster.servers
+        ]
+        wait_until(lambda: len(list(tmp_path.glob("*.jsonl"))) == 3)
+        kits = cluster.member_kits["member-001"].parent
+        command = ("members", *WORKLOAD, "--kits", kits, "--processes", 1, "--output")
+        shards = [
+            start_script(*command, tmp_path / f"{i}.jsonl", "--shard", f"{i}/2") for i in (0, 1)
+        ]
         for shard in shards:
             read_output(shard)
-        repeated = run_script(*command, "--output", tmp_path / "unused", expected_exit_code=1)
-        assert "has version 3" in repeated
-    read_output(monitor)
-    assert "Round 3" in run_script("summarize", *paths)
+        assert sum(server.is_running() for server in cluster.servers) == 2
+        assert "has version 3" in run_script(*command, tmp_path / "unused", expected_exit_code=1)
+    for monitor in monitors:
+        read_output(monitor)
+    paths = list(tmp_path.glob("*.jsonl"))
+    assert "(coordinator)" in run_script("summarize", *paths)
     assert "Version 3 matches" in run_script("verify", *paths)
     wrong_strategy = run_script("verify", *paths, "--strategy", "min-norm", expected_exit_code=1)
     assert "version 1 differs" in wrong_strategy
