@@ -116,6 +116,13 @@ def write_identity(config: ServerConfig, authority: Authority) -> None:
     replace_file(config.identity_path, issue_identity(authority, config.address.host))
 
 
+def _build_config_file(plan: DeploymentPlan, server: ServerAddress) -> ConfigFile:
+    values = {"format_version": 1, "name": server.name, "servers": plan.servers}
+    if ":" in server.host:
+        values["listen_host"] = "::"
+    return parse_settings(ConfigFile, {**values, **plan.settings}, "invalid settings")
+
+
 def _write_servers(
     deployment: Deployment, plan: DeploymentPlan, config_files: Sequence[ConfigFile]
 ) -> list[ServerConfig]:
@@ -178,13 +185,7 @@ def provision_deployment(directory: Path, plan: DeploymentPlan) -> Deployment:
         raise ConfigurationError(f"{existing[-1]} already exists; choose another directory")
     if not plan.servers:
         raise ConfigurationError("a deployment needs at least one server")
-    shared_values = {"format_version": 1, "servers": plan.servers, **plan.settings}
-    if any(":" in server.host for server in plan.servers):
-        shared_values.setdefault("listen_host", "::")
-    config_files = [
-        parse_settings(ConfigFile, shared_values | {"name": server.name}, "invalid settings")
-        for server in plan.servers
-    ]
+    config_files = [_build_config_file(plan, server) for server in plan.servers]
     try:
         deployment.directory.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".init-", dir=deployment.directory) as temporary:
