@@ -1,7 +1,7 @@
 """Release what the metadata proves unreachable. Each server then deletes its own files."""
 
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Transaction
 from layerfair.rounds import keys
@@ -18,8 +18,10 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
+from layerfair.serialization import decode_json, encode_json
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
 
+_INTENT_MARK = "intent-mark"
 _INTENT_TIMEOUT_SECONDS = 300.0
 _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
 
@@ -78,26 +80,30 @@ async def release_objects(term: Term) -> None:
 
 @dataclass
 class IntentCollector:
+    """Aborts the writes of servers that died. A writer that is merely slow starts again.
+
+    The mark's revision divides old intents from new ones, and its value is the time when it was
+    written. It is in metadata so that a change of coordinator does not restart the timeout.
+    """
+
     term: Term
-    _first_seen_at: dict[str, float] = field(default_factory=dict)
+    _mark_revision: int = 0
+    _mark_seen_at: float = 0.0
 
     async def abort_abandoned_intents(self) -> None:
-        """Abort the writes of servers that died. A writer that is merely slow starts again."""
-        snapshot, now = (
-            await self.term.metadata.read(keys.build_range(INTENT_PREFIX)),
-            time.monotonic(),
+        snapshot = await self.term.metadata.read(_INTENT_MARK, keys.build_range(INTENT_PREFIX))
+        intents, mark = snapshot.list(INTENT_PREFIX), snapshot.get(_INTENT_MARK)
+        if mark is None:
+            if intents:
+                await self.term.commit(Transaction(puts={_INTENT_MARK: encode_json(time.time())}))
+            return
+        if mark.revision != self._mark_revision:
+            self._mark_revision, self._mark_seen_at = mark.revision, time.monotonic()
+        # The monotonic age covers a mark from a server whose clock is ahead.
+        age = max(
+            time.time() - decode_json(float, mark.value), time.monotonic() - self._mark_seen_at
         )
-        self._first_seen_at = {
-            entry.key: self._first_seen_at.get(entry.key, now)
-            for entry in snapshot.list(INTENT_PREFIX)
-        }
-        abandoned = [
-            key
-            for key, seen_at in self._first_seen_at.items()
-            if now - seen_at > _INTENT_TIMEOUT_SECONDS
-        ][:_MAX_DELETES]
         # This term's own publication may take longer than the timeout, and must be able to finish.
-        if abandoned and not self.term.is_publishing:
-            await self.term.commit(
-                Transaction(get_revisions(snapshot, *abandoned), deletes=abandoned)
-            )
+        if age > _INTENT_TIMEOUT_SECONDS and not self.term.is_publishing:
+            abandoned = [entry.key for entry in intents if entry.revision < mark.revision]
+            await self.term.commit(Transaction(deletes=[*abandoned, _INTENT_MARK][:_MAX_DELETES]))

@@ -37,9 +37,14 @@ class VersionWatcher:
     _revision: int = 0
     _refresh: asyncio.Task[None] | None = None
 
-    async def wait_for_version(self, after_version: int, timeout: float) -> None:
+    async def wait_for_version(
+        self, request: web.Request, after_version: int, timeout: float
+    ) -> None:
         deadline = time.monotonic() + timeout
         while self._version <= after_version and (remaining := deadline - time.monotonic()) > 0:
+            # An abandoned request must not keep counting against the member's concurrency limit.
+            if request.transport is None:
+                raise ConnectionResetError("the client disconnected")
             if self._refresh is None or self._refresh.done():
                 self._refresh = asyncio.create_task(self._read_next_version())
                 self._refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
@@ -116,7 +121,7 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
     resumed_digest, start, last = _parse_range(request)
-    await request.app[WATCHER].wait_for_version(after_version, wait_seconds)
+    await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
     member_id = request[CALLER].member_id
     selected = await _select_version(request.app[NODE], member_id, after_version, resumed_digest)
     if selected is None:

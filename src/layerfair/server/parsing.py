@@ -60,6 +60,9 @@ def parse_json_object(name: str, text: str | bytes | None) -> dict[str, Any]:
 
 
 async def read_json_object(request: web.Request) -> dict[str, Any]:
+    # aiohttp does not report broken chunk framing to a handler, which would wait for the timeout.
+    if request.body_exists and request.content_length is None:
+        raise RequestError("length_required", "a JSON body needs a Content-Length header")
     if (request.content_length or 0) > MAX_JSON_BYTES:
         raise RequestError(
             "body_too_large",
@@ -78,6 +81,8 @@ def parse_evaluation(member_id: str, version: int, document: dict[str, Any]) -> 
     if unknown := document.keys() - _REQUIRED_FIELDS - {"confusion_matrix"}:
         raise InvalidUpdateError(f"the evaluation has the unknown field {min(unknown)!r:.80}")
     digest = document.pop("digest")
-    if not isinstance(digest, str):
-        raise InvalidUpdateError(f"digest must be a string, received {digest!r:.80}")
+    if not isinstance(digest, str) or not re.fullmatch(r"[0-9a-f]{64}", digest):
+        raise InvalidUpdateError(
+            f"digest must be 64 lowercase hexadecimal digits, received {digest!r:.80}"
+        )
     return BoundEvaluation(member_id, version, digest, validate_evaluation(Evaluation(**document)))

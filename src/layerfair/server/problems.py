@@ -2,6 +2,7 @@
 
 import errno
 import logging
+import sqlite3
 from http import HTTPStatus
 
 from aiohttp import web
@@ -59,16 +60,11 @@ def _classify_error(error: Exception) -> str:
             return error.code
         case InvalidUpdateError() | SafetensorsError():
             return "invalid_update"
-        case (
-            ConfigurationError()
-            | ConnectionError()
-            | HttpProcessingError()
-            | web.RequestPayloadError()
-        ):
+        case ConfigurationError() | HttpProcessingError() | web.RequestPayloadError():
             return "invalid_request"
         case InsufficientStorageError() | OSError(errno=errno.ENOSPC):
             return "insufficient_storage"
-        case UnavailableError() | OSError():
+        case UnavailableError() | OSError() | sqlite3.DatabaseError():
             return "unavailable"
         case web.HTTPException():
             codes = (code for code, status in STATUS_BY_CODE.items() if status == error.status)

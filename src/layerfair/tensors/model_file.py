@@ -1,9 +1,8 @@
 """Whole models as safetensors files."""
 
-import json
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +18,8 @@ from layerfair.tensors.header import (
     parse_header,
 )
 from layerfair.tensors.schema import CODE_BY_DTYPE, ModelSchema, Weights
+
+T = TypeVar("T")
 
 # Optional safetensors metadata of an initial model, each value a JSON list.
 TIED_METADATA_KEY = "layerfair.tied"
@@ -60,6 +61,20 @@ def write_model(
             file.write(np.ascontiguousarray(weights[name]).reshape(-1).view(np.uint8).data)
 
 
+def _parse_metadata(header: Header, key: str, value_type: type[T]) -> T | None:
+    from layerfair.serialization import decode_json  # Keeps pydantic out of the client's imports.
+
+    if key not in header.metadata:
+        return None
+    try:
+        return decode_json(value_type, str(header.metadata[key]).encode())
+    except ValueError:
+        raise SafetensorsError(
+            f"metadata {key!r} must be JSON of type {value_type}, "
+            f"received {header.metadata[key]!r:.200}"
+        ) from None
+
+
 def import_model(
     source_path: Path,
     destination_path: Path,
@@ -72,8 +87,8 @@ def import_model(
         schema = build_schema(
             weights,
             layers,
-            [*buffers, *json.loads(header.metadata.get(BUFFERS_METADATA_KEY, "[]"))],
-            json.loads(header.metadata.get(TIED_METADATA_KEY, "null")),
+            [*buffers, *(_parse_metadata(header, BUFFERS_METADATA_KEY, list[str]) or ())],
+            _parse_metadata(header, TIED_METADATA_KEY, list[list[str]]),
         )
     except (OSError, ValueError) as error:
         raise InvalidModelError(f"cannot use model file {source_path}: {error}") from error
