@@ -1,0 +1,139 @@
+"""Injects a seeded schedule of faults into a real cluster under load, and checks the history.
+
+    PYTHONPATH=tests python -m faults.campaign --servers 5 --faults 100 --seed 1 --directory D
+
+`python -m faults.summary D...` combines the results of several campaigns.
+"""
+
+import argparse
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+import traceback
+from dataclasses import asdict
+from pathlib import Path
+
+from faults import namespaces
+from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
+from faults.summary import RESULT_FILE_NAME, format_summary
+from faults.testbed import get_name, start_testbed
+
+from layerfair.verification import Fault, Workload, check_history, load_history
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="a new output directory")
+    parser.add_argument("--servers", type=int, default=3, choices=range(3, 16, 2))
+    parser.add_argument("--faults", type=int, help="default: one of each kind")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--kinds", nargs="+", help="default: all that this machine supports")
+    parser.add_argument("--parameters", type=int, default=20_000, help="the size of the model")
+    parser.add_argument("--seconds", type=float, help="start no fault after this time")
+    parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def draw_schedule(kinds, fault_count, seed):
+    """Return shuffled repetitions of `kinds`, so that all are equally frequent."""
+    generator = random.Random(seed)
+    schedule = []
+    while len(schedule) < fault_count:
+        schedule += generator.sample(kinds, len(kinds))
+    return schedule[:fault_count]
+
+
+def run_trial(kind, scenario, trial):
+    """Inject one fault, and wait until every server is healthy and rounds go on."""
+    writer = trial.workload.writer
+    start = writer.get_time()
+    try:
+        scenario(trial)
+        exited = [server for server in trial.testbed.servers if not server.is_running()]
+        assert not exited, exited[0].describe_failure("exited by itself")
+        trial.testbed.wait_until_healthy()
+        trial.workload.wait_for_rounds(1, PROGRESS_TIMEOUT_SECONDS)
+    finally:
+        failed_urls = tuple(server.url for server in trial.failed_servers)
+        isolated_urls = tuple(server.url for server in trial.isolated_servers)
+        end = writer.get_time()
+        writer.write_fault(
+            Fault(kind, start, end, failed_urls, isolated_urls, trial.isolation_interval)
+        )
+        names = [get_name(server) for server in trial.failed_servers]
+        started_at = time.strftime("%H:%M:%S", time.gmtime(start))
+        print(f"{started_at} {kind} {names} {end - start:.1f} s", *trial.notes, *trial.stalls)
+
+
+def inject_schedule(arguments, testbed, workload):
+    """Return the number of completed faults, and the descriptions of stalls and errors."""
+    scenarios = list_scenarios(arguments.in_namespaces)
+    kinds = arguments.kinds or sorted(scenarios)
+    deadline = time.monotonic() + (arguments.seconds or float("inf"))
+    completed_count, failures = 0, []
+    workload.wait_for_rounds(3)
+    for index, kind in enumerate(
+        draw_schedule(kinds, arguments.faults or len(kinds), arguments.seed)
+    ):
+        if time.monotonic() > deadline:
+            break
+        trial = Trial(testbed, workload, random.Random(f"{arguments.seed} {index}"))
+        try:
+            run_trial(kind, scenarios[kind], trial)
+        except Exception:
+            # The cluster's state is unknown, so another fault could exceed a minority.
+            failures.append(f"fault {index} ({kind}): {traceback.format_exc()}")
+            print(failures[-1])
+            break
+        finally:
+            failures += [f"fault {index} ({kind}): {stall}" for stall in trial.stalls]
+        completed_count += 1
+    return completed_count, failures
+
+
+def run_campaign(arguments):
+    directory = arguments.directory.absolute()
+    directory.mkdir(parents=True)
+    with start_testbed(
+        directory, arguments.servers, arguments.parameters, arguments.in_namespaces
+    ) as testbed:
+        kits = testbed.cluster.member_kits.values()
+        with Workload(kits, directory / "history", arguments.seed) as workload:
+            completed_count, failures = inject_schedule(arguments, testbed, workload)
+        exported_digests = {}
+        try:
+            exported_digests = testbed.export_retained_versions(testbed.servers[0])
+        except TimeoutError as error:
+            failures.append(f"a retained version cannot be exported: {error}")
+    history = load_history(directory / "history")
+    for version, digest in exported_digests.items():
+        if version in history.final_reports and history.final_reports[version]["digest"] != digest:
+            failures.append(f"the export of version {version} has the SHA-256 {digest}")
+    result = asdict(check_history(history))
+    result["fault_gaps"] = result["fault_gaps"][:completed_count]
+    result |= {"seed": arguments.seed, "server_count": arguments.servers, "failures": failures}
+    (directory / RESULT_FILE_NAME).write_text(json.dumps(result))
+    print(format_summary([result]))
+    return 1 if failures or result["violations"] else 0
+
+
+def main():
+    sys.stdout.reconfigure(line_buffering=True)
+    arguments = parse_arguments()
+    if arguments.in_namespaces or not namespaces.can_create_namespaces():
+        return run_campaign(arguments)
+    command = [sys.executable, "-m", "faults.campaign", *sys.argv[1:], "--in-namespaces"]
+    # The namespaces have no route to a proxy.
+    environment = os.environ | {"NO_PROXY": "*", "no_proxy": "*"}
+    status = subprocess.call([*namespaces.UNSHARE_COMMAND, *command], env=environment)
+    if status == 0:
+        for image_path in arguments.directory.glob("disk-*.ext4"):
+            image_path.unlink()
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

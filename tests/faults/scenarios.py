@@ -1,0 +1,244 @@
+"""The kinds of fault in a campaign: which servers fail, for how long, and what must hold."""
+
+import random
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+
+from faults import injectors
+from faults.namespaces import find_libfaketime
+from faults.testbed import Testbed
+from support.cluster import wait_until
+
+from layerfair.verification import Workload
+
+PROGRESS_TIMEOUT_SECONDS = 60
+_OUTAGE_SECONDS = 3
+
+PORTABLE_INJECTORS = {
+    "kill": injectors.inject_kill,
+    "pause": injectors.inject_pause,
+    "empty_disk": injectors.inject_empty_disk,
+    "old_disk": injectors.inject_old_disk,
+    "corrupt_fragments": injectors.inject_corrupt_fragments,
+}
+NAMESPACE_INJECTORS = {
+    "power_loss": injectors.inject_power_loss,
+    "full_disk": injectors.inject_full_disk,
+    "slow_disk": injectors.inject_slow_disk,
+    "one_way_partition": injectors.inject_one_way_partition,
+    "lost_replies": injectors.inject_lost_replies,
+}
+
+
+@dataclass
+class Trial:
+    """One fault. A scenario fills in the fields that have defaults."""
+
+    testbed: Testbed
+    workload: Workload
+    generator: random.Random
+    failed_servers: list = field(default_factory=list)
+    isolated_servers: list = field(default_factory=list)
+    isolation_interval: tuple | None = None
+    stalls: list = field(default_factory=list)
+    notes: list = field(default_factory=list)
+
+    def choose_servers(self, count, includes_coordinator=None):
+        """Return `count` servers. By default the coordinator is first in half of the cases."""
+        servers = self.generator.sample(self.testbed.servers, len(self.testbed.servers))
+        if includes_coordinator or self.generator.random() < 0.5:
+            coordinator = self.testbed.get_coordinator(servers[0])
+            servers.sort(key=lambda server: server is not coordinator)
+        self.failed_servers = servers[:count]
+        return servers[:count]
+
+    def choose_minority(self):
+        largest = self.testbed.minority_size
+        return self.choose_servers(
+            self.generator.choice([largest, self.generator.randint(1, largest)])
+        )
+
+    def list_other_servers(self, servers):
+        return [server for server in self.testbed.servers if server not in servers]
+
+    def inject_faults(self, injector, servers):
+        stack = ExitStack()
+        for server in servers:
+            stack.enter_context(injector(self.testbed, server, self.generator))
+        return stack
+
+    def expect_progress(self):
+        """Three versions, so that at least one round began and committed during the fault."""
+        try:
+            self.workload.wait_for_rounds(3, PROGRESS_TIMEOUT_SECONDS)
+        except TimeoutError as error:
+            statuses = [
+                self.testbed.get_document(server, "/v1/status")
+                for server in self.list_other_servers(self.failed_servers)[:1]
+            ]
+            self.stalls.append(f"no progress during the fault: {error}; {statuses}")
+
+    def hold_fault(self):
+        """Usually until rounds go on; otherwise so briefly that recovery overlaps the failover."""
+        is_brief, seconds = self.generator.random() < 0.25, self.generator.uniform(0, 2)
+        time.sleep(seconds)
+        if not is_brief:
+            self.expect_progress()
+
+    def expect_isolation(self, servers, wait):
+        """Record that `servers` have no majority while `wait()` runs, for the checker."""
+        start = self.workload.writer.get_time()
+        wait()
+        self.isolated_servers = servers
+        self.isolation_interval = (start, self.workload.writer.get_time())
+
+    def expect_outage(self):
+        self.expect_isolation(self.testbed.servers, partial(time.sleep, _OUTAGE_SECONDS))
+
+
+def fail_minority(injector, trial):
+    with trial.inject_faults(injector, trial.choose_minority()):
+        trial.hold_fault()
+
+
+def fail_one_server(injector, trial):
+    with trial.inject_faults(injector, trial.choose_servers(1)):
+        trial.hold_fault()
+
+
+def fail_minority_differently(trial):
+    choices = PORTABLE_INJECTORS | NAMESPACE_INJECTORS | {"isolation": injectors.inject_isolation}
+    with ExitStack() as stack:
+        for server in trial.choose_servers(trial.testbed.minority_size):
+            trial.notes.append(name := trial.generator.choice(sorted(choices)))
+            stack.enter_context(trial.inject_faults(choices[name], [server]))
+        trial.hold_fault()
+
+
+def pause_coordinator(trial):
+    """Wake the coordinator only after its successor has published versions."""
+    [coordinator] = trial.choose_servers(1, includes_coordinator=True)
+    observer = trial.list_other_servers([coordinator])[0]
+    time.sleep(trial.generator.uniform(0, 0.5))  # Varies the step of the round.
+    with trial.inject_faults(injectors.inject_pause, [coordinator]):
+        wait_until(lambda: trial.testbed.get_coordinator(observer) is not coordinator)
+        trial.expect_progress()
+
+
+def partition_minority(trial):
+    minority = trial.choose_minority()
+    majority = trial.list_other_servers(minority)
+    with ExitStack() as stack:
+        for server in minority:
+            stack.enter_context(injectors.cut_off_server(trial.testbed, server, majority))
+        trial.expect_isolation(minority, trial.hold_fault)
+
+
+def fail_majority(injector, trial):
+    servers = trial.testbed.servers
+    count = trial.generator.randint(trial.testbed.minority_size + 1, len(servers) - 1)
+    with trial.inject_faults(injector, trial.choose_servers(count)):
+        trial.expect_outage()
+
+
+def fail_all_servers(injector, trial):
+    servers = trial.choose_servers(len(trial.testbed.servers))
+    for server in servers:
+        server.pause()  # So that all fail at the same step.
+    with trial.inject_faults(injector, servers):
+        trial.expect_outage()
+
+
+def exhaust_all_disks(trial):
+    """Uploads must stop while every disk is below its reserve."""
+
+    def has_stopped_acknowledging():
+        count = trial.workload.acknowledgement_count
+        time.sleep(2)
+        return trial.workload.acknowledgement_count == count
+
+    servers = trial.choose_servers(len(trial.testbed.servers))
+    with trial.inject_faults(injectors.inject_low_disk, servers):
+        wait_until(has_stopped_acknowledging)
+
+
+def destroy_after_degraded_writes(trial):
+    """Write while f servers are down. They return only after f others are destroyed."""
+    size = trial.testbed.minority_size
+    servers = trial.choose_servers(2 * size)
+    injector = trial.generator.choice([injectors.inject_kill, injectors.inject_pause])
+    with trial.inject_faults(injector, servers[:size]):
+        trial.expect_progress()
+        for server in servers[size:]:
+            server.pause()
+        for server in servers[size:]:
+            injectors.wipe_server(server)
+    trial.expect_progress()
+    for server in servers[size:]:
+        server.start()
+
+
+def replay_lost_write(is_disk_empty, trial):
+    """With f servers down, the other f + 1 commit rounds and are killed.
+
+    One of them returns with an empty or old disk, together with the f that were down. That is a
+    majority of machines that holds none of those rounds, so it must not answer.
+    """
+    size = trial.testbed.minority_size
+    forgetful, *others = trial.choose_servers(len(trial.testbed.servers))
+    lagging, informed = others[:size], others[size:]
+    if not is_disk_empty:
+        copy = injectors.copy_data_directory(trial.testbed, forgetful)
+        # The peers must have recorded a later state, which the docs promise after about 1 s.
+        trial.testbed.wait_until_healthy()
+        time.sleep(3)
+    for server in lagging:
+        injectors.kill_running_server(server)
+    trial.expect_progress()
+    for server in [*informed, forgetful]:
+        injectors.kill_running_server(server)
+    if is_disk_empty:
+        injectors.wipe_server(forgetful)
+    else:
+        injectors.restore_data_directory(forgetful, copy)
+
+    def run_false_majority():
+        for server in [forgetful, *lagging]:
+            server.start()
+        for server in [forgetful, *lagging]:
+            wait_until(partial(trial.testbed.send_admin_request, server, "/healthz"))
+        time.sleep(8)  # Several election timeouts.
+
+    trial.expect_isolation(trial.testbed.servers, run_false_majority)
+    for server in informed:
+        server.start()
+
+
+def list_scenarios(use_namespaces):
+    """Return {kind: function of a Trial}."""
+    scenarios = {kind: partial(fail_minority, one) for kind, one in PORTABLE_INJECTORS.items()} | {
+        "paused_coordinator": pause_coordinator,
+        "majority_killed": partial(fail_majority, injectors.inject_kill),
+        "majority_paused": partial(fail_majority, injectors.inject_pause),
+        "cluster_restart": partial(fail_all_servers, injectors.inject_kill),
+        "degraded_then_destroyed": destroy_after_degraded_writes,
+        "lost_write_empty_disk": partial(replay_lost_write, True),
+        "lost_write_old_disk": partial(replay_lost_write, False),
+    }
+    if find_libfaketime():
+        scenarios["clock_skew"] = partial(fail_one_server, injectors.inject_clock_skew)
+    if use_namespaces:
+        scenarios |= {
+            kind: partial(fail_minority, one) for kind, one in NAMESPACE_INJECTORS.items()
+        }
+        scenarios |= {
+            "partition": partition_minority,
+            "partial_partition": partial(fail_one_server, injectors.inject_partial_partition),
+            "mixed_minority": fail_minority_differently,
+            "majority_partitioned": partial(fail_majority, injectors.inject_isolation),
+            "cluster_power_loss": partial(fail_all_servers, injectors.inject_power_loss),
+            "all_disks_low": exhaust_all_disks,
+        }
+    return scenarios

@@ -1,0 +1,49 @@
+"""Prints the fault counts and acknowledgement gaps of the campaign directories given."""
+
+import json
+import statistics
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+RESULT_FILE_NAME = "result.json"
+_EXAMPLE_COUNT = 10
+
+
+def format_summary(results):
+    server_counts = sorted({result["server_count"] for result in results})
+    gaps_by_kind, counts, totals = defaultdict(list), Counter(), Counter()
+    for result in results:
+        totals.update(result["receipt_counts"], rounds=result["replayed_round_count"])
+        totals["requests"] += sum(result["response_counts"].values())
+        totals["internal_errors"] += sum(
+            count for name, count in result["response_counts"].items() if " 500" in name
+        )
+        for gap in result["fault_gaps"]:
+            for kind in (gap["fault"]["kind"], "total"):
+                gaps_by_kind[kind].append(gap)
+                counts[kind, result["server_count"]] += 1
+    header = "".join(f"{f'N={count}':>6}" for count in server_counts)
+    lines = [f"{'fault':24}{header}  gap (s): median   max  on the worst survivor: median   max"]
+    for kind in sorted(gaps_by_kind, key=lambda kind: (kind == "total", kind)):
+        line = f"{kind:24}" + "".join(f"{counts[kind, count]:6}" for count in server_counts)
+        for field, width in (("seconds", 17), ("survivor_seconds", 31)):
+            values = [gap[field] for gap in gaps_by_kind[kind]]
+            line += f"{statistics.median(values):{width}.1f}{max(values):6.1f}"
+        lines.append(line)
+    lines.append(", ".join(f"{name}: {count}" for name, count in totals.items()))
+    max_error = max(result["max_replay_error"] for result in results)
+    lines.append(f"largest replay error: {max_error:.2g} of the tolerance")
+    for result in results:
+        name = f"seed {result['seed']}, {result['server_count']} servers"
+        problems = result["failures"] + result["violations"][:_EXAMPLE_COUNT]
+        lines += [f"{name}: {problem}" for problem in problems]
+    violations = Counter(v["check"] for result in results for v in result["violations"])
+    failure_count = sum(len(result["failures"]) for result in results)
+    lines.append(f"violations: {dict(violations) or 0}, stalls and errors: {failure_count}")
+    return "\n".join(lines)
+
+
+if __name__ == "__main__":
+    paths = [Path(directory) / RESULT_FILE_NAME for directory in sys.argv[1:]]
+    print(format_summary([json.loads(path.read_text()) for path in paths]))

@@ -1,0 +1,163 @@
+"""A real cluster with the handles that faults need."""
+
+import hashlib
+import json
+import shutil
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import tomlkit
+import urllib3
+from faults import namespaces
+from support.cluster import start_cluster, wait_until
+
+from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.member_list import generate_member_ids
+from layerfair.cluster.provisioning import DeploymentPlan, parse_addresses, provision_deployment
+from layerfair.config import Limits, RoundSettings
+from layerfair.kit import load_kit
+from layerfair.tensors.model_file import write_model
+
+RECOVERY_TIMEOUT_SECONDS = 120
+RESERVED_DISK_BYTES = 128 * 2**20
+# Short retention and scrub intervals keep garbage collection and scrubbing busy during faults.
+ROUND_SETTINGS = RoundSettings(round_seconds=0.4, evaluation_timeout=0.3, retained_versions=24)
+LIMITS = Limits(reserved_disk_bytes=RESERVED_DISK_BYTES, scrub_interval_seconds=5)
+
+
+def create_weights(parameter_count):
+    """Return uneven layers and BatchNorm buffers. One embedding holds most of the parameters."""
+    generator = np.random.default_rng(0)
+    shapes = {
+        "embedding.weight": (parameter_count // 50, 40),
+        "hidden.weight": (parameter_count // 200, 40),
+        "hidden.bias": (40,),
+        "head.weight": (2, 40),
+        "head.bias": (2,),
+        "norm.running_mean": (40,),
+    }
+    weights = {name: generator.standard_normal(shape, np.float32) for name, shape in shapes.items()}
+    return weights | {"norm.num_batches_tracked": np.array(0, np.int64)}
+
+
+@dataclass
+class Testbed:
+    __test__ = False
+
+    directory: Path
+    cluster: LocalCluster
+    networks: dict = field(default_factory=dict)
+    disks: dict = field(default_factory=dict)
+
+    @property
+    def servers(self):
+        return self.cluster.servers
+
+    @property
+    def minority_size(self):
+        return (len(self.servers) - 1) // 2
+
+    def send_admin_request(self, server, path):
+        """Return the response, or None if there is none."""
+        kit = load_kit(self.cluster.admin_kit)
+        headers = {"Authorization": f"Bearer {kit.credential}"}
+        with urllib3.PoolManager(ca_certs=str(kit.ca_path), retries=False) as pool:
+            try:
+                return pool.request("GET", server.url + path, headers=headers, timeout=10)
+            except urllib3.exceptions.HTTPError:
+                return None
+
+    def get_document(self, server, path):
+        response = self.send_admin_request(server, path)
+        return json.loads(response.data) if response and response.status == 200 else None
+
+    def get_coordinator(self, server):
+        """Return the coordinator according to `server`."""
+
+        def find_coordinator():
+            name = (self.get_document(server, "/v1/status") or {}).get("coordinator")
+            return next((other for other in self.servers if get_name(other) == name), None)
+
+        return wait_until(find_coordinator, RECOVERY_TIMEOUT_SECONDS)
+
+    def wait_until_healthy(self):
+        """Wait until every server is ready and reports every server as healthy."""
+        states = {}
+
+        def is_healthy():
+            for server in self.servers:
+                status = self.get_document(server, "/v1/status") if server.is_ready() else None
+                states[get_name(server)] = status and [s["state"] for s in status["servers"]]
+                if set(states[get_name(server)] or ()) != {"healthy"}:
+                    return False
+            return True
+
+        try:
+            wait_until(is_healthy, RECOVERY_TIMEOUT_SECONDS, interval=0.25)
+        except TimeoutError:
+            raise TimeoutError(
+                f"not healthy after {RECOVERY_TIMEOUT_SECONDS} s: {states}"
+            ) from None
+
+    def export_retained_versions(self, server):
+        """Return the SHA-256 of each retained version's content. No round may be in progress."""
+
+        def export_version(version):
+            response = self.send_admin_request(server, f"/v1/admin/versions/{version}/model")
+            return response and response.status == 200 and hashlib.sha256(response.data).hexdigest()
+
+        listing = wait_until(lambda: self.get_document(server, "/v1/admin/versions"))["versions"]
+        # Older entries are past retention, and may be collected at any time.
+        versions = sorted(entry["version"] for entry in listing)[
+            -ROUND_SETTINGS.retained_versions :
+        ]
+        return {v: wait_until(lambda v=v: export_version(v), interval=0.5) for v in versions}
+
+
+def get_name(server):
+    return server.config.address.name
+
+
+@contextmanager
+def start_testbed(directory, server_count, parameter_count, use_namespaces):
+    weights, member_count = create_weights(parameter_count), max(2 * server_count, server_count + 6)
+    if use_namespaces:
+        testbed = _provision_in_namespaces(directory, weights, server_count, member_count)
+    else:
+        settings = {"rounds": ROUND_SETTINGS, "limits": LIMITS}
+        cluster = start_cluster(
+            directory / "cluster", weights, server_count, member_count, **settings
+        )
+        testbed = Testbed(directory, cluster)
+    try:
+        with testbed.cluster:
+            testbed.wait_until_healthy()
+            yield testbed
+    finally:
+        shutil.rmtree(directory / "copies", ignore_errors=True)
+
+
+def _provision_in_namespaces(directory, weights, server_count, member_count):
+    write_model(weights, directory / "initial.safetensors")
+    plan = DeploymentPlan(
+        directory / "initial.safetensors",
+        parse_addresses([namespaces.get_server_address(index) for index in range(server_count)]),
+        generate_member_ids(member_count),
+        {"cpu_count": 2, "rounds": ROUND_SETTINGS, "limits": LIMITS},
+    )
+    deployment = provision_deployment(directory / "cluster", plan)
+    disks = [namespaces.Disk(directory, index) for index in range(server_count)]
+    for config, disk in zip(deployment.load_server_configs(), disks, strict=True):
+        path = config.directory / "layerfair.toml"
+        document = tomlkit.parse(path.read_text())
+        document["data_directory"] = str(disk.mount_point / "data")
+        path.write_text(tomlkit.dumps(document))
+    testbed = Testbed(directory, LocalCluster(deployment, []))
+    namespaces.create_bridge()
+    for index, server in enumerate(testbed.servers):
+        testbed.disks[server] = disks[index]
+        testbed.networks[server] = namespaces.Network(directory, index)
+        server.command = testbed.networks[server].command_prefix + server.command
+    return testbed
