@@ -6,6 +6,7 @@ import ssl
 import threading
 import time
 from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -30,16 +31,31 @@ def create_problem_response(status, code, headers=None):
     return status, headers or {}, json.dumps({"code": code, "detail": code}).encode()
 
 
+@dataclass
+class Script:
+    """Shared by two servers. `requests` holds the (port, time) of each scripted request."""
+
+    responses: list
+    requests: list = field(default_factory=list)
+    reachable_urls: str = ""
+    first_server_delay: float = 0
+
+
 class ScriptedHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def send_next_response(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.path == "/readyz" or self.path.startswith("/v1/uploads/"):
+        script, port = self.server.script, self.server.server_port
+        if self.path == "/readyz":
+            status, headers, body = 200, {"Layerfair-Reachable-Servers": script.reachable_urls}, b""
+        elif self.path.startswith("/v1/uploads/"):
             status, headers, body = 200, {}, b'{"offset": 0}'
         else:
-            self.server.requests.append((self.server.server_port, time.monotonic()))
-            status, headers, body = self.server.responses.pop(0)
+            script.requests.append((port, time.monotonic()))
+            status, headers, body = script.responses.pop(0)
+        if script.requests and port == script.requests[0][0]:
+            time.sleep(script.first_server_delay)
         self.send_response(status)
         for name, value in (headers | {"Content-Length": len(body)}).items():
             self.send_header(name, value)
@@ -51,23 +67,22 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
 @contextmanager
 def serve_responses(directory, *responses):
-    """Yield a client of two servers that share the script, and the (port, time) of each request."""
     cluster = start_cluster(directory)
     cluster.close()
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(cluster.servers[0].config.directory / "server.pem")
-    responses, requests, urls = list(responses), [], []
+    script, urls = Script(list(responses)), []
     with ExitStack() as stack:
         for _ in range(2):
             server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
             server.socket = context.wrap_socket(server.socket, server_side=True)
-            server.responses, server.requests = responses, requests
+            server.script = script
             threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
             stack.callback(server.shutdown)
             urls.append(f"https://127.0.0.1:{server.server_port}")
         with Client(copy_kit(cluster.member_kits["member-001"], directory / "kit", urls)) as client:
-            yield client, requests
-    assert not responses
+            yield client, script
+    assert not script.responses
 
 
 @pytest.mark.parametrize(
@@ -81,20 +96,20 @@ def serve_responses(directory, *responses):
     ids=["corrupt", "older", "unavailable", "gateway"],
 )
 def test_a_bad_download_is_replaced_from_another_server(tmp_path, response):
-    script = [create_model_response(), response, create_model_response()]
-    with serve_responses(tmp_path, *script) as (client, requests):
+    responses = [create_model_response(), response, create_model_response()]
+    with serve_responses(tmp_path, *responses) as (client, script):
         client.fetch_model()
         model = client.fetch_model()
     assert (model.version, save(model.weights)) == (3, CONTENT)
-    assert requests[1][0] != requests[2][0]
+    assert script.requests[1][0] != script.requests[2][0]
 
 
 def test_a_rate_limit_delays_the_retry_on_the_same_server(tmp_path):
     limited = create_problem_response(429, "rate_limited", {"Retry-After": 1})
-    with serve_responses(tmp_path, limited, create_model_response()) as (client, requests):
+    with serve_responses(tmp_path, limited, create_model_response()) as (client, script):
         client.fetch_model()
-    assert requests[0][0] == requests[1][0]
-    assert requests[1][1] - requests[0][1] >= 1
+    assert script.requests[0][0] == script.requests[1][0]
+    assert script.requests[1][1] - script.requests[0][1] >= 1
 
 
 @pytest.mark.parametrize(("long_transfer_seconds", "server_count"), [(0, 1), (600, 2)])
@@ -102,19 +117,30 @@ def test_only_a_long_upload_stays_on_its_server_after_a_503(
     tmp_path, monkeypatch, long_transfer_seconds, server_count
 ):
     monkeypatch.setattr(call, "_LONG_TRANSFER_SECONDS", long_transfer_seconds)
-    script = [create_model_response(), create_problem_response(503, "unavailable")]
-    script.append((200, {}, json.dumps(RECEIPT).encode()))
-    with serve_responses(tmp_path, *script) as (client, requests):
+    responses = [create_model_response(), create_problem_response(503, "unavailable")]
+    responses.append((200, {}, json.dumps(RECEIPT).encode()))
+    with serve_responses(tmp_path, *responses) as (client, script):
         model = client.fetch_model()
         assert client.submit_update(model, model.weights, EVALUATION).round_number == 4
-    assert len({port for port, _ in requests[1:]}) == server_count
+    assert len({port for port, _ in script.requests[1:]}) == server_count
 
 
 @pytest.mark.parametrize(("status", "code"), [(413, "body_too_large"), (401, "unauthenticated")])
 def test_every_refusal_of_an_update_is_an_invalid_update_error(tmp_path, status, code):
-    script = [create_model_response(), create_problem_response(status, code)]
-    with serve_responses(tmp_path, *script) as (client, _):
+    responses = [create_model_response(), create_problem_response(status, code)]
+    with serve_responses(tmp_path, *responses) as (client, _):
         model = client.fetch_model()
         with pytest.raises(InvalidUpdateError, match=code) as raised:
             client.submit_update(model, model.weights, EVALUATION)
     assert isinstance(raised.value, AuthenticationError) == (status == 401)
+
+
+@pytest.mark.parametrize(("is_reachable", "request_count"), [(True, 1), (False, 2)])
+def test_a_silent_server_is_abandoned_unless_a_peer_reaches_it(
+    tmp_path, is_reachable, request_count
+):
+    with serve_responses(tmp_path, *[create_model_response()] * request_count) as (client, script):
+        script.first_server_delay = 8
+        script.reachable_urls = " ".join(client.transport.pool.urls) if is_reachable else ""
+        assert client.fetch_model().version == 3
+    assert len({port for port, _ in script.requests}) == request_count

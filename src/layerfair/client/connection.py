@@ -25,6 +25,7 @@ Buffer = bytes | memoryview
 StallCallback = Callable[[float], None]
 
 _POLL_MILLISECONDS = 200
+_MAX_UNSENT_BYTES = 512 * 1024
 
 
 @contextmanager
@@ -155,6 +156,8 @@ class Connection:
         self._socket: ssl.SSLSocket = self._http.sock
         self._socket.setblocking(False)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        # Otherwise megabytes wait in the send buffer, and upload progress runs ahead of the link.
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
         self._is_request_complete = False
         self.response: http.client.HTTPResponse
 

@@ -1,8 +1,8 @@
 """Decide when to abandon a stalled request, and which server to use next.
 
 Silence alone does not distinguish a paused server from a busy one or from a saturated uplink. A
-server is therefore abandoned only when it fails a readiness probe that another server passes.
-See journal/client-failover.md.
+server is therefore abandoned only when it fails a readiness probe, another server passes one, and
+that server does not report it as reachable. See journal/client-failover.md.
 """
 
 import time
@@ -29,6 +29,7 @@ class StallMonitor:
         self._url = url
         self._ready_at = 0.0
         self._probe: Probe | None = None
+        self._probe_error: RetryableError | None = None
         self._other_probes: list[Probe] = []
 
     def check(self, active_at: float) -> None:
@@ -38,22 +39,34 @@ class StallMonitor:
             self._ready_at = self._probe.started_at + (self._probe.duration or 0)
         alive_at = max(active_at, self._ready_at)
         if now - alive_at < _PROBE_INTERVAL_SECONDS:
-            self._probe, self._other_probes = None, []
+            self._probe, self._probe_error, self._other_probes = None, None, []
             return
         if self._probe is None or self._probe.error or self._probe.is_ready:
+            self._probe_error = self._probe.error if self._probe else self._probe_error
             self._probe = self._pool.start_probe(self._url)
         failing_seconds = now - alive_at - _PROBE_INTERVAL_SECONDS
         if failing_seconds > PROBE_TIMEOUT_SECONDS:
             raise RetryableError(f"no response for {now - active_at:.0f} s")
-        latencies = [probe.duration or 0 for probe in self._other_probes if probe.is_ready]
-        if latencies:
-            if failing_seconds > max(_MIN_FAILED_PROBE_SECONDS, _LATENCY_RATIO * min(latencies)):
-                raise ServerFailedError("the request stalled and GET /readyz failed")
-        elif failing_seconds > _COMPARISON_DELAY_SECONDS and (
-            not self._other_probes or any(probe.error for probe in self._other_probes)
-        ):
+        if failing_seconds > _COMPARISON_DELAY_SECONDS:
+            self._compare_with_other_servers(failing_seconds)
+
+    def _compare_with_other_servers(self, failing_seconds: float) -> None:
+        ready_probes = [probe for probe in self._other_probes if probe.is_ready]
+        if not ready_probes:
+            # Probe again unless every other server already has a probe outstanding.
             other_urls = [url for url in self._pool.urls if url != self._url]
-            self._other_probes = [self._pool.start_probe(url) for url in other_urls]
+            if sum(probe.error is None for probe in self._other_probes) < len(other_urls):
+                self._other_probes = [self._pool.start_probe(url) for url in other_urls]
+            return
+        fastest = min(ready_probes, key=lambda probe: probe.duration or 0)
+        if self._url in fastest.reachable_urls and self._probe_error is None:
+            # The server is busy, or its peers have not yet noticed that it failed.
+            self._other_probes = [self._pool.start_probe(fastest.url)]
+        elif failing_seconds > max(
+            _MIN_FAILED_PROBE_SECONDS, _LATENCY_RATIO * (fastest.duration or 0)
+        ):
+            cause = self._probe_error or "no response"
+            raise ServerFailedError(f"the request stalled; GET /readyz: {cause}")
 
 
 def select_ready_server(

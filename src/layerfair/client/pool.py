@@ -29,6 +29,8 @@ class Probe:
     started_at: float = field(default_factory=time.monotonic)
     duration: float | None = None
     error: RetryableError | None = None
+    reachable_urls: Sequence[str] = ()
+    """The servers that answer this server's heartbeats."""
 
     @property
     def is_ready(self) -> bool:
@@ -103,9 +105,10 @@ class ServerPool:
         try:
             with self.open_connection(probe.url, PROBE_TIMEOUT_SECONDS) as connection:
                 connection.send_request("GET", "/readyz", {}, (), check_stall)
-                status, body = connection.response.status, connection.read_body()
-            if status >= 500:
-                raise parse_problem(status, body, "")
+                response, body = connection.response, connection.read_body()
+            if response.status >= 500:
+                raise parse_problem(response.status, body, "")
+            probe.reachable_urls = response.headers.get("Layerfair-Reachable-Servers", "").split()
             with self._lock:
                 self._failed_at.pop(probe.url, None)
         except RetryableError as error:
