@@ -24,6 +24,16 @@ async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
+async def wait_for_first(awaitables: Iterable[Awaitable[None]]) -> None:
+    """Return when one of `awaitables` has finished, and cancel the rest."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float) -> NoReturn:
     """Run `step` again `interval` seconds after each return or failure."""
     last_message = None

@@ -1,9 +1,11 @@
 """Set-up shared by all processes of a server: logging, limits and the way children start."""
 
+import ctypes
 import json
 import logging
 import multiprocessing
 import os
+import platform
 import resource
 import signal
 import threading
@@ -15,14 +17,8 @@ from threadpoolctl import threadpool_limits
 
 from layerfair.config import ServerConfig
 
-_CHILD_ENVIRONMENT = {
-    # Parallelism comes from processes.
-    "OPENBLAS_NUM_THREADS": "1",
-    # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
-    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
-    "MALLOC_ARENA_MAX": "2",
-}
+# By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
+_MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
 
 
 class _JsonFormatter(logging.Formatter):
@@ -48,6 +44,9 @@ def initialize_process(config: ServerConfig) -> None:
     handler.setFormatter(_JsonFormatter(config.address.name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     threadpool_limits(1)
+    if platform.libc_ver()[0] == "glibc":
+        for option, value in _MALLOC_OPTIONS.items():
+            ctypes.CDLL(None).mallopt(option, value)
     # A worker opens one file per row of the Gram matrices.
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     soft_limit = 65536 if hard_limit == resource.RLIM_INFINITY else hard_limit
@@ -70,7 +69,7 @@ def initialize_child_process(config: ServerConfig) -> None:
 @cache
 def get_process_context() -> ForkServerContext:
     """Children fork from one process that has imported the server, and share its memory."""
-    os.environ.update(_CHILD_ENVIRONMENT)
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Parallelism comes from processes.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["layerfair.server.main"])
     return context

@@ -60,6 +60,17 @@ def test_chunk_is_stored_raw_on_its_home_server():
         )
 
 
+@pytest.mark.parametrize("server_count", [1, 2, 4, 5, 9])
+def test_records_tile_a_shard_with_the_chunks_first_and_in_order(server_count):
+    layout = get_layout(5_000_000, server_count)
+    for shard_index in range(server_count + 2):
+        offsets = [layout.get_record_offset(shard_index, s) for s in range(layout.stripe_count)]
+        assert sorted(offsets) == [i * layout.record_size for i in range(layout.stripe_count)]
+    for index in range(layout.chunk_count):
+        offset = layout.get_record_offset(index % server_count, index // layout.data_count)
+        assert offset == index // server_count * layout.record_size
+
+
 def test_checksum_covers_every_byte_and_the_position():
     _, shards = encode_object(b"content", 3, [1])
     record = shards[1]

@@ -45,6 +45,17 @@ def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, C
     return {index: ChunkShare(tuple(home[index]), tuple(substitute[index])) for index in home}
 
 
+def split_share(
+    layout: Layout, owner_indexes: tuple[int, ...], server_index: int, task_count: int
+) -> list[list[int]]:
+    """Return one server's chunks by task. Those that must be decoded come first."""
+    share = assign_chunks(layout, owner_indexes).get(server_index, ChunkShare((), ()))
+    return [
+        *split_chunks(layout, share.substitute, task_count),
+        *split_chunks(layout, share.home, task_count),
+    ]
+
+
 def split_chunks(layout: Layout, chunks: Sequence[int], task_count: int) -> list[list[int]]:
     """Split into at most `task_count` runs of similar length that never divide a stripe."""
     runs: list[list[int]] = [[] for _ in range(task_count)]

@@ -39,37 +39,63 @@ class StageError(UnavailableError):
 
 
 @dataclass
+class GramMemory:
+    """The coordinator's record of the rows whose Gram entries the servers hold."""
+
+    session: messages.Session | None = None
+    row_ids: tuple[str, ...] = ()
+
+
+@dataclass
 class RoundJob:
-    """One attempt, on the servers that were available when it was created."""
+    """One attempt, on the servers that were available when it was created.
+
+    Jobs that share `grams` must not overlap.
+    """
 
     control: PeerClient
+    grams: GramMemory
     server_indexes: tuple[int, ...]
     owner_indexes: tuple[int, ...]
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
 
-    async def precompute_grams(self, row_ids: Sequence[str]) -> None:
-        request = messages.GramRequest(
-            None, tuple(row_ids), self.server_indexes, self.owner_indexes
-        )
+    async def update_grams(
+        self, row_ids: Sequence[str], is_final: bool = False
+    ) -> tuple[messages.Session, list[bytes]]:
+        """Compute only the entries that earlier passes did not. Rows are immutable objects."""
+        session, cached_ids = self.grams.session, self.grams.row_ids
+        if (
+            session is None
+            or session.server_indexes != self.server_indexes
+            or session.max_row_count < len(row_ids)
+        ):
+            session = messages.Session(uuid.uuid4().hex, self.server_indexes, 2 * len(row_ids))
+            cached_ids = ()
+        required_ids = set(row_ids)
+        kept = tuple(i for i, row_id in enumerate(cached_ids) if row_id in required_ids)
+        ordered_ids = tuple(dict.fromkeys([*(cached_ids[i] for i in kept), *row_ids]))
+        position_by_id = {row_id: position for position, row_id in enumerate(ordered_ids)}
+        final_order = tuple(position_by_id[row_id] for row_id in row_ids) if is_final else None
+        self.grams.session = None  # If the pass fails, what each server holds is unknown.
+        request = messages.GramRequest(session, ordered_ids, kept, self.owner_indexes)
         await self._run_stage(messages.GRAM_PATH, request)
+        summaries = await self._run_stage(
+            messages.REDUCE_PATH, messages.ReduceRequest(session, final_order)
+        )
+        self.grams.session, self.grams.row_ids = session, ordered_ids
+        return session, summaries
 
     async def solve(
         self, plan: RoundPlan, row_ids: Sequence[str]
     ) -> tuple[RoundOutcome, list[LayerSolution]]:
-        await self._run_stage(
-            messages.GRAM_PATH,
-            messages.GramRequest(
-                self.job_id, tuple(row_ids), self.server_indexes, self.owner_indexes
-            ),
-        )
-        responses = await self._run_stage(messages.REDUCE_PATH, messages.JobRequest(self.job_id))
+        session, responses = await self.update_grams(row_ids, is_final=True)
         started_at = time.monotonic()
         summary = sum(safetensors.numpy.load(response).get("summary", 0) for response in responses)
         assessment = await asyncio.to_thread(assess_round, plan, np.asarray(summary))
         self.timings["assess"] = time.monotonic() - started_at
         solution_by_layer: dict[int, LayerSolution] = {}
-        request = messages.SolveRequest(self.job_id, plan, assessment)
+        request = messages.SolveRequest(session, plan, assessment)
         for response in await self._run_stage(messages.SOLVE_PATH, request):
             solution_by_layer |= decode_json(dict[int, LayerSolution], response)
         solutions = [solution_by_layer[index] for index in range(len(solution_by_layer))]
@@ -78,6 +104,7 @@ class RoundJob:
     async def store_model(
         self,
         base: StoredModel,
+        row_ids: Sequence[str],
         outcome: RoundOutcome,
         solutions: Sequence[LayerSolution],
         model: ObjectReference,
@@ -86,14 +113,15 @@ class RoundJob:
         """Return the next model's digest once it and its direction are durable."""
         coefficients = tuple(solution.coefficients for solution in solutions)
         await self._run_stage(
-            messages.COMBINE_PATH, messages.CombineRequest(self.job_id, coefficients)
+            messages.COMBINE_PATH,
+            messages.CombineRequest(self.job_id, self.owner_indexes, tuple(row_ids), coefficients),
         )
         server_count = self.control.table.server_count
         placement = plan_placement(
             self.server_indexes, server_count, {}, random.randrange(server_count)
         )
         request = messages.AssembleRequest(
-            self.job_id, base, outcome.steps, model, direction, placement
+            self.job_id, self.owner_indexes, base, outcome.steps, model, direction, placement
         )
         digests = set(await self._run_stage(messages.ASSEMBLE_PATH, request))
         if len(digests) != 1:
@@ -103,7 +131,7 @@ class RoundJob:
         return digests.pop().decode()
 
     def release(self) -> None:
-        """Free the job's memory and files in the background. A missed server does so later."""
+        """Free the job's files in the background. A missed server does so later."""
         body = encode_json(messages.JobRequest(self.job_id))
         calls = (
             self.control.request(index, messages.RELEASE_PATH, body, None, _RELEASE_TIMEOUT_SECONDS)
@@ -132,7 +160,7 @@ class RoundJob:
         return [responses[index] for index in self.server_indexes]
 
 
-def create_job(control: PeerClient, excluded: frozenset[int] = frozenset()) -> RoundJob:
+def create_job(control: PeerClient, grams: GramMemory, excluded: frozenset[int]) -> RoundJob:
     """Use every server that is up, without those in `excluded` if a majority remains."""
     table = control.table
     servers = [index for index in table.list_up() if index not in excluded]
@@ -145,4 +173,4 @@ def create_job(control: PeerClient, excluded: frozenset[int] = frozenset()) -> R
     owners = [index for index in servers if table.get_health(index).is_complete]
     if len(owners) < table.majority_count:
         owners = servers
-    return RoundJob(control, tuple(servers), tuple(owners))
+    return RoundJob(control, grams, tuple(servers), tuple(owners))

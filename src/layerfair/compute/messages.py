@@ -18,34 +18,57 @@ DIRECTION_PATH = "/compute/direction"
 
 
 @dataclass(frozen=True)
-class GramRequest:
-    """Starts a job. Without `job_id`, it only fills the Gram cache for a round that is open."""
+class Session:
+    """Servers that keep Gram matrices from one pass to the next, each for its own layers."""
 
-    job_id: str | None
-    row_ids: tuple[str, ...]
+    session_id: str
     server_indexes: tuple[int, ...]
+    max_row_count: int
+
+
+@dataclass(frozen=True)
+class GramRequest:
+    """Starts a pass, which computes the rows that follow the kept ones."""
+
+    session: Session
+    row_ids: tuple[str, ...]
+    kept_positions: tuple[int, ...]
+    """Where the first rows were in the previous pass."""
     owner_indexes: tuple[int, ...]
-    """The subset of `server_indexes` that reads rows."""
+    """The servers that read rows."""
 
 
 @dataclass(frozen=True)
-class JobRequest:
-    job_id: str
+class ReduceRequest:
+    session: Session
+    final_order: tuple[int, ...] | None
+    """The positions of the plan's rows, or None while the round is open."""
 
 
 @dataclass(frozen=True)
-class PartialsRequest(JobRequest):
+class PartialsRequest:
+    session: Session
     layer_indexes: tuple[int, ...]
 
 
 @dataclass(frozen=True)
-class SolveRequest(JobRequest):
+class SolveRequest:
+    session: Session
     plan: RoundPlan
     assessment: Assessment
 
 
 @dataclass(frozen=True)
+class JobRequest:
+    """A job is one attempt to build the next model."""
+
+    job_id: str
+
+
+@dataclass(frozen=True)
 class CombineRequest(JobRequest):
+    owner_indexes: tuple[int, ...]
+    row_ids: tuple[str, ...]
     coefficients: tuple[tuple[float, ...], ...]
     """By layer, then by row."""
 
@@ -57,6 +80,7 @@ class DirectionRequest(JobRequest):
 
 @dataclass(frozen=True)
 class AssembleRequest(JobRequest):
+    owner_indexes: tuple[int, ...]
     base: StoredModel
     steps: tuple[float, ...]
     model: ObjectReference

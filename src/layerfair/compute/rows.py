@@ -1,5 +1,6 @@
 """Load one chunk of many rows into a block, from local shards or by decoding."""
 
+import itertools
 import os
 from collections.abc import Sequence
 from contextlib import suppress
@@ -20,7 +21,7 @@ from layerfair.storage.layout import (
 )
 from layerfair.storage.reader import FragmentRequest, ObjectReader, open_reader
 
-_DECODE_BATCH_ROWS = 16
+_DECODE_BATCH_STRIPES = 32
 # With a stride of exactly 64 KiB, every row would compete for the same cache sets.
 _ROW_PADDING_COLUMNS = 16
 
@@ -59,12 +60,8 @@ class RowLoader:
             for row, destination in zip(rows, block, strict=False)
             if not self._read_local(chunk_index, row, destination.data)
         ]
-        if absent and self._reader is None:
-            self._reader = await open_reader(self._worker.network, self._row_ids)
-        starts = range(0, len(absent), _DECODE_BATCH_ROWS)
-        batches = [absent[start : start + _DECODE_BATCH_ROWS] for start in starts]
-        # Two batches at a time, so that one is transferred while the other is decoded.
-        await gather_or_cancel(self._decode_batches(chunk_index, batches) for _ in range(2))
+        if absent:
+            await self._restore_rows(chunk_index, dict(absent))
 
     def _get_descriptor(self, row: int, shard_index: int | None) -> int | None:
         """Open a shard of the row, or with `shard_index` None its file of decoded chunks."""
@@ -87,7 +84,9 @@ class RowLoader:
             chunk_index % layout.server_count,
             chunk_index // layout.data_count,
         )
-        for source, record_index in ((shard_index, stripe_index), (None, chunk_index)):
+        # Chunks come first in a shard's file, in order.
+        positions = ((shard_index, chunk_index // layout.server_count), (None, chunk_index))
+        for source, record_index in positions:
             if (descriptor := self._get_descriptor(row, source)) is None:
                 continue
             with suppress(OSError):
@@ -100,33 +99,50 @@ class RowLoader:
                 self._worker.network.local.mark_damaged(object_id, shard_index)
         return False
 
-    async def _decode_batches(
-        self, chunk_index: int, batches: list[list[tuple[int, NDArray[np.float32]]]]
+    async def _restore_rows(
+        self, chunk_index: int, destinations: dict[int, NDArray[np.float32]]
     ) -> None:
+        """Fetch the chunk and, to save round trips, the later ones that these rows will lack."""
         layout, network = self._layout, self._worker.network
-        stripe_index = chunk_index // layout.data_count
-        while batches and self._reader:
-            batch = batches.pop()
-            # The margin leaves the uploads' reserve untouched.
-            has_room = network.local.get_free_bytes() > 2 * self._worker.reserved_bytes
-            chunks = [chunk_index] + [
-                index
-                for index in self._chunk_indexes
-                if has_room and index > chunk_index and index // layout.data_count == stripe_index
-            ]
-            shard_indexes = tuple(index % layout.server_count for index in chunks)
-            references = [ObjectReference(self._row_ids[row], layout.size) for row, _ in batch]
-            results = await self._reader.read_fragments(
-                [
-                    FragmentRequest(reference, stripe_index, shard_indexes)
-                    for reference in references
-                ]
+        reader = self._reader = self._reader or await open_reader(network, self._row_ids)
+        later_chunks = [index for index in self._chunk_indexes if index > chunk_index]
+        # The margin leaves the uploads' reserve untouched.
+        required_bytes = len(destinations) * (len(later_chunks) + 1) * layout.record_size
+        has_room = network.local.get_free_bytes() > 2 * self._worker.reserved_bytes + required_bytes
+        chunks_by_stripe = {
+            stripe_index: list(chunks)
+            for stripe_index, chunks in itertools.groupby(
+                [chunk_index, *(later_chunks if has_room else ())],
+                lambda index: index // layout.data_count,
             )
-            for (row, destination), fragments in zip(batch, results, strict=True):
-                destination[:] = np.frombuffer(fragments[0], np.float32, offset=CODEC_HEADER_BYTES)
-                if has_room:
-                    with suppress(OSError):
-                        self._save_decoded(row, chunks, fragments)
+        }
+        pending = list(itertools.product(destinations, chunks_by_stripe))
+
+        async def restore_pending() -> None:
+            while batch := pending[-_DECODE_BATCH_STRIPES:]:
+                del pending[-_DECODE_BATCH_STRIPES:]
+                requests = [
+                    FragmentRequest(
+                        ObjectReference(self._row_ids[row], layout.size),
+                        stripe_index,
+                        tuple(
+                            index % layout.server_count for index in chunks_by_stripe[stripe_index]
+                        ),
+                    )
+                    for row, stripe_index in batch
+                ]
+                results = await reader.read_fragments(requests)
+                for (row, stripe_index), fragments in zip(batch, results, strict=True):
+                    chunks = chunks_by_stripe[stripe_index]
+                    if chunks[0] == chunk_index:
+                        values = np.frombuffer(fragments[0], np.float32, offset=CODEC_HEADER_BYTES)
+                        destinations[row][:] = values
+                    if has_room:
+                        with suppress(OSError):
+                            self._save_decoded(row, chunks, fragments)
+
+        # Two batches at a time, so that one is transferred while the other is decoded.
+        await gather_or_cancel(restore_pending() for _ in range(2))
 
     def _save_decoded(self, row: int, chunks: Sequence[int], fragments: Sequence[Buffer]) -> None:
         """Write records into a sparse file. A hole fails its checksum, and so reads as absent."""

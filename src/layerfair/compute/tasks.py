@@ -202,5 +202,5 @@ async def store_local_shards(
                 object_id, layout, stripes, file.read(stop - start), shard_indexes
             )
             for shard_index, records in shards.items():
-                write = ShardWrite.for_stripes(object_id, shard_index, writer_id, layout, stripes)
+                write = ShardWrite(reference, shard_index, writer_id, stripes.start)
                 worker.network.local.append(write, records)

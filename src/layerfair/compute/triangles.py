@@ -6,7 +6,9 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-Triangle = NDArray[np.float64]
+Triangle = NDArray[np.floating]
+# Leaves room for sums of many partial entries.
+_MAX_FLOAT32_ENTRY = 1e35
 
 
 def get_triangle_size(row_count: int) -> int:
@@ -19,7 +21,10 @@ def _get_mask(row_count: int) -> NDArray[np.bool_]:
 
 
 def pack_rows(matrix: NDArray[np.float64], first_row: int = 0) -> Triangle:
-    return matrix[first_row:][_get_mask(len(matrix))[first_row:]]
+    """Use float32 where it fits: its rounding is no worse than that of the products summed here."""
+    triangle = matrix[first_row:][_get_mask(len(matrix))[first_row:]]
+    is_narrow = np.abs(triangle).max(initial=0) < _MAX_FLOAT32_ENTRY
+    return triangle.astype(np.float32) if is_narrow else triangle
 
 
 def unpack_triangle(triangle: Triangle, row_count: int) -> NDArray[np.float64]:

@@ -80,6 +80,8 @@ class WorkerPool:
         self, config: ServerConfig, schema: ModelSchema, table: PeerTable, worker_count: int
     ) -> None:
         self.worker_count = worker_count
+        # More tasks than workers even out their different speeds.
+        self.task_count = 2 * worker_count
         self._arguments = (config, schema, table)
         self._executor = self._create_executor()
 

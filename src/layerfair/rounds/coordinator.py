@@ -5,11 +5,11 @@ import logging
 import time
 from dataclasses import dataclass, field
 
-from layerfair.compute.driver import RoundJob, StageError, create_job
-from layerfair.concurrency import gather_or_cancel, repeat_forever
+from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
+from layerfair.concurrency import gather_or_cancel, repeat_forever, wait_for_first
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
-from layerfair.rounds import transitions
+from layerfair.rounds import keys, transitions
 from layerfair.rounds.archiving import archive_rounds
 from layerfair.rounds.bootstrap import bootstrap_deployment
 from layerfair.rounds.context import Term
@@ -20,7 +20,8 @@ from layerfair.rounds.state import read_round_state
 
 logger = logging.getLogger(__name__)
 
-_POLL_SECONDS = 0.025
+_MIN_WAIT_SECONDS = 0.02
+_MAX_WAIT_SECONDS = 0.5
 _RETRY_SECONDS = 0.1
 _MAINTENANCE_SECONDS = 1.0
 _EXCLUSION_SECONDS = 60.0
@@ -61,6 +62,7 @@ class Coordinator:
     _open_age: _Stopwatch = field(default_factory=_Stopwatch)
     _published_age: _Stopwatch = field(default_factory=_Stopwatch)
     _precomputation: _Precomputation = field(default_factory=_Precomputation)
+    _grams: GramMemory = field(default_factory=GramMemory)
     _last_failed_servers: tuple[int, ...] = ()
     _excluded_until: dict[int, float] = field(default_factory=dict)
 
@@ -107,16 +109,33 @@ class Coordinator:
                     await self._publish(state, basis)
                 case "wait":
                     await self._start_precomputation(state, open_seconds)
-                    await asyncio.sleep(_POLL_SECONDS)
+                    await self._wait_for_progress(state, basis, open_seconds, published_seconds)
+
+    async def _wait_for_progress(
+        self, state: RoundState, basis: Snapshot, open_seconds: float, published_seconds: float
+    ) -> None:
+        """Return when a timer expires, or when a key changes that the next transition awaits."""
+        prefixes, settings = [keys.SETTINGS, keys.ROLLBACK], state.settings
+        timers = [_MAX_WAIT_SECONDS, settings.round_seconds - open_seconds]
+        if open_seconds >= settings.round_seconds:
+            prefixes.append(keys.ADMISSIONS)
+        if state.committed_version < state.published.version:
+            prefixes.append(keys.EVALUATIONS)
+            timers.append(settings.evaluation_timeout - published_seconds)
+        timeout = min(seconds for seconds in timers if seconds > 0)
+        waits = (self.term.metadata.wait_for_change(p, basis.revision, timeout) for p in prefixes)
+        await asyncio.gather(wait_for_first(waits), asyncio.sleep(_MIN_WAIT_SECONDS))
 
     def _create_job(self) -> RoundJob:
         excluded = (i for i, until in self._excluded_until.items() if until > time.monotonic())
-        return create_job(self.term.control, frozenset(excluded))
+        return create_job(self.term.control, self._grams, frozenset(excluded))
 
     async def _publish(self, state: RoundState, basis: Snapshot) -> None:
+        started_at = time.monotonic()
         if self._precomputation.task:
-            self._precomputation.task.cancel()
+            await asyncio.wait([self._precomputation.task])
         job = self._create_job()
+        job.timings["precompute"] = time.monotonic() - started_at
         self.term.is_publishing = True
         try:
             await publish_closed_round(self.term, job, state, basis)

@@ -64,7 +64,7 @@ async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) ->
     settings = AggregationSettings(strategy=state.settings.strategy)
     plan = plan_round(settings, checkpoint.state, RoundInputs(_summarize_updates(updates)))
     if plan.rows:
-        await job.precompute_grams(_list_row_ids(plan, updates, checkpoint, state.published))
+        await job.update_grams(_list_row_ids(plan, updates, checkpoint, state.published))
 
 
 async def publish_closed_round(
@@ -89,7 +89,8 @@ async def publish_closed_round(
     if plan.base_version != previous.version:
         version_key = keys.build_key(keys.VERSIONS, plan.base_version)
         base = get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
-    outcome, solutions = await job.solve(plan, _list_row_ids(plan, updates, checkpoint, previous))
+    row_ids = _list_row_ids(plan, updates, checkpoint, previous)
+    outcome, solutions = await job.solve(plan, row_ids)
 
     latest = checkpoint.history | {
         update.member_id: update.reference
@@ -105,7 +106,7 @@ async def publish_closed_round(
     async with declare_intent(term.metadata, model, direction, checkpoint_reference) as intent:
         digest, _ = await gather_or_cancel(
             [
-                job.store_model(base, outcome, solutions, model, direction),
+                job.store_model(base, row_ids, outcome, solutions, model, direction),
                 write_object(term.network, checkpoint_reference, create_memory_source(encoded)),
             ]
         )

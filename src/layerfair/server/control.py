@@ -6,7 +6,8 @@ from collections.abc import Awaitable
 from contextlib import suppress
 
 from layerfair.cluster.tls import create_peer_server_context
-from layerfair.compute.service import ComputeService
+from layerfair.compute.gram_service import GramService
+from layerfair.compute.model_service import ModelService
 from layerfair.compute.worker import WorkerPool
 from layerfair.concurrency import gather_or_cancel, repeat_forever
 from layerfair.errors import UnavailableError
@@ -16,6 +17,7 @@ from layerfair.rounds.context import Term
 from layerfair.rounds.coordinator import Coordinator
 from layerfair.rounds.election import ELECTION_INTERVAL_SECONDS, Election
 from layerfair.rounds.records import Published, find_record
+from layerfair.rounds.restoration import load_backup
 from layerfair.server.heartbeats import (
     HEARTBEAT_INTERVAL_SECONDS,
     PeerMonitor,
@@ -39,7 +41,8 @@ class ControlPlane:
     def __init__(self, node: Node, pool: WorkerPool) -> None:
         self._node = node
         self._control = PeerClient(node.config, node.table, "control_port")
-        self._compute = ComputeService(node.schema, node.network, self._control, node.scratch, pool)
+        self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
+        self._models = ModelService(node.schema, node.network, node.scratch, pool)
         self._election = Election(
             node.config.server_index, node.metadata, node.table, self._coordinate
         )
@@ -48,7 +51,6 @@ class ControlPlane:
             node.metadata,
             node.config.limits.repair_bytes_per_second,
             node.reserved_bytes,
-            self._compute.delete_decoded_chunks,
         )
         self._metadata_bytes = 0
 
@@ -56,7 +58,7 @@ class ControlPlane:
         config = self._node.config
         heartbeat = create_heartbeat_route(self._node.table, config.server_index)
         await start_listener(
-            create_control_application(self._compute, heartbeat),
+            create_control_application(self._grams, self._models, heartbeat),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
@@ -76,6 +78,7 @@ class ControlPlane:
         duties += [
             repeat_forever(self._update_health, _HEALTH_SECONDS),
             repeat_forever(self._election.take_part, ELECTION_INTERVAL_SECONDS),
+            repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
             repeat_forever(self._reclaim_space, _MAINTENANCE_SECONDS),
@@ -109,6 +112,9 @@ class ControlPlane:
         )
         node.table.set_health(node.config.server_index, health)
 
+    async def _load_backup(self) -> None:
+        await load_backup(self._node.config, self._node.metadata, self._node.network)
+
     async def _index_archive(self) -> None:
         await self._node.ledger.index.synchronize(self._node.metadata, self._node.network)
 
@@ -125,7 +131,18 @@ class ControlPlane:
 
     async def _reclaim_space(self) -> None:
         await asyncio.to_thread(delete_expired_uploads, self._node.scratch.uploads)
-        await self._maintainer.collect_garbage()
+        maintainer = self._maintainer
+        await maintainer.collect_garbage()
+        # Decoded chunks stand in for absent servers' shards, and for this server's missing ones.
+        table = self._node.table
+        is_whole = all(
+            table.is_up(index) and table.get_health(index).is_complete
+            for index in range(table.server_count)
+        )
+        needed_ids = (
+            {r.object_id for r in maintainer.missing or ()} if is_whole else maintainer.objects
+        )
+        await asyncio.to_thread(self._node.scratch.delete_decoded_except, needed_ids)
         with suppress(UnavailableError):
             self._metadata_bytes = await self._node.metadata.get_size_bytes()
 

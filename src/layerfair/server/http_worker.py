@@ -17,7 +17,7 @@ from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.peers import PeerTable
 from layerfair.processes import initialize_child_process
-from layerfair.server import admin, downloads, reports, status, updates
+from layerfair.server import admin, admin_backups, downloads, reports, status, updates
 from layerfair.server.access import LIMITER, RateLimiter, control_access
 from layerfair.server.listener import start_listener
 from layerfair.server.node import NODE, Node, open_node
@@ -26,11 +26,13 @@ from layerfair.server.peer_routes import create_peer_application
 from layerfair.server.problems import report_problems
 from layerfair.tensors import ModelSchema
 
-_INGEST_SLOT_COUNT = 3
+_INGEST_SLOT_COUNT = 2
 _MIN_SLOT_BYTES = 4 << 20
 _MAX_SLOT_COUNT = 64
 _DISK_THREAD_COUNT = 32
 _API_READ_BUFFER_BYTES = 256 * 1024
+# Whatever is buffered when a member has sent its last byte still delays its receipt.
+_API_SOCKET_BUFFER_BYTES = 1 << 20
 _PEER_READ_BUFFER_BYTES = 2 << 20
 
 
@@ -47,7 +49,7 @@ def create_api_application(node: Node) -> web.Application:
     )
     application[downloads.WATCHER] = downloads.VersionWatcher(node.metadata)
     application[reports.REPORTS] = reports.ReportCache()
-    for module in (downloads, updates, reports, status, admin):
+    for module in (downloads, updates, reports, status, admin, admin_backups):
         application.add_routes(module.routes)
     return application
 
@@ -72,6 +74,7 @@ async def _serve(
             address.api_port,
             create_api_context(config),
             is_shared=True,
+            receive_buffer_bytes=_API_SOCKET_BUFFER_BYTES,
             read_bufsize=_API_READ_BUFFER_BYTES,
             max_field_size=MAX_JSON_BYTES,
             max_headers=64,

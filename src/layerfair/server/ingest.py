@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from blake3 import blake3
+from xxhash import xxh3_64_intdigest
 
 from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
 from layerfair.concurrency import PrioritySemaphore
@@ -27,10 +28,10 @@ from layerfair.tensors.header import (
 )
 from layerfair.tensors.update_file import UpdateFile, get_max_header_size
 
-# An upload slower than this is received whole first, so that it holds nothing on other servers.
-_STREAMING_PROBE_BYTES = 4 << 20
-_STREAMING_PROBE_SECONDS = 10.0
-_WRITE_ATTEMPT_COUNT = 2
+# A slow upload is received whole first, so that it holds nothing on other servers and its intent
+# does not expire.
+_PROBE_BYTES = 4 << 20
+_MAX_STREAMING_SECONDS = 200.0
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
@@ -49,8 +50,8 @@ async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
 class UpdateStream:
     """The update as a validated float32 vector, hashed the first time that it is read.
 
-    Batches of older uploads go first. In a burst, uploads then finish one after another, each at
-    full speed, instead of all at the end with their last bytes queued in socket buffers.
+    The upload with the fewest bytes left goes first. In a burst, uploads then finish one after
+    another at full speed, instead of all at the end with their last bytes in socket buffers.
     """
 
     def __init__(
@@ -59,9 +60,9 @@ class UpdateStream:
         self._spool = spool
         self._file = file
         self._slots = slots
-        self._started_at = time.monotonic()
         self._hash = blake3(encode_json(submission.base))
         self._hashed_size = 0
+        self._checksums: dict[int, int] = {}
 
     @asynccontextmanager
     async def read_range(self, start: int, stop: int) -> AsyncIterator[memoryview]:
@@ -69,13 +70,17 @@ class UpdateStream:
 
         def read_and_hash() -> memoryview:
             content = self._file.read_coordinates(first, last).data.cast("B")
+            # Shards of two passes that encode different bytes would decode to garbage.
+            checksum = xxh3_64_intdigest(content)
+            if self._checksums.setdefault(start, checksum) != checksum:
+                raise UnavailableError(f"the received file changed near byte {start}")
             if start == self._hashed_size:
                 self._hash.update(content)
                 self._hashed_size = stop
             return content
 
         await self._spool.receive_until(self._file.get_required_size(first, last))
-        async with self._slots.acquire(self._started_at):
+        async with self._slots.acquire(-self._hashed_size):
             yield await asyncio.to_thread(read_and_hash)
 
     async def compute_digest(self, node: Node) -> str:
@@ -96,15 +101,24 @@ async def ingest_update(
     stream: UpdateStream,
     is_resumed: bool,
 ) -> Receipt:
-    started_at = time.monotonic()
-    await spool.receive_until(_STREAMING_PROBE_BYTES)
-    if is_resumed or time.monotonic() - started_at > _STREAMING_PROBE_SECONDS:
-        await spool.receive_until(spool.total_size)
-    for _ in range(_WRITE_ATTEMPT_COUNT):
+    async def store_and_admit() -> Receipt:
         reference = create_reference("update", node.schema.coordinate_count * COORDINATE_BYTES)
         async with declare_intent(node.metadata, reference) as intent:
             await write_object(node.network, reference, stream.read_range, node.reserved_bytes)
             digest = await stream.compute_digest(node)
-            if receipt := await admit_update(node.ledger, submission, snapshot, digest, intent):
-                return receipt
-    raise UnavailableError("storing the update took too long and was aborted")
+            receipt = await admit_update(node.ledger, submission, snapshot, digest, intent)
+        if receipt is None:
+            raise UnavailableError("storing the update took too long and was aborted")
+        return receipt
+
+    started_at, spool.reserved_bytes = time.monotonic(), node.reserved_bytes
+    await spool.receive_until(_PROBE_BYTES)
+    expected_seconds = (time.monotonic() - started_at) * spool.total_size / spool.received_size
+    if not is_resumed and expected_seconds < _MAX_STREAMING_SECONDS:
+        try:
+            return await store_and_admit()
+        except UnavailableError:
+            if time.monotonic() - started_at < _MAX_STREAMING_SECONDS:
+                raise
+    await spool.receive_until(spool.total_size)
+    return await store_and_admit()

@@ -8,10 +8,10 @@ import os
 import signal
 from contextlib import suppress
 
-import psutil
 import uvloop
 
 from layerfair.cluster import supervise_metadata
+from layerfair.cluster.local import count_usable_cpus
 from layerfair.cluster.tls import reload_certificates
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.worker import WorkerPool
@@ -66,9 +66,7 @@ async def _serve(config: ServerConfig) -> None:
     ShardStore(config.data_directory, table.server_count).prepare()
     prepare_index(config.data_directory)
 
-    cpu_count = config.cpu_count or psutil.cpu_count() or 1
-    with suppress(AttributeError):  # Only Linux has CPU affinity.
-        cpu_count = min(cpu_count, len(os.sched_getaffinity(0)))
+    cpu_count = min(config.cpu_count or count_usable_cpus(), count_usable_cpus())
     http_count = config.http_worker_count or min(_MAX_HTTP_WORKERS, max(1, cpu_count // 2))
     useful_count = max(2, get_vector_layout(schema, table.server_count).stripe_count)
     compute_count = config.compute_worker_count or min(

@@ -10,7 +10,8 @@ from aiohttp.typedefs import Handler
 
 from layerfair.compute import messages
 from layerfair.compute.assignment import get_vector_layout
-from layerfair.compute.service import ComputeService
+from layerfair.compute.gram_service import GramService
+from layerfair.compute.model_service import ModelService
 from layerfair.compute.tasks import read_direction_chunks
 from layerfair.errors import UnavailableError
 from layerfair.serialization import decode_json, encode_json
@@ -75,17 +76,19 @@ def create_peer_application(node: Node) -> web.Application:
     )
 
 
-def create_control_application(compute: ComputeService, heartbeat: web.RouteDef) -> web.Application:
+def create_control_application(
+    grams: GramService, models: ModelService, heartbeat: web.RouteDef
+) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
     return _create_application(
         [
             heartbeat,
-            create_route(messages.GRAM_PATH, messages.GramRequest, compute.compute_grams),
-            create_route(messages.PARTIALS_PATH, messages.PartialsRequest, compute.get_partials),
-            create_route(messages.REDUCE_PATH, messages.JobRequest, compute.reduce_grams),
-            create_route(messages.SOLVE_PATH, messages.SolveRequest, compute.solve_layers),
-            create_route(messages.COMBINE_PATH, messages.CombineRequest, compute.combine_rows),
-            create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, compute.assemble_model),
-            create_route(messages.RELEASE_PATH, messages.JobRequest, compute.release_job),
+            create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
+            create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
+            create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
+            create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
+            create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
+            create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
+            create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ]
     )

@@ -5,6 +5,7 @@ when a server fails, and lets a broken upload resume.
 """
 
 import asyncio
+import errno
 import hashlib
 import os
 import re
@@ -34,6 +35,7 @@ class Spool:
     body: StreamReader
     received_size: int
     total_size: int
+    reserved_bytes: int = 0
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""
@@ -65,12 +67,12 @@ class Spool:
 
     def _write_pieces(self, pieces: list[bytes]) -> None:
         # Two requests of one upload ID write the same bytes to the same offsets, so need no lock.
-        stop = self.received_size + sum(map(len, pieces))
+        stop, disk = self.received_size + sum(map(len, pieces)), os.fstatvfs(self.descriptor)
         if (
-            pieces
-            and self.received_size + os.pwritev(self.descriptor, pieces, self.received_size) < stop
+            disk.f_bavail * disk.f_frsize < self.reserved_bytes
+            or self.received_size + os.pwritev(self.descriptor, pieces, self.received_size) < stop
         ):
-            raise OSError(f"the upload could not be written up to byte {stop}")
+            raise OSError(errno.ENOSPC, f"no disk space to receive the upload up to byte {stop}")
         self.received_size = stop
 
 
@@ -106,6 +108,9 @@ def open_spool(
             is_finished = True
         except (InvalidUpdateError, SafetensorsError, RequestError) as error:
             is_finished = getattr(error, "code", None) != "request_timeout"
+            raise
+        except OSError as error:
+            is_finished = error.errno == errno.ENOSPC
             raise
         finally:
             if path and is_finished:

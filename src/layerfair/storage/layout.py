@@ -4,6 +4,7 @@ A stripe is k consecutive chunks of the object. Its fragments 0 to k - 1 are tho
 rest are parity. A shard is a file with one fragment of every stripe, so any k distinct shards
 recover the object. Shard i < N is at home on server i, and rotates through the fragment indexes
 such that chunk c lies in shard c mod N. Shards from N on are extra parity for degraded writes.
+In a shard's file the chunks precede the parity, so that only the chunks occupy the page cache.
 """
 
 import uuid
@@ -59,6 +60,20 @@ class Layout:
         if shard_index >= self.server_count:
             return shard_index
         return (shard_index - stripe_index * self.data_count) % self.server_count
+
+    def get_parity_offset(self, shard_index: int) -> int:
+        return self._count_chunks(shard_index, self.stripe_count) * self.record_size
+
+    def get_record_offset(self, shard_index: int, stripe_index: int) -> int:
+        chunk_count = self._count_chunks(shard_index, stripe_index)
+        if self.get_fragment_index(shard_index, stripe_index) < self.data_count:
+            return chunk_count * self.record_size
+        return self.get_parity_offset(shard_index) + (stripe_index - chunk_count) * self.record_size
+
+    def _count_chunks(self, shard_index: int, stripe_count: int) -> int:
+        if shard_index >= self.server_count:
+            return 0
+        return len(range(shard_index, stripe_count * self.data_count, self.server_count))
 
     def list_data_shards(self, stripe_index: int) -> tuple[int, ...]:
         """Return the shards that hold the stripe's chunks, in the chunks' order."""

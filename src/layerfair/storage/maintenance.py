@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 import uuid
-from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from layerfair.errors import UnavailableError
@@ -28,7 +27,6 @@ class ShardMaintainer:
     metadata: MetadataStore
     repair_bytes_per_second: float
     reserved_bytes: int
-    delete_derived_files: Callable[[Collection[str]], None]
     objects: dict[str, ObjectReference] = field(default_factory=dict)
     missing: list[ObjectReference] | None = None
     """The objects whose home shard this server lacks. None until the first collection."""
@@ -50,7 +48,6 @@ class ShardMaintainer:
         intent_ids = {e.key.removeprefix(INTENT_PREFIX) for e in snapshot.list(INTENT_PREFIX)}
         garbage_ids = stored_ids - self.objects.keys() - intent_ids
         await asyncio.to_thread(local.delete_objects, garbage_ids)
-        await asyncio.to_thread(self.delete_derived_files, self.objects.keys())
         shards = await asyncio.to_thread(local.list_intact_shards)
         self.missing = [
             reference
@@ -117,8 +114,14 @@ class ShardMaintainer:
     ) -> None:
         layout, object_id = self.network.get_layout(reference), reference.object_id
         writer_id = uuid.uuid4().hex
+        is_copy = any(
+            index != self.network.server_index and shard == shard_index
+            for index, shard in reader.holders.get(object_id, ())
+        )
         for stripes in layout.list_batches():
-            await self._throttle(len(stripes) * layout.stripe_size)
+            await self._throttle(
+                len(stripes) * (layout.chunk_size if is_copy else layout.stripe_size)
+            )
             requests = [FragmentRequest(reference, index, (shard_index,)) for index in stripes]
             parts: list[Buffer] = []
             for index, (fragment,) in zip(
@@ -128,9 +131,7 @@ class ShardMaintainer:
                 parts += (checksum, fragment)
             await self.network.append(
                 self.network.server_index,
-                ShardWrite.for_stripes(
-                    object_id, shard_index, writer_id, layout, stripes, self.reserved_bytes
-                ),
+                ShardWrite(reference, shard_index, writer_id, stripes.start, self.reserved_bytes),
                 b"".join(parts),
             )
 

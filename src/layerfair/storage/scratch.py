@@ -1,6 +1,7 @@
 """The directories of data that can be recomputed. They are emptied whenever a server starts."""
 
 import shutil
+from collections.abc import Container
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,6 +32,11 @@ class Scratch:
     @property
     def jobs(self) -> Path:
         return self.root / "jobs"
+
+    def delete_decoded_except(self, object_ids: Container[str]) -> None:
+        for path in self.decoded.iterdir():
+            if path.name not in object_ids:
+                path.unlink(missing_ok=True)
 
     def reset(self) -> None:
         shutil.rmtree(self.root, ignore_errors=True)

@@ -10,7 +10,6 @@ from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
 
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference, get_layout
@@ -22,28 +21,17 @@ _ABANDONED_SECONDS = 3600
 
 @dataclass(frozen=True)
 class ShardWrite:
-    """One of a writer's consecutive appends. The last one makes the shard durable and visible."""
+    """The records of consecutive stripes. The last ones make the shard durable and visible.
 
-    object_id: str
+    A writer sends each stripe once, in order, and stops at the first failure.
+    """
+
+    reference: ObjectReference
     shard_index: int
     writer_id: str
-    offset: int
-    is_last: bool
+    first_stripe: int
     reserved_bytes: int = 0
     """Refuse the write if it would leave less free disk space than this."""
-
-    @classmethod
-    def for_stripes(
-        cls,
-        object_id: str,
-        shard_index: int,
-        writer_id: str,
-        layout: Layout,
-        stripes: range,
-        reserved_bytes: int = 0,
-    ) -> Self:
-        offset, is_last = stripes.start * layout.record_size, stripes.stop == layout.stripe_count
-        return cls(object_id, shard_index, writer_id, offset, is_last, reserved_bytes)
 
 
 @dataclass(frozen=True)
@@ -78,33 +66,43 @@ class ShardStore:
     def append(self, write: ShardWrite, records: Buffer) -> None:
         if write.reserved_bytes and self.get_free_bytes() < write.reserved_bytes + len(records):
             raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
-        name = f"{write.object_id}.{write.shard_index}"
+        layout, shard_index = (
+            get_layout(write.reference.size, self._server_count),
+            write.shard_index,
+        )
+        name = f"{write.reference.object_id}.{shard_index}"
         path = self._incoming / f"{name}.{write.writer_id}"
-        with path.open("r+b" if write.offset else "xb") as file:
-            if (size := file.seek(0, os.SEEK_END)) != write.offset:
-                raise OSError(f"shard {name} has {size} bytes, expected {write.offset}")
-            file.write(records)
-            file.flush()
+        stop_stripe = write.first_stripe + len(records) // layout.record_size
+        is_last = stop_stripe == layout.stripe_count
+        sync_stripe_count = max(1, _WRITEBACK_BYTES // layout.record_size)
+        # Only the first write creates the file, so earlier records cannot go missing unnoticed.
+        with path.open("r+b" if write.first_stripe else "xb", buffering=0) as file:
+            _write_records(file.fileno(), layout, write, memoryview(records))
             # Syncing as the shard grows keeps the last sync, which delays the receipt, short.
-            if write.is_last or size // _WRITEBACK_BYTES != file.tell() // _WRITEBACK_BYTES:
+            if (
+                is_last
+                or write.first_stripe // sync_stripe_count < stop_stripe // sync_stripe_count
+            ):
                 os.fdatasync(file.fileno())
-        if write.is_last:
+                parity_offset = layout.get_parity_offset(shard_index)
+                os.posix_fadvise(file.fileno(), parity_offset, 0, os.POSIX_FADV_DONTNEED)
+        if is_last:
             path.rename(self._sealed / name)
             _sync_directory(self._sealed)
             (self._damaged / name).unlink(missing_ok=True)
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
         """Concatenate the records. One that is missing or corrupt fails its checksum."""
-        sizes = [get_layout(a.reference.size, self._server_count).record_size for a in addresses]
-        records = bytearray(sum(sizes))
-        offset = 0
-        for address, size in zip(addresses, sizes, strict=True):
-            record = memoryview(records)[offset : offset + size]
-            offset += size
+        layouts = [get_layout(a.reference.size, self._server_count) for a in addresses]
+        records = bytearray(sum(layout.record_size for layout in layouts))
+        remaining = memoryview(records)
+        for address, layout in zip(addresses, layouts, strict=True):
+            record, remaining = remaining[: layout.record_size], remaining[layout.record_size :]
             object_id = address.reference.object_id
+            offset = layout.get_record_offset(address.shard_index, address.stripe_index)
             try:
                 with open(self.get_path(object_id, address.shard_index), "rb", buffering=0) as file:
-                    os.preadv(file.fileno(), [record], address.stripe_index * size)
+                    os.preadv(file.fileno(), [record], offset)
             except FileNotFoundError:
                 continue
             except OSError as error:
@@ -151,6 +149,20 @@ class ShardStore:
 
     def _list_files(self) -> list[Path]:
         return [*self._sealed.iterdir(), *self._incoming.iterdir(), *self._damaged.iterdir()]
+
+
+def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:
+    """Write the chunks with one call and the parity with another."""
+    runs: dict[int, tuple[int, list[memoryview]]] = {}  # (start, records), by end offset.
+    for stripe_index, start in enumerate(
+        range(0, len(records), layout.record_size), write.first_stripe
+    ):
+        offset = layout.get_record_offset(write.shard_index, stripe_index)
+        run = runs[offset + layout.record_size] = runs.pop(offset, (offset, []))
+        run[1].append(records[start : start + layout.record_size])
+    for stop, (start, pieces) in runs.items():
+        if start + os.pwritev(descriptor, pieces, start) != stop:
+            raise OSError(errno.ENOSPC, f"a shard of {write.reference.object_id} was cut short")
 
 
 def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:

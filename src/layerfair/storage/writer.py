@@ -15,7 +15,7 @@ from layerfair.storage.network import ShardNetwork
 from layerfair.storage.placement import Placement, is_durable, plan_placement
 from layerfair.storage.shards import ShardWrite
 
-_MIN_HEDGE_SECONDS = 1.5
+_MIN_HEDGE_SECONDS = 3.0
 
 # Yields the object's bytes from start to stop. It is entered again for the same range when a
 # server fails, and stays entered while the range is sent, which lets a source limit concurrency.
@@ -77,9 +77,7 @@ async def _write_shards(
         await gather_or_cancel(
             network.append(
                 index,
-                ShardWrite.for_stripes(
-                    reference.object_id, shard, writer_id, layout, stripes, reserved_bytes
-                ),
+                ShardWrite(reference, shard, writer_id, stripes.start, reserved_bytes),
                 records[shard],
             )
             for shard in placement[index]
