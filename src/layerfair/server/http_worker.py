@@ -17,7 +17,7 @@ from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.peers import PeerTable
 from layerfair.processes import initialize_child_process
-from layerfair.server import admin, admin_backups, downloads, reports, status, updates
+from layerfair.server import admin, admin_backups, dashboard, downloads, reports, status, updates
 from layerfair.server.access import LIMITER, RateLimiter, control_access
 from layerfair.server.listener import start_listener
 from layerfair.server.node import NODE, Node, open_node
@@ -49,7 +49,7 @@ def create_api_application(node: Node) -> web.Application:
     )
     application[downloads.WATCHER] = downloads.VersionWatcher(node.metadata)
     application[reports.REPORTS] = reports.ReportCache()
-    for module in (downloads, updates, reports, status, admin, admin_backups):
+    for module in (downloads, updates, reports, status, admin, admin_backups, dashboard):
         application.add_routes(module.routes)
     return application
 

@@ -1,0 +1,53 @@
+// Authenticated requests. The credential lives in sessionStorage, so it ends with the tab.
+
+const STORAGE_KEY = "layerfair-credential";
+const REQUEST_TIMEOUT_MILLISECONDS = 15_000;
+
+/** `code` is the problem's code, or "unreachable" when there was no answer from layerfair. */
+export class ApiError extends Error {
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export function hasCredential() {
+  return sessionStorage.getItem(STORAGE_KEY) !== null;
+}
+
+export function setCredential(credential) {
+  sessionStorage.setItem(STORAGE_KEY, credential);
+}
+
+export function clearCredential() {
+  sessionStorage.removeItem(STORAGE_KEY);
+}
+
+async function requestBody(path, readBody, signal) {
+  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
+  let problem;
+  try {
+    // The URL is relative, so that a reverse proxy can serve the dashboard under a prefix.
+    const response = await fetch(`v1/${path}`, {
+      headers: { Authorization: `Bearer ${sessionStorage.getItem(STORAGE_KEY)}` },
+      cache: "no-store",
+      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    });
+    if (response.ok) return await readBody(response);
+    problem = response.headers.get("Content-Type")?.startsWith("application/problem+json")
+      ? await response.json()
+      : { code: "unreachable", detail: `a proxy answered with status ${response.status}` };
+  } catch {
+    const detail = timeout.aborted ? "the request timed out" : "the connection failed";
+    problem = { code: "unreachable", detail };
+  }
+  throw new ApiError(problem.code, problem.detail);
+}
+
+export function requestJson(path, signal) {
+  return requestBody(path, (response) => response.json(), signal);
+}
+
+export function requestBlob(path) {
+  return requestBody(path, (response) => response.blob());
+}

@@ -1,0 +1,156 @@
+// A line chart of report summaries by round, with a cursor for the pointer and the keyboard.
+
+import { addMarker, createPlot, listTicks } from "./axes.js";
+import { createLegend } from "./components.js";
+import { createElement, createSvgElement, setChildren } from "./dom.js";
+import { formatNumber, formatTime } from "./format.js";
+import { computeExtent, computeMean } from "./statistics.js";
+import { changeView } from "./view.js";
+
+const PIXELS_PER_POINT = 4;
+const PIXELS_PER_Y_TICK = 36;
+const MAX_MARKED_POINT_COUNT = 60;
+const KEY_STEPS = {
+  ArrowLeft: -1,
+  ArrowRight: 1,
+  PageDown: -25,
+  PageUp: 25,
+  Home: -Infinity,
+  End: Infinity,
+};
+// The round under each chart's cursor, which outlasts a refresh.
+const cursorRounds = new WeakMap();
+
+/** Returns the runs of consecutive buckets that have values, as points in pixels. */
+function listRuns(plot, summaries, getValue, bucketSize) {
+  const buckets = Map.groupBy(
+    summaries.filter((summary) => getValue(summary) != null),
+    (summary) => Math.floor((summary.round_number - 1) / bucketSize),
+  );
+  const runs = [];
+  for (const [index, bucket] of buckets) {
+    if (!buckets.has(index - 1)) runs.push([]);
+    const values = bucket.map(getValue);
+    const [low, high] = computeExtent(values).map(plot.scaleY);
+    const x = plot.scaleX(computeMean(bucket.map((summary) => summary.round_number)));
+    runs.at(-1).push({ x, y: plot.scaleY(computeMean(values)), low, high });
+  }
+  return runs;
+}
+
+function createSeries(runs, color) {
+  const joinPoints = (run, field) => run.map((point) => `${point.x},${point[field]}`).join("L");
+  const outlineBand = (run) => `M${joinPoints(run, "high")}L${joinPoints(run.toReversed(), "low")}Z`;
+  const hasFewPoints = runs.flat().length <= MAX_MARKED_POINT_COUNT;
+  const markedPoints = runs.filter((run) => hasFewPoints || run.length === 1).flat();
+  return createSvgElement(
+    "g",
+    { class: color },
+    createSvgElement("path", { class: "band", d: runs.map(outlineBand).join("") }),
+    createSvgElement("path", { class: "line", d: runs.map((run) => `M${joinPoints(run, "y")}`).join("") }),
+    markedPoints.map(({ x, y }) => createSvgElement("circle", { cx: x, cy: y, r: 2 })),
+  );
+}
+
+function describeRound(summary, { series, formatValue }) {
+  return [
+    createElement("strong", {}, `Round ${formatNumber(summary.round_number)}`),
+    createElement("p", { class: "muted" }, formatTime(summary.closed_at)),
+    series.map(({ label, color, getValue }) =>
+      createElement(
+        "p",
+        { class: `swatch ${color}` },
+        `${label} `,
+        createElement("b", {}, formatValue(getValue(summary))),
+      ),
+    ),
+    summary.restored_version != null &&
+      createElement("p", {}, `Restored version ${formatNumber(summary.restored_version)}`),
+  ];
+}
+
+function attachCursor(container, plot, options) {
+  const { summaries } = options;
+  const line = plot.svg.appendChild(createSvgElement("path", { class: "cursor" }));
+  const tooltip = container.appendChild(createElement("div", { class: "tooltip", role: "status" }));
+  let cursorIndex = -1;
+
+  /** An index of -1 hides the cursor. */
+  function moveCursor(index) {
+    const summary = summaries[(cursorIndex = index)];
+    cursorRounds.set(container, summary?.round_number);
+    tooltip.hidden = !summary;
+    if (!summary) return line.removeAttribute("d");
+    const x = plot.scaleX(summary.round_number);
+    line.setAttribute("d", `M${x},${plot.top}V${plot.bottom}`);
+    setChildren(tooltip, describeRound(summary, options));
+    const left = x > plot.right / 2 ? x - tooltip.offsetWidth - 10 : x + 10;
+    tooltip.style.left = `${Math.max(0, Math.min(left, plot.right - tooltip.offsetWidth))}px`;
+  }
+
+  function moveCursorToPointer(event) {
+    const x = event.clientX - plot.svg.getBoundingClientRect().left;
+    const distances = summaries.map((summary) => Math.abs(plot.scaleX(summary.round_number) - x));
+    moveCursor(distances.indexOf(computeExtent(distances)[0]));
+  }
+
+  const selectRound = () => changeView({ round: summaries[cursorIndex].round_number });
+  plot.svg.onpointermove = moveCursorToPointer;
+  plot.svg.onclick = (event) => {
+    moveCursorToPointer(event);
+    selectRound();
+  };
+  container.onpointerleave = container.onblur = () => moveCursor(-1);
+  container.onfocus = () => moveCursor(cursorIndex < 0 ? summaries.length - 1 : cursorIndex);
+  container.onkeydown = (event) => {
+    if (event.key === "Escape") moveCursor(-1);
+    if (event.key === "Enter" && cursorIndex >= 0) selectRound();
+    if (!Object.hasOwn(KEY_STEPS, event.key) || event.altKey) return;
+    event.preventDefault();
+    const lastIndex = summaries.length - 1;
+    const index = (cursorIndex < 0 ? lastIndex : cursorIndex) + KEY_STEPS[event.key];
+    moveCursor(Math.max(0, Math.min(lastIndex, index)));
+  };
+  moveCursor(summaries.findIndex((one) => one.round_number === cursorRounds.get(container)));
+}
+
+/**
+ * `options` has `title`, `summaries` (at least one), `series` ({label, color, getValue}), `height`,
+ * `formatValue`, `minimumTickStep` and `selectedRound`. Optional: `formatTick`, `hasKey`, which
+ * explains the band and the markers, and `includedValues`, which the vertical axis must span.
+ */
+export function renderHistoryChart(container, options) {
+  const { summaries, series, height, selectedRound, includedValues = [], hasKey = true } = options;
+  const xDomain = [summaries[0].round_number, summaries.at(-1).round_number];
+  const values = series
+    .flatMap(({ getValue }) => summaries.map(getValue))
+    .filter((value) => value != null)
+    .concat(includedValues);
+  const extent = values.length ? computeExtent(values) : [0, 1];
+  const plot = createPlot({
+    width: container.clientWidth,
+    height,
+    xDomain,
+    minimumXStep: 1,
+    yTicks: listTicks(extent, height / PIXELS_PER_Y_TICK, options.minimumTickStep),
+    formatX: formatNumber,
+    formatY: options.formatTick ?? options.formatValue,
+  });
+  const pointCount = Math.max(1, (plot.right - plot.left) / PIXELS_PER_POINT);
+  const bucketSize = Math.ceil((xDomain[1] - xDomain[0] + 1) / pointCount);
+  for (const { getValue, color } of series.toReversed()) {
+    plot.svg.append(createSeries(listRuns(plot, summaries, getValue, bucketSize), color));
+  }
+  const restores = summaries.filter((summary) => summary.restored_version != null);
+  for (const summary of restores) addMarker(plot, summary.round_number, "red");
+  if (selectedRound >= xDomain[0] && selectedRound <= xDomain[1]) {
+    addMarker(plot, selectedRound, "gray", hasKey && `Round ${formatNumber(selectedRound)}`);
+  }
+  const key = hasKey && restores.length ? [{ label: "Restore (dashed)", color: "red" }] : [];
+  const note = hasKey && bucketSize > 1 && `Line: mean of ${bucketSize} rounds. Band: their range.`;
+  container.tabIndex = 0;
+  container.role = "application";
+  container.ariaLabel = `${options.title}. Arrow keys move between rounds, and Enter opens one.`;
+  setChildren(container, createLegend([...series, ...key], note), plot.svg);
+  attachCursor(container, plot, options);
+}

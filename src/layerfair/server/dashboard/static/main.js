@@ -1,0 +1,108 @@
+// Sign-in and the refresh loop.
+
+import { ApiError, clearCredential, hasCredential, requestJson, setCredential } from "./api.js";
+import { getElement } from "./dom.js";
+import { capitalizeText } from "./format.js";
+import { initializeMembers } from "./page-members.js";
+import { loadReports } from "./reports.js";
+import { initializeToolbar, renderOutage, renderPage, renderStatus } from "./shell.js";
+import { readView } from "./view.js";
+
+const REFRESH_MILLISECONDS = 5000;
+const SIGN_OUT_REASON_KEY = "layerfair-sign-out-reason";
+
+const state = { view: readView(), status: null, reports: null, updatedAt: null };
+const mainElement = document.querySelector("main");
+let refreshController = null;
+let refreshTimer = null;
+
+function showSignIn(message) {
+  clearCredential();
+  getElement("sign-in").hidden = false;
+  getElement("sign-in-error").textContent = capitalizeText(message);
+  getElement("credential").select();
+}
+
+/** Reloading discards all data, so that the next user of this tab sees none of it. */
+function signOut(reason = "") {
+  clearCredential();
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+  location.reload();
+}
+
+function reportError(error) {
+  if (error.code === "unauthenticated") return signOut(error.message);
+  renderOutage(state, error);
+  if (!(error instanceof ApiError)) console.error(error);
+}
+
+/** Cancels the refresh in progress, whose late response could belong to another view. */
+async function refreshData() {
+  clearTimeout(refreshTimer);
+  refreshController?.abort();
+  const { signal } = (refreshController = new AbortController());
+  try {
+    const isFirstStatus = state.status === null;
+    state.status = await requestJson("status", signal);
+    state.updatedAt = new Date();
+    renderStatus(state);
+    if (isFirstStatus) renderPage(state);
+    const reports = await loadReports(state.view, state.status, state.reports, signal);
+    signal.throwIfAborted();
+    if (reports !== state.reports) {
+      state.reports = reports;
+      renderPage(state);
+    }
+    renderOutage(state, null);
+  } catch (error) {
+    if (signal.aborted) return;
+    reportError(error);
+  }
+  mainElement.ariaBusy = "false";
+  if (!document.hidden) refreshTimer = setTimeout(refreshData, REFRESH_MILLISECONDS);
+}
+
+function showView() {
+  state.view = readView();
+  mainElement.ariaBusy = "true";
+  renderPage(state);
+  refreshData();
+}
+
+function startApplication() {
+  getElement("sign-in").hidden = true;
+  getElement("application").hidden = false;
+  window.onhashchange = showView;
+  window.onresize = () => renderPage(state);
+  document.onvisibilitychange = () => {
+    if (!document.hidden && hasCredential()) refreshData();
+  };
+  showView();
+}
+
+async function signIn(event) {
+  event.preventDefault();
+  const credential = getElement("credential").value.trim();
+  if (!/^[!-~]{1,256}$/.test(credential)) {
+    return showSignIn("a credential is one word of at most 256 ASCII characters");
+  }
+  setCredential(credential);
+  try {
+    await requestJson("status");
+  } catch (error) {
+    return showSignIn(error.message);
+  }
+  getElement("credential").value = "";
+  startApplication();
+}
+
+initializeToolbar();
+initializeMembers(reportError);
+getElement("sign-in").onsubmit = signIn;
+getElement("sign-out").onclick = () => signOut();
+if (hasCredential()) {
+  startApplication();
+} else {
+  showSignIn(sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "");
+  sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
+}

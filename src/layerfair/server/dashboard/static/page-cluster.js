@@ -1,0 +1,80 @@
+// The servers' health and the round settings.
+
+import { createBadge, createCell, createRow, createTile } from "./components.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { MISSING, formatBytes, formatCount, formatNumber } from "./format.js";
+
+const STATE_COLORS = { healthy: "green", repairing: "orange", down: "red" };
+// The status has these fields only for the administrator.
+const ADMINISTRATOR_COLUMNS = [
+  { label: "Free disk", field: "free_disk_bytes", formatValue: formatBytes },
+  { label: "Missing shards", field: "missing_shard_count", formatValue: formatNumber },
+  { label: "Metadata", field: "metadata_bytes", formatValue: formatBytes },
+];
+
+/** A server counts as failed until it is repaired. */
+export function assessHealth(servers) {
+  const healthyCount = servers.filter((server) => server.state === "healthy").length;
+  const spareCount = healthyCount - (Math.floor(servers.length / 2) + 1);
+  const color = healthyCount === servers.length ? "green" : spareCount > 0 ? "orange" : "red";
+  return { healthyCount, spareCount, color };
+}
+
+function renderTiles(status) {
+  const { healthyCount, spareCount, color } = assessHealth(status.servers);
+  const tolerance =
+    spareCount > 0
+      ? `Tolerates ${formatCount(spareCount, "more failure")}`
+      : "Tolerates no further failure";
+  updateChildren(
+    getElement("cluster-tiles"),
+    createTile("Healthy servers", `${healthyCount} of ${status.servers.length}`, tolerance, color),
+    createTile(
+      "Open round",
+      formatNumber(status.open_round),
+      `${formatCount(status.update_count, "update")} from ${formatCount(status.member_count, "member")}`,
+    ),
+    createTile(
+      "Published version",
+      formatNumber(status.published_version),
+      `SHA-256 ${status.digest.slice(0, 12)}…`,
+    ),
+    createTile(
+      "Committed version",
+      formatNumber(status.committed_version),
+      status.committed_version < status.published_version ? "Evaluations are pending" : "Up to date",
+    ),
+  );
+}
+
+function renderServers({ servers, coordinator, member_id: memberId }) {
+  const columns = memberId === null ? ADMINISTRATOR_COLUMNS : [];
+  updateChildren(
+    getElement("server-columns"),
+    ["Server", "State", "URL"].map((label) => createElement("th", {}, label)),
+    columns.map(({ label }) => createElement("th", { class: "number" }, label)),
+  );
+  const rows = servers.map((server) =>
+    createRow([
+      createCell(server.name),
+      createCell([
+        createBadge(server.state, STATE_COLORS[server.state] ?? "gray"),
+        server.name === coordinator && createBadge("coordinator", "blue"),
+      ]),
+      createCell(server.url, "muted"),
+      columns.map(({ field, formatValue }) =>
+        createCell(server.state === "down" ? MISSING : formatValue(server[field]), "number"),
+      ),
+    ]),
+  );
+  updateChildren(getElement("server-rows"), rows);
+}
+
+export function renderCluster(status) {
+  renderTiles(status);
+  renderServers(status);
+  const settings = Object.entries(status.settings).map(([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, String(value))),
+  );
+  updateChildren(getElement("settings"), settings);
+}

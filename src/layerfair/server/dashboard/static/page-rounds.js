@@ -1,0 +1,122 @@
+// Round timing and participation.
+
+import { createBar, createCell, createRow, createTile } from "./components.js";
+import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
+import {
+  MISSING,
+  capitalizeText,
+  formatCount,
+  formatDuration,
+  formatNumber,
+  formatPercent,
+  formatTime,
+} from "./format.js";
+import { renderHistoryChart } from "./history-chart.js";
+import { computeExtent, computeMedian } from "./statistics.js";
+import { buildViewUrl } from "./view.js";
+
+const RECENT_ROUND_COUNT = 10;
+const RECENT_RESTORE_COUNT = 20;
+const CHART_HEIGHT = 200;
+const STAGE_LABELS = {
+  gram: "Gram matrices",
+  reduce: "Reduction",
+  assess: "Assessment",
+  solve: "Solver",
+  combine: "Weighted sum",
+  assemble: "Model assembly",
+};
+
+// After a failover the two timestamps come from different clocks, so a difference can be negative.
+const getPublicationSeconds = (round) => Math.max(0, round.published_at - round.closed_at);
+const getCommitSeconds = (round) => Math.max(0, round.committed_at - round.published_at);
+
+function renderTiles(summaries) {
+  const seconds = summaries.map(getPublicationSeconds);
+  const slowest = summaries[seconds.indexOf(computeExtent(seconds)[1])];
+  const detail = `Median of ${formatCount(summaries.length, "round")}`;
+  const getMedian = (getValue) => computeMedian(summaries.map(getValue));
+  setChildren(
+    getElement("round-tiles"),
+    createTile("Close to publication", formatDuration(computeMedian(seconds)), detail, "blue"),
+    createTile(
+      "Slowest publication",
+      formatDuration(getPublicationSeconds(slowest)),
+      `Round ${formatNumber(slowest.round_number)}`,
+    ),
+    createTile("Publication to commit", formatDuration(getMedian(getCommitSeconds)), detail, "green"),
+    createTile("Time open", formatDuration(getMedian((one) => one.closed_at - one.opened_at)), detail),
+    createTile("Updates", formatNumber(getMedian((one) => one.update_count)), detail),
+  );
+}
+
+function renderCharts(summaries, selectedRound) {
+  const shared = { summaries, selectedRound, height: CHART_HEIGHT, includedValues: [0] };
+  const durationAxis = { ...shared, formatValue: formatDuration, minimumTickStep: 0.001 };
+  renderHistoryChart(getElement("publication-chart"), {
+    ...durationAxis,
+    title: "Time from close to publication",
+    series: [{ label: "Until downloadable", color: "blue", getValue: getPublicationSeconds }],
+  });
+  renderHistoryChart(getElement("commit-chart"), {
+    ...durationAxis,
+    title: "Time from publication to commit",
+    series: [{ label: "Until evaluated", color: "green", getValue: getCommitSeconds }],
+  });
+  renderHistoryChart(getElement("participation-chart"), {
+    ...shared,
+    title: "Participation",
+    formatValue: formatNumber,
+    minimumTickStep: 1,
+    series: [
+      { label: "Updates", color: "blue", getValue: (one) => one.update_count },
+      { label: "Members", color: "gray", getValue: (one) => one.member_count },
+    ],
+  });
+}
+
+function renderStages(report) {
+  const stages = Object.entries(report.timings).map(([name, seconds]) => [
+    STAGE_LABELS[name] ?? name,
+    seconds,
+  ]);
+  const stageSeconds = stages.reduce((sum, [, seconds]) => sum + seconds, 0);
+  const totalSeconds = Math.max(stageSeconds, getPublicationSeconds(report));
+  stages.push(["Waiting and metadata", totalSeconds - stageSeconds]);
+  getElement("stage-title").textContent =
+    `Round ${formatNumber(report.round_number)}: ${formatDuration(totalSeconds)} to publication`;
+  const rows = stages.map(([label, seconds]) =>
+    createRow([
+      createCell(label),
+      createCell(createBar(seconds / totalSeconds, formatDuration(seconds), "blue")),
+    ]),
+  );
+  setChildren(getElement("stage-rows"), rows);
+}
+
+function createRoundRow(summary, selectedRound) {
+  const round = summary.round_number;
+  const cells = [
+    createCell(createElement("a", { href: buildViewUrl({ round }) }, formatNumber(round))),
+    createCell(formatTime(summary.closed_at)),
+    createCell(formatNumber(summary.update_count), "number"),
+    createCell(formatPercent(summary.coverage), "number"),
+    createCell(formatPercent(summary.worst_decile_accuracy), "number"),
+    createCell(formatDuration(getPublicationSeconds(summary)), "number"),
+    createCell(formatDuration(getCommitSeconds(summary)), "number"),
+    createCell(capitalizeText(summary.restore_reason ?? MISSING), "wrap"),
+  ];
+  return createRow(cells, round === selectedRound);
+}
+
+export function renderRounds({ view, reports: { report, summaries } }) {
+  renderTiles(summaries);
+  renderCharts(summaries, view.round);
+  renderStages(report);
+  const earlierRestores = summaries
+    .slice(0, -RECENT_ROUND_COUNT)
+    .filter((summary) => summary.restored_version != null)
+    .slice(-RECENT_RESTORE_COUNT);
+  const listed = [...earlierRestores, ...summaries.slice(-RECENT_ROUND_COUNT)].reverse();
+  updateChildren(getElement("round-rows"), listed.map((one) => createRoundRow(one, view.round)));
+}

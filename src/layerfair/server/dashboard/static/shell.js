@@ -1,0 +1,122 @@
+// Everything around the pages: navigation, the status bar, the toolbar and notices.
+
+import { createBadge } from "./components.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { capitalizeText, formatCount, formatNumber, formatTime } from "./format.js";
+import { assessHealth, renderCluster } from "./page-cluster.js";
+import { renderLayers } from "./page-layers.js";
+import { renderMembers } from "./page-members.js";
+import { renderOverview } from "./page-overview.js";
+import { renderRounds } from "./page-rounds.js";
+import { buildViewUrl, changeView } from "./view.js";
+
+const REPORT_PAGES = {
+  overview: renderOverview,
+  members: renderMembers,
+  layers: renderLayers,
+  rounds: renderRounds,
+};
+
+export function initializeToolbar() {
+  getElement("round-form").onsubmit = (event) => {
+    event.preventDefault();
+    changeView({ round: getElement("round").valueAsNumber });
+  };
+  getElement("show-latest").onclick = () => changeView({ round: null });
+  for (const name of ["range", "metric"]) {
+    getElement(name).onchange = (event) => changeView({ [name]: event.target.value });
+  }
+}
+
+export function renderStatus({ status, updatedAt }) {
+  const { healthyCount, color } = assessHealth(status.servers);
+  getElement("identity").textContent = status.member_id ?? "Administrator";
+  updateChildren(
+    getElement("status-bar"),
+    createBadge(`${healthyCount} of ${formatCount(status.servers.length, "server")} healthy`, color),
+    status.settings.paused && createBadge("Paused", "orange"),
+    createElement("strong", {}, capitalizeText(status.waiting_reason)),
+    createElement(
+      "span",
+      { class: "muted" },
+      `${formatCount(status.update_count, "update")} in round ${formatNumber(status.open_round)}`,
+    ),
+    createElement("span", { class: "hint" }, `Updated ${updatedAt.toLocaleTimeString()}`),
+  );
+  renderCluster(status);
+}
+
+/** `error` is null when the last refresh succeeded. */
+export function renderOutage({ status, updatedAt }, error) {
+  const notice = getElement("outage");
+  notice.hidden = error === null;
+  document.body.classList.toggle("is-stale", error !== null);
+  if (error === null) return;
+  const otherServers = (status?.servers ?? []).filter(
+    (server) => new URL(server.url).origin !== location.origin,
+  );
+  updateChildren(
+    notice,
+    createElement("strong", {}, `Cannot refresh: ${error.message}.`),
+    status && ` This page shows the state at ${updatedAt.toLocaleString()}.`,
+    " It keeps retrying.",
+    otherServers.length > 0 && " Other servers:",
+    otherServers.map((server) => [" ", createElement("a", { href: server.url }, server.name)]),
+  );
+}
+
+function renderNavigation(view) {
+  for (const link of document.querySelectorAll("a[data-page]")) {
+    link.href = buildViewUrl({ page: link.dataset.page });
+    link.ariaCurrent = link.dataset.page === view.page ? "page" : null;
+  }
+  document.title = `${capitalizeText(view.page)} · layerfair`;
+}
+
+function renderToolbar(view, reports) {
+  getElement("toolbar").hidden = view.page === "cluster" || !reports?.lastRound;
+  if (!reports) return;
+  const { report } = reports;
+  const roundInput = getElement("round");
+  // A refresh must not overwrite a number that is being typed.
+  if (document.activeElement !== roundInput) roundInput.value = reports.roundNumber;
+  roundInput.max = reports.lastRound;
+  getElement("show-latest").disabled = view.round === null;
+  getElement("range").value = view.range;
+  getElement("range-control").hidden = !["overview", "rounds"].includes(view.page);
+  getElement("metric-control").hidden = view.page !== "overview";
+  getElement("report-caption").textContent = report
+    ? `Committed ${formatTime(report.committed_at)}, revision ${report.revision}`
+    : "";
+}
+
+/** Returns why a page that needs a report cannot be shown, or null if it can. */
+function explainMissingReport(reports) {
+  if (!reports) return "Loading…";
+  if (reports.lastRound === 0) {
+    return (
+      "No round is committed yet. The first report appears once members have submitted " +
+      "updates and evaluated the resulting version."
+    );
+  }
+  if (reports.report && reports.summaries.length) return null;
+  return `Round ${formatNumber(reports.roundNumber)} has no report.`;
+}
+
+export function renderPage(state) {
+  const { view, status, reports } = state;
+  const isCluster = view.page === "cluster";
+  const explanation = isCluster && status ? null : explainMissingReport(reports);
+  const restoreReason = !isCluster && reports?.report?.restore_reason;
+  renderNavigation(view);
+  renderToolbar(view, reports);
+  getElement("placeholder").hidden = explanation === null;
+  updateChildren(getElement("placeholder"), explanation);
+  getElement("restore-notice").hidden = !restoreReason;
+  updateChildren(getElement("restore-notice"), restoreReason && `In this round, ${restoreReason}.`);
+  // A chart measures its container, so the page must be visible before it is rendered.
+  for (const page of document.querySelectorAll(".page")) {
+    page.hidden = explanation !== null || page.id !== `page-${view.page}`;
+  }
+  if (explanation === null && !isCluster) REPORT_PAGES[view.page](state);
+}
