@@ -71,5 +71,23 @@ def set_settings(
     print_table(["Setting", "Value", "Source"], rows)
 
 
+@app.command("wait")
+def wait_for_health(
+    kit: KitDirectory = None,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds until it fails.")] = 3600,
+) -> None:
+    """Wait until every server is healthy and repaired, so that the next one can be stopped."""
+    from layerfair.administration.health import wait_until_healthy
+
+    with connect(kit, timeout) as session:
+        server_count = wait_until_healthy(
+            session, timeout, lambda problem: typer.echo(f"Waiting: {problem}", err=True)
+        )
+    if spare_count := (server_count - 1) // 2:
+        typer.echo(f"All {server_count} servers are healthy; {spare_count} can be stopped.")
+    else:
+        typer.echo("Every server is healthy. Stopping one delays rounds until it runs again.")
+
+
 app.command("replace")(machines.replace_server)
 app.command("renew-certificates")(machines.renew_certificates)

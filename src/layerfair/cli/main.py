@@ -8,6 +8,7 @@ import typer
 
 from layerfair.cli import (
     audit,
+    backup,
     cluster,
     demo,
     init,
@@ -37,6 +38,7 @@ app.command("audit")(audit.show_audit_log)
 app.add_typer(member.app, name="member")
 app.add_typer(model.app, name="model")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(backup.app, name="backup")
 
 
 def _print_version(is_requested: bool) -> None:

@@ -9,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
 from layerfair.rounds.archive_format import decode_frames
@@ -28,6 +29,7 @@ CREATE TABLE IF NOT EXISTS rounds (
     number INTEGER PRIMARY KEY, summary TEXT NOT NULL,
     accuracies TEXT NOT NULL, content BLOB NOT NULL
 );
+CREATE TABLE IF NOT EXISTS watermarks (last_round INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS updates (
     member_id TEXT, update_id TEXT, content_digest TEXT NOT NULL,
     state TEXT NOT NULL, round_number INTEGER NOT NULL, reason TEXT,
@@ -59,7 +61,8 @@ class ArchiveIndex:
         self._connection = sqlite3.connect(self._path)
 
     def get_watermark(self) -> int:
-        return int(self._query("SELECT coalesce(max(number), 0) FROM rounds")[0][0])
+        """It can exceed the last round's number, since restoring a backup skips numbers."""
+        return int(self._query("SELECT coalesce(max(last_round), 0) FROM watermarks")[0][0])
 
     def find_fate(self, member_id: str, update_id: str) -> UpdateFate | None:
         rows = self._query(
@@ -71,8 +74,11 @@ class ArchiveIndex:
         return UpdateFate(member_id, rows[0][0], Receipt(update_id, *rows[0][1:])) if rows else None
 
     def get_round(self, number: int) -> CommittedRound:
-        content = self._query("SELECT content FROM rounds WHERE number = ?", number)[0][0]
-        return decode_json(CommittedRound, zlib.decompress(content))
+        if not (rows := self._query("SELECT content FROM rounds WHERE number = ?", number)):
+            raise RequestError(
+                "report_not_found", f"round {number} was skipped when a backup was restored"
+            )
+        return decode_json(CommittedRound, zlib.decompress(rows[0][0]))
 
     def list_summaries(self, numbers: range, member_id: str | None) -> list[RoundSummary]:
         """Each summary's accuracies are limited to `member_id`. Safe to call from any thread."""
@@ -94,11 +100,12 @@ class ArchiveIndex:
         for segment in get_archive(snapshot).segments:
             if segment.last_round > (watermark := self.get_watermark()):
                 content = await read_object(network, segment.reference)
-                await asyncio.to_thread(self._add_segment, content, watermark)
+                await asyncio.to_thread(self._add_segment, content, watermark, segment.last_round)
         await metadata.wait_for_change(keys.ARCHIVE, snapshot.revision, _SYNC_WAIT_SECONDS)
 
-    def _add_segment(self, content: bytes, after_round: int) -> None:
+    def _add_segment(self, content: bytes, after_round: int, last_round: int) -> None:
         with closing(sqlite3.connect(self._path)) as connection, connection:
+            connection.execute("INSERT INTO watermarks VALUES (?)", (last_round,))
             for archived in decode_frames(content, after_round):
                 summary = summarize_round(archived.committed)
                 connection.execute(

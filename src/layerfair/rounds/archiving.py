@@ -52,7 +52,7 @@ async def archive_rounds(term: Term) -> None:
     round_keys = [keys.build_key(p, n) for p in (keys.ROUNDS, keys.REJECTIONS) for n in numbers]
     evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions]
     snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
-    content, update_keys = await asyncio.to_thread(_encode_rounds, snapshot, numbers)
+    content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)
 
     # Merging like a binary counter keeps the number of segments small.
     segments = list(archive.segments)
@@ -79,7 +79,7 @@ async def archive_rounds(term: Term) -> None:
                 await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))
 
 
-def _encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]:
+def encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]:
     """Return the rounds' frames, and the keys of all updates up to the last of these rounds."""
     updates_by_round = defaultdict(list)
     update_keys = []

@@ -7,7 +7,9 @@ import time
 from dataclasses import dataclass
 from typing import Literal
 
+from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
+from layerfair.peers import PeerTable
 from layerfair.rounds import keys
 from layerfair.rounds.context import Term
 from layerfair.rounds.members import list_member_records
@@ -24,20 +26,28 @@ _PEER_WAIT_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
-class _BootstrapFile:
+class BootstrapFile:
     format_version: Literal[1]
     admin_credential_hash: str
     members: dict[str, str]
+    restoring_server: str | None = None
+    """The server that loads a backup instead."""
+
+
+async def wait_for_peers(table: PeerTable) -> None:
+    deadline = time.monotonic() + _PEER_WAIT_SECONDS
+    while len(table.list_up()) < table.server_count and time.monotonic() < deadline:
+        await asyncio.sleep(0.05)
 
 
 async def bootstrap_deployment(term: Term) -> None:
     """One transaction creates version 0, the members and round 1. Does nothing if they exist."""
     if (await term.metadata.read(keys.PUBLISHED)).get(keys.PUBLISHED):
         return
-    table, deadline = term.network.table, time.monotonic() + _PEER_WAIT_SECONDS
-    while len(table.list_up()) < table.server_count and time.monotonic() < deadline:
-        await asyncio.sleep(0.05)
-    bootstrap = decode_json(_BootstrapFile, term.config.bootstrap_path.read_bytes())
+    bootstrap = decode_json(BootstrapFile, term.config.bootstrap_path.read_bytes())
+    if bootstrap.restoring_server:
+        raise UnavailableError(f"{bootstrap.restoring_server} has not loaded the backup yet")
+    await wait_for_peers(term.network.table)
     with term.config.initial_model_path.open("rb") as file:
         content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
     digest = (await asyncio.to_thread(hashlib.sha256, content)).hexdigest()

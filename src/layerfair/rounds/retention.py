@@ -3,10 +3,12 @@
 import time
 from dataclasses import dataclass
 
-from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Transaction
+from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.context import Term
+from layerfair.rounds.holds import evaluate_holds
 from layerfair.rounds.records import (
+    Checkpoint,
     OpenRound,
     Published,
     RetainedVersion,
@@ -20,6 +22,7 @@ from layerfair.rounds.records import (
 )
 from layerfair.serialization import decode_json, encode_json
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
+from layerfair.storage.layout import ObjectReference
 
 _INTENT_MARK = "intent-mark"
 _INTENT_TIMEOUT_SECONDS = 300.0
@@ -38,13 +41,12 @@ async def expire_versions(term: Term) -> None:
         find_record(snapshot, keys.ROLLBACK, int),
         get_record(snapshot, keys.OPEN_ROUND, OpenRound).restoring_version,
     }
-    last_expired = published.version - get_settings(snapshot, term.config.rounds).retained_versions
+    # Records are counted, not numbers, since restoring a backup skips version numbers.
+    retained_count = get_settings(snapshot, term.config.rounds).retained_versions
     expired = [
         keys.build_key(keys.VERSIONS, retained.version)
-        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)
-        if retained.version <= last_expired
-        and retained.version not in required_versions
-        and not retained.is_pinned
+        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)[:-retained_count]
+        if retained.version not in required_versions and not retained.is_pinned
     ][:_MAX_DELETES]
     if expired:
         await term.commit(Transaction(get_revisions(snapshot, *guards, *expired), deletes=expired))
@@ -57,25 +59,36 @@ async def release_objects(term: Term) -> None:
         keys.ARCHIVE,
         keys.build_range(keys.VERSIONS),
         keys.build_range(keys.ADMISSIONS),
+        keys.build_range(keys.HOLDS),
         keys.build_range(OBJECT_PREFIX, keys_only=True),
     )
     if (published := find_record(snapshot, keys.PUBLISHED, Published)) is None:
         return
+    references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
+    reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
+    held_revision, expired_holds = evaluate_holds(snapshot, time.time())
+    unreachable = [
+        entry.key
+        for entry in snapshot.list(OBJECT_PREFIX)
+        if entry.key not in reachable and entry.revision > held_revision
+    ]
+    if deletes := expired_holds + unreachable[:_MAX_DELETES]:
+        await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
+
+
+def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[ObjectReference]:
+    """`checkpoint` is that of the snapshot's published version."""
+    published = get_record(snapshot, keys.PUBLISHED, Published)
     references = [
         published.model.reference,
         published.checkpoint,
         published.direction,
-        *(await term.load_checkpoint(published)).history.values(),
+        *checkpoint.history.values(),
         *(segment.reference for segment in get_archive(snapshot).segments),
         *(one.model.reference for one in list_records(snapshot, keys.VERSIONS, RetainedVersion)),
         *(update.reference for update in list_records(snapshot, keys.ADMISSIONS, Update)),
     ]
-    reachable = {OBJECT_PREFIX + reference.object_id for reference in references if reference}
-    unreachable = [
-        entry.key for entry in snapshot.list(OBJECT_PREFIX) if entry.key not in reachable
-    ]
-    if unreachable:
-        await term.commit(Transaction(deletes=unreachable[:_MAX_DELETES]))
+    return list(dict.fromkeys(filter(None, references)))
 
 
 @dataclass

@@ -20,8 +20,10 @@ from layerfair.rounds.audit import (
 )
 from layerfair.rounds.records import (
     Member,
+    Published,
     RetainedVersion,
     StoredEvaluation,
+    get_record,
     get_settings,
     list_records,
 )
@@ -103,7 +105,10 @@ async def patch_settings(request: web.Request) -> web.StreamResponse:
 @routes.get("/v1/admin/members")
 async def list_members(request: web.Request) -> web.Response:
     snapshot = await request.app[NODE].metadata.read(
-        keys.AUDIT_COUNT, keys.build_range(keys.MEMBERS), keys.build_range(keys.LATEST_EVALUATIONS)
+        keys.PUBLISHED,
+        keys.AUDIT_COUNT,
+        keys.build_range(keys.MEMBERS),
+        keys.build_range(keys.LATEST_EVALUATIONS),
     )
     latest = {
         one.member_id: {"last_known_version": one.version, "last_known_accuracy": one.accuracy}
@@ -114,6 +119,7 @@ async def list_members(request: web.Request) -> web.Response:
     return web.json_response(
         {
             "members": [vars(one) | latest.get(one.member_id, unknown) for one in members],
+            "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
             "audit_entry_count": get_entry_count(snapshot),
         }
     )

@@ -1,0 +1,115 @@
+"""`layerfair backup`."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfair.cli.output import format_size, format_time
+from layerfair.cli.session_options import KitDirectory, Timeout, connect
+
+if TYPE_CHECKING:
+    from layerfair.rounds.backup_format import Manifest
+
+app = typer.Typer(no_args_is_help=True, help="Create, verify and restore backups.")
+
+_BACKUP_TIMEOUT_SECONDS = 120.0
+BackupDirectory = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY", file_okay=False)]
+
+
+@contextmanager
+def _show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
+    from rich.console import Console
+    from rich.progress import Progress
+
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+        task = progress.add_task(description, total=None)
+        yield lambda completed, total: progress.update(task, completed=completed, total=total)
+
+
+def _describe_backup(manifest: "Manifest") -> str:
+    size = format_size(sum(reference.size for reference in manifest.objects))
+    return (
+        f"version {manifest.published_version} at {format_time(manifest.created_at)}, "
+        f"with {len(manifest.objects)} object(s) of {size}"
+    )
+
+
+@app.command("create")
+def create_backup(
+    directory: BackupDirectory, kit: KitDirectory = None, timeout: Timeout = _BACKUP_TIMEOUT_SECONDS
+) -> None:
+    """Back up a running deployment. If it is interrupted, the same command resumes."""
+    from layerfair.administration import backup
+
+    with connect(kit, timeout) as session, _show_progress("Copying") as on_progress:
+        manifest = backup.create_backup(session, directory, on_progress)
+    typer.echo(
+        f"Backed up {_describe_backup(manifest)}.\n"
+        f"{directory} holds members' individual updates: keep it secret. "
+        "A restore also needs the directory that `layerfair init` wrote."
+    )
+
+
+@app.command("verify")
+def verify_backup(directory: BackupDirectory) -> None:
+    """Check every file of a backup against its checksum."""
+    from layerfair.administration import backup
+
+    with _show_progress("Verifying") as on_progress:
+        manifest = backup.verify_backup(directory, on_progress).manifest
+    typer.echo(f"The backup is intact: {_describe_backup(manifest)}.")
+
+
+@app.command("restore")
+def restore_backup(
+    backup_directory: BackupDirectory,
+    directory: Annotated[Path, typer.Option(help="The output directory, for the new deployment.")],
+    source_directory: Annotated[
+        Path, typer.Option("--from", help="The directory that `layerfair init` wrote.")
+    ] = Path("deployment"),
+    servers: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--server",
+            "--servers",
+            metavar="HOST[:PORT]",
+            help="As for init, and of any count.",
+            show_default="the same servers",
+        ),
+    ] = None,
+    last_version: Annotated[
+        int | None,
+        typer.Option(
+            max=10**11,
+            help="The highest version that members may hold. Numbering continues above it.",
+            show_default="estimated from the backup's age",
+        ),
+    ] = None,
+) -> None:
+    """Provision a new deployment that starts from a backup. Members' credentials stay valid."""
+    from layerfair.administration import backup, restore
+    from layerfair.cluster.provisioning import Deployment, parse_addresses
+
+    addresses = parse_addresses([host for item in servers or () for host in item.split(",")])
+    plan = restore.RestorePlan(Deployment(source_directory), addresses, last_version)
+    with _show_progress("Verifying") as on_progress:
+        verified = backup.verify_backup(backup_directory, on_progress)
+    result = restore.provision_restore(directory, verified, plan)
+    typer.echo(
+        f"The backup of {_describe_backup(verified.manifest)}, continues as version "
+        f"{result.first_version}.\nStop every old server for good. Then copy each directory to its "
+        "host and run `layerfair server DIRECTORY` there. The first one loads the backup."
+    )
+    for config in result.deployment.load_server_configs():
+        typer.echo(f"  {config.directory}  ->  {config.address.url}")
+    if result.has_later_members:
+        typer.echo("Members that were added, rotated or revoked after the backup stay so.")
+    if result.has_new_addresses:
+        typer.echo(
+            "Every address is new, so each member needs its updated kit.json from\n"
+            f"  {result.deployment.members_directory}"
+        )
