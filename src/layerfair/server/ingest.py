@@ -42,7 +42,8 @@ async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
     update_file = UpdateFile(node.schema, header, spool.descriptor)
     if header.file_size != spool.total_size:
         raise SafetensorsError(
-            f"the safetensors header describes {header.file_size} bytes, received {spool.total_size}"
+            f"the safetensors header describes {header.file_size} bytes, "
+            f"received {spool.total_size}"
         )
     return update_file
 

@@ -26,7 +26,8 @@ async def get_readiness(request: web.Request) -> web.Response:
     node = request.app[NODE]
     if not node.table.get_health(node.config.server_index).is_ready:
         raise UnavailableError("this server cannot reach a majority, or is catching up")
-    return web.Response(text="ok\n")
+    urls = " ".join(node.config.servers[index].url for index in node.table.list_up())
+    return web.Response(text="ok\n", headers={"Layerfair-Reachable-Servers": urls})
 
 
 def _describe_server(node: Node, server_index: int, is_administrator: bool) -> dict[str, Any]:

@@ -17,6 +17,18 @@ INTENT_PREFIX = "intent/"
 OBJECT_PREFIX = "object/"
 
 
+async def commit_with_retry(store: MetadataStore, transaction: Transaction) -> int | None:
+    """Outlast a change of etcd's leader, which would otherwise cost a whole upload.
+
+    The transaction must invalidate its own comparisons, so that it is applied at most once.
+    """
+    try:
+        return await store.commit(transaction)
+    except UnavailableError:
+        await store.read(INTENT_PREFIX)  # Returns once there is a leader, or raises.
+        return await store.commit(transaction)
+
+
 @dataclass
 class Intent:
     references: tuple[ObjectReference, ...]
@@ -28,9 +40,13 @@ class Intent:
         return [INTENT_PREFIX + reference.object_id for reference in self.references]
 
     async def commit(self, store: MetadataStore, transaction: Transaction) -> bool:
-        """Commit `transaction` and the object records atomically, unless a comparison fails."""
+        """Commit `transaction` and the object records atomically.
+
+        False means that a comparison failed, possibly because a first attempt was applied.
+        """
         records = {OBJECT_PREFIX + r.object_id: str(r.size).encode() for r in self.references}
-        revision = await store.commit(
+        revision = await commit_with_retry(
+            store,
             replace(
                 transaction,
                 expected_revisions={
@@ -39,7 +55,7 @@ class Intent:
                 },
                 puts={**transaction.puts, **records},
                 deletes=[*transaction.deletes, *self.keys],
-            )
+            ),
         )
         self.is_consumed = revision is not None
         return self.is_consumed
@@ -55,7 +71,13 @@ async def declare_intent(
     the object records exist, or its comparison fails.
     """
     intent = Intent(references, revision=0)
-    intent.revision = await store.commit(Transaction({}, dict.fromkeys(intent.keys, b""))) or 0
+    declaration = Transaction(dict.fromkeys(intent.keys, 0), dict.fromkeys(intent.keys, b""))
+    if revision := await commit_with_retry(store, declaration):
+        intent.revision = revision
+    elif entry := (await store.read(intent.keys[0])).get(intent.keys[0]):
+        intent.revision = entry.revision
+    else:
+        raise UnavailableError(f"{intent.keys[0]} was aborted")
     try:
         yield intent
     finally:
