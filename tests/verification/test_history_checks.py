@@ -1,0 +1,266 @@
+"""Each check fails on a real history into which one anomaly is written."""
+
+import copy
+import shutil
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from faults.testbed import create_weights
+from support.cluster import start_cluster
+
+from layerfair.tensors.model_file import write_model
+from layerfair.verification import Event, Fault, Workload, check_history, load_history
+from layerfair.verification.gaps import measure_gaps
+
+ROUND_COUNT = 12
+OTHER_DIGEST = "0" * 64
+
+
+@pytest.fixture(scope="module")
+def recorded_history(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("verification")
+    settings = {"round_seconds": 0.3, "evaluation_timeout": 0.2, "min_updates": 3}
+    with (
+        start_cluster(directory, create_weights(2000), member_count=8, **settings) as cluster,
+        Workload(cluster.member_kits.values(), directory / "history", interval=0.1) as workload,
+    ):
+        workload.wait_for_rounds(ROUND_COUNT)
+    return load_history(directory / "history")
+
+
+class Editor:
+    """Edits a copy of a history. Round 5 and its first listed update are the usual subjects."""
+
+    def __init__(self, history):
+        self.history = replace(history, events=copy.deepcopy(history.events), faults=[])
+        self.time = max(event.end for event in history.events)
+        self.reports = history.final_reports
+        self.entry = self.reports[5]["updates"][0]
+        self.upload = next(event for event in self.list_update_events() if event.kind == "update")
+        self.receipt = self.list_update_events()[-1]
+
+    def list_update_events(self):
+        key = (self.entry["member_id"], self.entry["update_id"])
+        events = [
+            e for e in self.history.events if (e.member_id, e.request.get("update_id")) == key
+        ]
+        return [event for event in events if event.status == 200]
+
+    def find_event(self, kind, status=200, **response):
+        return next(
+            event
+            for event in self.history.events
+            if (event.kind, event.status) == (kind, status)
+            and event.server_url
+            and response.items() <= event.response.items()
+        )
+
+    def append_event(self, event, status=None, code="", request=(), **response):
+        """Repeat `event` after everything else, with the given changes."""
+        self.time += 1
+        status = status or event.status
+        if status >= 400:
+            response = {"content_type": "application/problem+json", "retry_after": None} | response
+        self.history.events.append(
+            replace(
+                event,
+                start=self.time,
+                end=self.time + 0.5,
+                status=status,
+                code=code,
+                request=event.request | dict(request),
+                response=(event.response if status == event.status else {}) | response,
+            )
+        )
+
+    def edit_reports(self, edit, round_number=5):
+        for event in self.history.events:
+            is_report = (event.kind, event.status) == ("report", 200)
+            if is_report and event.response["round_number"] == round_number:
+                edit(event.response)
+
+    def edit_receipts(self, **values):
+        for event in self.list_update_events():
+            event.response.update(values)
+
+    def remove_events(self, is_removed):
+        self.history.events[:] = [event for event in self.history.events if not is_removed(event)]
+
+    def append_new_update(self, round_number=1000, **request):
+        request = {"update_id": "new", "base_version": max(self.reports)} | request
+        self.append_event(self.upload, request=request, update_id="new", round_number=round_number)
+
+    def append_report(self, status=None, code="", request=(), **response):
+        event = self.find_event("report", round_number=5, revision=self.reports[5]["revision"])
+        request = {"round_number": 5, "revision": None} | dict(request)
+        self.append_event(event, status, code, request, **response)
+
+    def append_evaluation(self, status, code="", **request):
+        self.append_event(self.find_event("evaluation", 204), status, code, request)
+
+    def list_checks(self):
+        return {violation.check for violation in check_history(self.history).violations}
+
+
+def commit_unreceived_version(editor):
+    editor.edit_reports(lambda report: report.update(digest=OTHER_DIGEST))
+    editor.remove_events(lambda event: event.kind in ("resume", "status"))
+    editor.remove_events(lambda event: event.kind == "model" and event.response.get("version") == 5)
+
+
+def reject_sole_update(editor):
+    editor.remove_events(
+        lambda event: (
+            event.member_id == editor.entry["member_id"]
+            and event.request.get("update_id") not in (None, editor.entry["update_id"])
+        )
+    )
+    editor.edit_receipts(state="rejected", reason="its fragments were lost")
+
+
+def resume_superseded_download(editor):
+    event = editor.find_event("model", version=2)
+    editor.append_event(editor.find_event("model", version=max(editor.reports)))
+    member_id = editor.history.events[-1].member_id
+    request = {"digest": event.response["digest"]}
+    resumed = replace(event, kind="resume", status=206, member_id=member_id, request=request)
+    editor.append_event(resumed)
+
+
+def answer_from_minority(editor):
+    event = editor.find_event("model", version=3)
+    interval = (event.start - 1e-6, event.end + 1e-6)
+    editor.history.faults.append(Fault("partition", *interval, (), (event.server_url,), interval))
+
+
+def report_second_evaluation(editor):
+    member_id = next(k for k, v in editor.reports[5]["members"].items() if v["accuracy"])
+    values = {"loss": 0.1, "accuracy": 0.25, "sample_count": 7}
+    for _ in range(2):  # The first of these stands even if no earlier one was acknowledged.
+        values = values | {"sample_count": values["sample_count"] + 1}
+        request = {"version": 5, "evaluation": values | {"digest": editor.reports[5]["digest"]}}
+        event = replace(editor.find_event("evaluation", 204), member_id=member_id)
+        editor.append_event(event, request=request)
+    editor.edit_reports(lambda report: report["members"][member_id].update(values))
+
+
+def lose_evaluation(editor):
+    def remove_accuracies(report):
+        for entry in report["members"].values():
+            entry["accuracy"] = None
+
+    editor.edit_reports(remove_accuracies)
+
+
+ANOMALIES = [
+    ("P1.lost", lambda e: e.append_event(e.receipt, 404, "update_not_found")),
+    ("P1.lost", lambda e: e.edit_reports(lambda r: r["updates"].pop(0))),
+    ("P1.lost", lambda e: e.append_new_update()),
+    ("P1.applied_twice", lambda e: e.edit_reports(lambda r: r["updates"].append(e.entry), 6)),
+    ("P1.once_per_round", lambda e: e.edit_reports(lambda r: r["updates"].append(e.entry))),
+    ("P1.receipt_mismatch", lambda e: e.edit_receipts(round_number=6)),
+    ("P1.receipt_mismatch", lambda e: e.edit_receipts(state="pending")),
+    ("P1.receipt_changed", lambda e: e.append_event(e.receipt, state="pending")),
+    ("P1.receipt_changed", lambda e: e.append_event(e.receipt, state="rejected")),
+    ("P1.rejection", reject_sole_update),
+    ("P1.phantom", lambda e: e.edit_reports(lambda r: r["updates"][0].update(update_id="x"))),
+    ("P1.phantom", lambda e: e.append_event(e.receipt, request={"update_id": "x"})),
+    ("P1.inputs", lambda e: e.edit_reports(lambda r: r["updates"][0].update(loss=9.0))),
+    ("P1.deduplication", lambda e: e.append_event(e.upload, 409, "stale_update")),
+    ("P1.conflict", lambda e: e.append_event(e.upload, request={"seed": -1})),
+    ("P1.invalid_admitted", lambda e: e.append_new_update(is_valid=False)),
+    ("P1.closed_round", lambda e: e.append_new_update(round_number=3)),
+    ("P1.staleness", lambda e: e.append_new_update(base_version=1)),
+    (
+        "P1.staleness",
+        lambda e: e.append_event(
+            e.upload, 409, "stale_update", {"update_id": "x", "base_version": max(e.reports)}
+        ),
+    ),
+    ("P2.stale_read", lambda e: e.append_event(e.find_event("model", version=3))),
+    (
+        "P2.stale_read",
+        lambda e: e.append_event(e.find_event("model"), 204, "", {"after_version": 3}),
+    ),
+    ("P2.after_version", lambda e: e.find_event("model").request.update(after_version=99)),
+    ("P2.content", lambda e: e.find_event("model").response.update(sha256=OTHER_DIGEST)),
+    ("P2.resume", resume_superseded_download),
+    ("P3.report_lost", lambda e: e.append_report(404, "report_not_found")),
+    ("P3.report_stale", lambda e: e.append_report(request={"round_number": None})),
+    ("P3.report_stale", lambda e: e.append_report(revision=0)),
+    ("P3.report_changed", lambda e: e.append_report(coverage=0.01)),
+    ("P3.report_changed", lambda e: e.append_report(revision=99, evaluations={})),
+    ("P4.fork", lambda e: e.edit_reports(lambda r: r.update(digest=OTHER_DIGEST))),
+    ("P4.minority_answered", answer_from_minority),
+    ("P5.wrong_report", lambda e: e.append_report(request={"round_number": 4})),
+    ("P5.members", lambda e: e.edit_reports(lambda r: r["members"].popitem())),
+    ("P5.score", lambda e: e.edit_reports(lambda r: r.update(fairness_score=0.5))),
+    ("P5.accuracy", lambda e: e.edit_reports(lambda r: r.update(members=e.reports[4]["members"]))),
+    ("P5.accuracy", report_second_evaluation),
+    ("P5.evaluation_lost", lose_evaluation),
+    ("P5.wrong_digest", lambda e: e.append_evaluation(204, evaluation={"digest": OTHER_DIGEST})),
+    (
+        "P5.window",
+        lambda e: e.append_evaluation(
+            410,
+            "evaluation_window_closed",
+            version=max(e.reports),
+            evaluation={"digest": e.reports[max(e.reports)]["digest"]},
+        ),
+    ),
+    ("P5.unevaluated", commit_unreceived_version),
+    ("fairness.layer", lambda e: e.edit_reports(lambda r: r["layers"][0].update(min_cosine=-0.1))),
+    ("replay.weights", lambda e: e.edit_reports(lambda r: r["updates"].pop())),
+    (
+        "replay.rejections",
+        lambda e: e.edit_reports(lambda r: r["rejected_updates"].append(r["updates"].pop())),
+    ),
+    ("api.unexpected_error", lambda e: e.append_event(e.receipt, 401, "unauthenticated")),
+    ("api.error_format", lambda e: e.append_event(e.find_event("model"), 503, "unavailable")),
+    ("run.incomplete", lambda e: e.remove_events(lambda event: event.kind == "audit")),
+]
+
+
+def test_recorded_history_has_no_violation(recorded_history):
+    result = check_history(recorded_history)
+    assert result.violations == []
+    assert result.replayed_round_count == len(recorded_history.final_reports) >= ROUND_COUNT
+    assert result.receipt_counts["committed"] >= 3 * ROUND_COUNT
+    assert Editor(recorded_history).list_checks() == set()
+
+
+@pytest.mark.parametrize(("check", "write_anomaly"), ANOMALIES, ids=[c for c, _ in ANOMALIES])
+def test_anomaly_is_detected(recorded_history, check, write_anomaly):
+    editor = Editor(recorded_history)
+    write_anomaly(editor)
+    assert check in editor.list_checks()
+
+
+@pytest.mark.parametrize("step_factor", [2, 1.01, 0.99, np.nan])
+def test_wrong_step_is_detected(recorded_history, tmp_path, step_factor):
+    """A round that is applied twice doubles the step, though every receipt and report is right."""
+    directory = shutil.copytree(recorded_history.directory, tmp_path / "history")
+    history = replace(recorded_history, directory=directory)
+    base, weights = (history.load_weights(history.final_reports[n]["digest"]) for n in (4, 5))
+    name = "hidden.weight"
+    weights[name] = base[name] + np.float32(step_factor) * (weights[name] - base[name])
+    write_model(weights, directory / "models" / f"{history.final_reports[5]['digest']}.safetensors")
+    [violation] = check_history(history).violations
+    assert violation.check == "replay.weights"
+    assert violation.detail.startswith(f"round 5 changes {name}")
+
+
+def test_gaps_count_only_first_acknowledgements(recorded_history):
+    def create_upload(update_id, server_url, end):
+        return Event("update", "member", server_url, end - 0.1, end, {"update_id": update_id}, 200)
+
+    uploads = [("a", "x", 1), ("b", "y", 4), ("a", "x", 6), ("c", "y", 9), ("d", "x", 11)]
+    history = replace(
+        recorded_history,
+        header={"server_urls": ["x", "y", "z"]},
+        events=[create_upload(*upload) for upload in uploads],
+        faults=[Fault("kill", start=2, end=10, failed_urls=("z",))],
+    )
+    longest_gap, [gap] = measure_gaps(history)
+    assert (longest_gap, gap.seconds, gap.survivor_seconds) == (5, 5, 9)
