@@ -5,6 +5,15 @@ from support.raw_api import assert_no_unexpected_errors, connect_members
 from layerfair.config import Limits
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "large: needs gigabytes, and runs only with -m large")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("large") and "large" not in item.config.option.markexpr:
+        pytest.skip("runs only with -m large")
+
+
 @pytest.fixture(scope="session")
 def idle_cluster(tmp_path_factory):
     """One server that stays in round 1. Tests that share it use distinct update IDs."""

@@ -1,0 +1,116 @@
+"""A server loses power at every step of each operation, while members keep working."""
+
+import asyncio
+import os
+from contextlib import contextmanager
+
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.injection import Injector, check_directory, wait_until_healthy
+from support.raw_api import assert_no_unexpected_errors
+
+from layerfair.cluster import open_metadata_store
+from layerfair.metadata import Range
+from layerfair.verification import Workload
+
+
+def list_points(*steps):
+    return [f"{moment}_{step}" for step in steps for moment in ("before", "after")]
+
+
+POINTS_BY_OPERATION = {
+    "admit": list_points("declare_update", "store_update", "sync_update", "admit"),
+    "close_and_commit": list_points("close", "evaluate", "commit"),
+    "compute": [
+        f"after_compute_{stage}" for stage in ("gram", "reduce", "solve", "combine", "assemble")
+    ],
+    "publish": [
+        "after_declare_model",
+        "before_sync_model",
+        "after_store_model",
+        "after_store_direction",
+        "after_store_checkpoint",
+        *list_points("publish"),
+    ],
+    "archive": [
+        "after_close_window",
+        "after_declare_archive",
+        "after_store_archive",
+        *list_points("archive", "index"),
+    ],
+    "collect": [*list_points("expire_versions", "release_objects"), "during_delete_objects"],
+}
+REPAIR_POINTS = [*list_points("sync_repair", "delete_extra_shard"), "after_store_repair"]
+# Only delays the collection of a crashed writer's shards, which the tests wait for.
+CONSTANTS = {"rounds.retention._INTENT_TIMEOUT_SECONDS": 3}
+
+
+async def read_catalog(config):
+    store = open_metadata_store(config)
+    try:
+        snapshot = await store.read(Range("object/", True), Range("intent/", True))
+    finally:
+        await store.close()
+    return [entry.key.partition("/")[2] for entry in snapshot.list("")]
+
+
+def has_exactly_home_shards(cluster):
+    object_ids = asyncio.run(read_catalog(cluster.servers[0].config))
+    return all(
+        {name for *_, names in os.walk(server.data_directory / "shards-v1") for name in names}
+        == {f"{object_id}.{index}" for object_id in object_ids}
+        for index, server in enumerate(cluster.servers)
+    )
+
+
+@contextmanager
+def run_checked_workload(directory, monkeypatch, server_count):
+    injector = Injector(directory, monkeypatch, constants=CONSTANTS)
+    settings = {"round_seconds": 0.2, "evaluation_timeout": 0.2, "retained_versions": 4}
+    with start_cluster(directory, None, server_count, member_count=8, **settings) as cluster:
+        with Workload(cluster.member_kits.values(), directory / "history", seed=1) as workload:
+            workload.wait_for_rounds(2)
+            yield cluster, injector, workload
+            workload.wait_for_rounds(2)
+        result = check_directory(directory / "history")
+        assert result.violations == []
+        assert result.replayed_round_count >= workload.latest_version
+        wait_until(lambda: has_exactly_home_shards(cluster), interval=0.5)
+        assert_no_unexpected_errors(cluster)
+
+
+def recover_from_crash(cluster, injector, workload, point):
+    server = injector.wait_for_fault(cluster, point, "crash")
+    injector.discard_unsynced_data(server)
+    if len(cluster.servers) > 1:
+        workload.wait_for_rounds(2)
+    server.start()
+    wait_until_healthy(cluster)
+
+
+@pytest.mark.parametrize("server_count", [3, 1])
+@pytest.mark.parametrize("operation", POINTS_BY_OPERATION)
+def test_crash_at_every_step(tmp_path, monkeypatch, operation, server_count):
+    with run_checked_workload(tmp_path, monkeypatch, server_count) as (cluster, injector, workload):
+        for point in POINTS_BY_OPERATION[operation]:
+            injector.arm(point, "crash")
+            recover_from_crash(cluster, injector, workload, point)
+
+
+def test_crash_at_every_step_of_repair(tmp_path, monkeypatch):
+    with run_checked_workload(tmp_path, monkeypatch, 3) as (cluster, injector, workload):
+        for index, point in enumerate(REPAIR_POINTS):
+            absent = cluster.servers[index % 3]
+            absent.wipe() if point == "after_store_repair" else absent.kill()
+            workload.wait_for_rounds(2)
+            absent.start()
+            injector.arm(point, "crash")
+            recover_from_crash(cluster, injector, workload, point)
+
+
+def test_crash_while_aborting_the_intents_of_an_earlier_crash(tmp_path, monkeypatch):
+    with run_checked_workload(tmp_path, monkeypatch, 3) as (cluster, injector, workload):
+        for point in list_points("abort_intents"):
+            for armed_point in ("before_admit", point):
+                injector.arm(armed_point, "crash")
+                recover_from_crash(cluster, injector, workload, armed_point)

@@ -1,0 +1,93 @@
+"""The checker reports each planted bug, and nothing in the same scenario without the bug."""
+
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.injection import Injector, check_directory
+
+from layerfair.verification import Workload
+
+AUDIT_TIMEOUT_SECONDS = 30
+
+
+def lose_power_everywhere(cluster, injector, workload):
+    for server in cluster.servers:
+        server.pause()
+    for server in cluster.servers:
+        injector.discard_unsynced_data(server)
+    cluster.start()
+
+
+def fail_publications(point):
+    def inject_faults(cluster, injector, workload):
+        for _ in range(5):
+            injector.arm(point, "fail")
+            injector.wait_for_fault(cluster, point, "fail")
+            workload.wait_for_rounds(2)
+
+    return inject_faults
+
+
+def pause_coordinator_before_publication(cluster, injector, workload):
+    injector.arm("before_publish", "pause")
+    injector.wait_for_fault(cluster, "before_publish", "pause")
+    workload.wait_for_rounds(4)
+    injector.resume()
+    injector.wait_for_delivery()
+    expected_count = workload.acknowledgement_count + 1
+    wait_until(lambda: workload.acknowledgement_count >= expected_count)
+
+
+def isolate_one_server(cluster, injector, workload):
+    injector.set_isolated(cluster.servers[0], True)
+    workload.wait_for_rounds(6)
+    injector.set_isolated(cluster.servers[0], False)
+
+
+def run_without_faults(cluster, injector, workload):
+    workload.wait_for_rounds(3)
+
+
+def destroy_a_server_after_degraded_writes(cluster, injector, workload):
+    absent, destroyed, _ = cluster.servers
+    absent.kill()
+    workload.wait_for_rounds(3)
+    destroyed.wipe()
+    absent.start()
+    absent.wait_until_ready()
+
+
+SCENARIOS = {
+    "acknowledgement_before_fsync": (lose_power_everywhere, "run.incomplete"),
+    "requeued_round": (fail_publications("after_publish"), "P1.applied_twice"),
+    "repeated_step": (fail_publications("before_publish"), "replay.weights"),
+    "unfenced_coordinator": (pause_coordinator_before_publication, "P4.fork"),
+    "stale_read": (isolate_one_server, "P2.stale_read"),
+    "report_of_another_version": (run_without_faults, "P5.accuracy"),
+    "insufficient_parity": (destroy_a_server_after_degraded_writes, "run.incomplete"),
+}
+
+
+@pytest.mark.parametrize("is_planted", [True, False], ids=["planted", "control"])
+@pytest.mark.parametrize("bug_name", SCENARIOS)
+def test_checker_reports_exactly_the_planted_runs(tmp_path, monkeypatch, bug_name, is_planted):
+    inject_faults, expected_check = SCENARIOS[bug_name]
+    injector = Injector(tmp_path, monkeypatch, bug_name if is_planted else "")
+    settings = {"round_seconds": 0.2, "evaluation_timeout": 0.2}
+    with (
+        start_cluster(tmp_path, server_count=3, member_count=10, **settings) as cluster,
+        Workload(
+            cluster.member_kits.values(),
+            tmp_path / "history",
+            seed=1,
+            audit_timeout=AUDIT_TIMEOUT_SECONDS,
+        ) as workload,
+    ):
+        workload.wait_for_rounds(3)
+        inject_faults(cluster, injector, workload)
+    result = check_directory(tmp_path / "history")
+    print(bug_name, sorted({violation.check for violation in result.violations}))
+    if is_planted:
+        assert expected_check in {violation.check for violation in result.violations}
+    else:
+        assert result.violations == []
+        assert result.replayed_round_count >= workload.latest_version

@@ -1,0 +1,148 @@
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.cluster import restart_server, start_cluster, wait_until
+from support.injection import Injector, wait_until_healthy
+from support.raw_api import RawApi, connect_members, encode_delta, read_response
+
+from layerfair.cluster import open_metadata_store
+from layerfair.metadata import Range
+from layerfair.rounds import keys
+from layerfair.rounds.archiving import EVALUATION_WINDOW_ROUNDS
+from layerfair.rounds.records import get_archive
+
+FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}
+FIRST_ARCHIVING_ROUND = EVALUATION_WINDOW_ROUNDS + 8
+
+
+def read_metadata(cluster):
+    async def read_all_keys():
+        store = open_metadata_store(cluster.servers[0].config)
+        try:
+            return await store.read(Range("", is_prefix=True))
+        finally:
+            await store.close()
+
+    return asyncio.run(read_all_keys())
+
+
+def run_rounds(member, last_version):
+    while (model := member.complete_round()).version < last_version:
+        pass
+    member.wait_for_report(last_version)
+    return model
+
+
+def wait_for_watermark(cluster, watermark):
+    wait_until(lambda: get_archive(read_metadata(cluster)).watermark >= watermark)
+
+
+def read_answers(member):
+    paths = [
+        *(f"/v1/updates/{update_id}" for update_id in ("superseded", "kept")),
+        *(f"/v1/reports/1{query}" for query in ("", "?revision=1", "?revision=2", "?format=csv")),
+        "/v1/report-summaries?first_round=1&limit=30",
+    ]
+    responses = {path: member.request("GET", path) for path in paths}
+    assert {response.status for response in responses.values()} == {200}
+    return {path: response.body for path, response in responses.items()}
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_archived_rounds_answer_as_before(tmp_path, server_count):
+    with start_cluster(tmp_path, server_count=server_count, **FAST_ROUNDS) as cluster:
+        member, trainer, late = connect_members(cluster)
+        administrator, initial = RawApi(cluster.admin_kit), member.fetch_model()
+        administrator.request("PATCH", "/v1/admin/settings", b'{"paused": true}')
+        for update_id in ("superseded", "kept"):
+            assert member.put_update(update_id, initial).json["round_number"] == 1
+        administrator.request("PATCH", "/v1/admin/settings", b'{"paused": false}')
+        first = member.fetch_model(after_version=0)
+        member.put_evaluation(first)
+        member.wait_for_report(1)
+        run_rounds(trainer, 1 + EVALUATION_WINDOW_ROUNDS)
+        assert late.put_evaluation(first, accuracy=0.25).status == 204
+        expected = read_answers(member)
+
+        def check_answers():
+            for server_index in range(server_count):
+                reader = RawApi(member.kit.directory, server_index)
+                wait_until(lambda r=reader: r.request("GET", "/v1/updates/kept").status == 200)
+                assert read_answers(reader) == expected
+                for update_id, state in (("kept", "committed"), ("superseded", "rejected")):
+                    receipt = reader.put_update(update_id, initial).json
+                    assert (receipt["state"], receipt["round_number"]) == (state, 1)
+                conflict = reader.put_update("kept", initial, initial.create_delta(1))
+                assert conflict.problem == (409, "update_id_conflict")
+
+        run_rounds(trainer, FIRST_ARCHIVING_ROUND + 8)
+        wait_for_watermark(cluster, 16)
+        assert read_metadata(cluster).get(keys.build_key(keys.ROUNDS, 1)) is None
+        check_answers()
+        assert late.get_receipt("kept") is None
+        assert late.put_update("kept", initial).problem == (409, "stale_update")
+        assert late.put_evaluation(initial).problem == (410, "evaluation_window_closed")
+        assert trainer.put_evaluation(first).problem == (410, "evaluation_window_closed")
+        summaries = member.get_json("/v1/report-summaries")["summaries"]
+        assert [summary["round_number"] for summary in summaries] == list(range(1, 49))
+
+        server = cluster.servers[0]
+        server.wipe() if server_count > 1 else server.kill()
+        (server.data_directory / "archive-index-v1.sqlite").write_bytes(b"corrupt" * 1000)
+        for path in server.data_directory.glob("archive-index-v1.sqlite-*"):
+            path.unlink()
+        restart_server(server)
+        wait_until_healthy(cluster)
+        check_answers()
+
+
+def test_retries_that_were_paused_until_after_archiving_are_not_applied(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, **FAST_ROUNDS) as cluster, ThreadPoolExecutor(1) as executor:
+        member, trainer, _ = connect_members(cluster)
+        model = member.fetch_model()
+        content, upload_id = encode_delta(model.create_delta()), "a" * 16
+        # One attempt waits for its last byte, and another just before its transaction.
+        headers = {"Layerfair-Upload-Id": upload_id}
+        with member.start_update(
+            "retried", model, content, len(content) - 1, headers
+        ) as unfinished:
+            wait_until(lambda: member.get_json(f"/v1/uploads/{upload_id}")["offset"])
+            injector.arm("before_admit", "delay")
+            delayed = executor.submit(member.put_update, "retried", model)
+            injector.wait_for_fault(cluster, "before_admit", "delay")
+            member.complete_round("retried", content)
+            run_rounds(trainer, FIRST_ARCHIVING_ROUND)
+            wait_for_watermark(cluster, 1)
+            injector.resume()
+            unfinished.sendall(content[-1:])
+            for response in (delayed.result(), read_response(unfinished)):
+                assert (response.json["state"], response.json["round_number"]) == ("committed", 1)
+        status = member.get_json("/v1/status")
+        assert (status["open_round"], status["update_count"]) == (FIRST_ARCHIVING_ROUND + 1, 0)
+
+
+def test_metadata_and_objects_stop_growing_and_a_pinned_version_stays(tmp_path):
+    with start_cluster(tmp_path, retained_versions=3, **FAST_ROUNDS) as cluster:
+        member, administrator = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+        pinned = member.complete_round()
+        assert administrator.request("PUT", "/v1/admin/versions/1/pin").status < 300
+        sealed_directory = cluster.servers[0].data_directory / "shards-v1" / "sealed"
+        expected_kinds = ["checkpoint", "direction", *["model"] * 4, "update"]
+
+        def has_only_retained_objects():
+            kinds = sorted(path.name.partition("-")[0] for path in sealed_directory.iterdir())
+            return [kind for kind in kinds if kind != "archive"] == expected_kinds
+
+        key_counts = []
+        for last_version in (FIRST_ARCHIVING_ROUND, FIRST_ARCHIVING_ROUND + 64):
+            run_rounds(member, last_version)
+            wait_for_watermark(cluster, last_version - EVALUATION_WINDOW_ROUNDS)
+            wait_until(has_only_retained_objects)
+            entries = read_metadata(cluster).list("")
+            key_counts.append(sum(not e.key.startswith(("intent", "object/")) for e in entries))
+        assert key_counts[0] == key_counts[1]
+        assert len(get_archive(read_metadata(cluster)).segments) <= 4
+        assert administrator.request("GET", "/v1/admin/versions/1/model").body == pinned.content
+        assert administrator.request("GET", "/v1/admin/versions/2/model").status == 404

@@ -1,0 +1,74 @@
+import json
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from layerfair.evaluation import Evaluation
+from layerfair.rounds.archive_format import ArchivedRound, decode_frames, encode_frame
+from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
+from layerfair.rounds.records import (
+    Commitment,
+    CommittedRound,
+    Publication,
+    RoundRecord,
+    StoredEvaluation,
+)
+from layerfair.rounds.reports import build_report
+
+
+def create_round(accuracies, committed_count, number=5):
+    evaluations = tuple(
+        StoredEvaluation(f"m{index}", number, 0.5, accuracy, 10 * index)
+        for index, accuracy in enumerate(accuracies)
+    )
+    last_known = {one.member_id: (4, 0.123) for one in evaluations[committed_count:]}
+    publication = Publication("digest", 2, (), {}, (), 1, (), None, None, {})
+    commitment = Commitment(3, committed_count, last_known | {"absent": None})
+    record = RoundRecord(number, 0, 1, "projected", {}, None, (), publication, commitment)
+    return CommittedRound(record, evaluations)
+
+
+@settings(derandomize=True, deadline=None, database=None)
+@given(st.lists(st.integers(0, 1000).map(lambda n: n / 1000), min_size=1, max_size=25), st.data())
+def test_each_revision_scores_exactly_its_evaluations(accuracies, data):
+    committed_count = data.draw(st.integers(1, len(accuracies)))
+    count = data.draw(st.integers(committed_count, len(accuracies)))
+    report = build_report(
+        create_round(accuracies, committed_count), {}, count - committed_count + 1
+    )
+    values = np.array(accuracies[:count])
+    listed = {key: member["accuracy"] for key, member in report["members"].items()}
+    assert listed == {"absent": None} | {
+        f"m{index}": accuracy if index < count else None
+        for index, accuracy in enumerate(accuracies)
+    }
+    jain_index = values.sum() ** 2 / (count * (values**2).sum()) if values.any() else 1
+    assert report["fairness_score"] == pytest.approx(jain_index)
+    assert report["mean_accuracy"] == pytest.approx(values.mean())
+    assert report["largest_members_accuracy"] == pytest.approx(values[-5:].mean())
+    assert report["coverage"] == count / (len(accuracies) + 1)
+    json.dumps(report, allow_nan=False)
+
+
+@pytest.mark.parametrize(
+    ("matrix", "expected"),
+    [
+        ([[90, 10], [3, 1]], (0.575, 0.25, 1 / 11)),
+        ([[99, 0], [1, 0]], (0.5, 0, None)),
+        ([[99, 1], [0, 0]], (0.99, None, 0)),
+        ([[0, 0], [0, 0]], (None, None, None)),
+        ([[2, 2, 0], [0, 4, 0], [0, 0, 0]], (0.75, 0.75, 5 / 6)),
+    ],
+)
+def test_confusion_matrix_gives_balanced_accuracy_recall_and_precision(matrix, expected):
+    stored = _reduce_evaluation(BoundEvaluation("a", 1, "", Evaluation(1, 0.5, 100, matrix)))
+    assert (stored.balanced_accuracy, stored.recall, stored.precision) == pytest.approx(expected)
+
+
+def test_concatenated_frames_decode_from_any_round():
+    rounds = [ArchivedRound(create_round([0.1, 1 / 3], 1, number), ()) for number in (1, 2, 3)]
+    segment = b"".join(map(encode_frame, rounds))
+    for after_round in range(4):
+        assert list(decode_frames(segment, after_round)) == rounds[after_round:]
