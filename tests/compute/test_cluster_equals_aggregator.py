@@ -120,3 +120,27 @@ def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_cou
             history_shares += [layer["history_share"] for layer in report["layers"]]
         assert max(history_shares) > 0.01
         assert sum(not server.is_running() for server in cluster.servers) == killed_count
+
+
+def test_gram_rows_computed_while_the_round_is_open_give_the_same_model(tmp_path):
+    """Enough rows to be precomputed, some of which are superseded afterwards."""
+    member_count, size = 150, 500_000
+    initial = {name: np.zeros(size, np.float32) for name in ("first.weight", "second.weight")}
+    with start_cluster(tmp_path, initial, 3, member_count, min_updates=member_count) as cluster:
+        clients, updates = [Client(kit) for kit in cluster.member_kits.values()], {}
+        model = clients[0].fetch_model()
+
+        def submit_update(index, seed):
+            generator = np.random.default_rng(seed)
+            delta = {name: generator.standard_normal(size, np.float32) / 100 for name in initial}
+            loss = 1 + index / member_count
+            clients[index].submit_update(model, delta, Evaluation(loss, 0.5, 100))
+            updates[index] = MemberUpdate(clients[index].member_id, delta, loss, 100)
+
+        for index in range(member_count - 1):
+            submit_update(index, seed=index)
+        wait_until(lambda: any("precomputed" in s.log_path.read_text() for s in cluster.servers))
+        for index in (0, 70, member_count - 1):
+            submit_update(index, seed=member_count + index)
+        actual = clients[0].fetch_model(after_version=0, timeout=120).weights
+    assert_weights_close(actual, FairAggregator(initial).aggregate(updates.values()).weights)

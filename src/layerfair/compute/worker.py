@@ -86,9 +86,12 @@ class WorkerPool:
         self._executor = self._create_executor()
 
     def _create_executor(self) -> ProcessPoolExecutor:
-        return ProcessPoolExecutor(
+        executor = ProcessPoolExecutor(
             self.worker_count, get_process_context(), _start_worker, self._arguments
         )
+        for _ in range(self.worker_count):
+            executor.submit(int)  # Starts a worker, which the first round would otherwise await.
+        return executor
 
     async def run(
         self,

@@ -29,7 +29,7 @@ _FAILURE_DETECTION_SECONDS = 0.3
 # A precomputation reads every row, so it waits for a batch of new ones or for a pause in arrivals.
 _PRECOMPUTE_BATCH_ROWS = 32
 _PRECOMPUTE_IDLE_SECONDS = 10.0
-_PRECOMPUTE_MIN_PRODUCTS = 1e11
+_PRECOMPUTE_MIN_PRODUCTS = 2e10
 
 
 @dataclass
@@ -159,10 +159,13 @@ class Coordinator:
         is_same_round = last.round_number == state.open_round.number
         new_count = state.update_count - (last.update_count if is_same_round else 0)
         is_idle = time.monotonic() - last.finished_at > _PRECOMPUTE_IDLE_SECONDS
+        # A pass that is still running at the close delays it.
+        remaining_seconds = state.settings.round_seconds - open_seconds
         is_close_imminent = (
             not state.settings.paused
-            and state.settings.round_seconds - open_seconds < last.duration
+            and remaining_seconds < last.duration
             and state.settings.min_updates - state.update_count < _PRECOMPUTE_BATCH_ROWS
+            and (remaining_seconds > 0 or not is_idle)
         )
         if is_close_imminent or new_count < (1 if is_idle else _PRECOMPUTE_BATCH_ROWS):
             return
@@ -176,6 +179,7 @@ class Coordinator:
         started_at, last = time.monotonic(), self._precomputation
         try:
             await precompute_open_round(self.term, self._create_job(), state)
+            logger.info("precomputed the Gram entries of %d update(s)", state.update_count)
         except UnavailableError as error:
             logger.warning("the Gram entries will be computed later: %s", error)
         last.finished_at = time.monotonic()
