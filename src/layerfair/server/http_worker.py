@@ -17,15 +17,27 @@ from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.peers import PeerTable
 from layerfair.processes import initialize_child_process
-from layerfair.server import admin, admin_backups, dashboard, downloads, reports, status, updates
+from layerfair.server import (
+    admin,
+    admin_backups,
+    dashboard,
+    downloads,
+    metrics,
+    openapi,
+    reports,
+    status,
+    updates,
+)
 from layerfair.server.access import LIMITER, RateLimiter, control_access
 from layerfair.server.listener import start_listener
 from layerfair.server.node import NODE, Node, open_node
 from layerfair.server.parsing import MAX_JSON_BYTES
 from layerfair.server.peer_routes import create_peer_application
 from layerfair.server.problems import report_problems
+from layerfair.server.request_counters import COUNTERS, RequestCounters, count_requests
 from layerfair.tensors import ModelSchema
 
+API_MODULES = (downloads, updates, reports, status, admin, admin_backups, metrics, openapi)
 _INGEST_SLOT_COUNT = 2
 _MIN_SLOT_BYTES = 4 << 20
 _MAX_SLOT_COUNT = 64
@@ -38,18 +50,20 @@ _PEER_READ_BUFFER_BYTES = 2 << 20
 
 def create_api_application(node: Node) -> web.Application:
     application = web.Application(
-        middlewares=[report_problems, control_access], client_max_size=MAX_JSON_BYTES
+        middlewares=[count_requests, report_problems, control_access],
+        client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
     batch_ratio = max(1, _MIN_SLOT_BYTES // (4 * node.schema.coordinate_count))
     application[NODE] = node
+    application[COUNTERS] = RequestCounters(node.scratch.root)
     application[LIMITER] = RateLimiter(node.config.limits)
     application[updates.INGEST_SLOTS] = PrioritySemaphore(
         min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
     )
     application[downloads.WATCHER] = downloads.VersionWatcher(node.metadata)
     application[reports.REPORTS] = reports.ReportCache()
-    for module in (downloads, updates, reports, status, admin, admin_backups, dashboard):
+    for module in (*API_MODULES, dashboard):
         application.add_routes(module.routes)
     return application
 

@@ -1,0 +1,66 @@
+# Every server reports the same rounds, so the rules on rounds aggregate over the servers.
+groups:
+  - name: layerfair-servers
+    rules:
+      # A server that cannot reach a majority cannot check the credential, so its scrape fails too.
+      - alert: LayerfairNoMajority
+        expr: 2 * sum(up{job="layerfair"}) <= count(up{job="layerfair"})
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No majority of servers answers, so rounds are delayed."}
+      - alert: LayerfairServerDown
+        expr: up{job="layerfair"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or cut off from the majority."}
+      - alert: LayerfairRepairIncomplete
+        expr: layerfair_missing_shards > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} still lacks {{ $value }} shards."}
+      - alert: LayerfairDiskFilling
+        expr: min_over_time(layerfair_free_disk_bytes[1h]) < 2 * layerfair_reserved_disk_bytes
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is close to refusing uploads."}
+      - alert: LayerfairUploadsRefused
+        expr: increase(layerfair_requests_total{code="insufficient_storage"}[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses uploads for lack of disk space."}
+      - alert: LayerfairInternalErrors
+        expr: increase(layerfair_requests_total{code="internal_error"}[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "See the log of {{ $labels.instance }}."}
+      - alert: LayerfairSlowAcknowledgements
+        expr: histogram_quantile(0.99, rate(layerfair_acknowledgement_seconds_bucket[30m])) > 10
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} takes over 10 s to acknowledge updates."}
+      - alert: LayerfairCertificateExpiring
+        expr: layerfair_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "Run `layerfair cluster renew-certificates`."}
+
+  - name: layerfair-rounds
+    rules:
+      - alert: LayerfairRoundsStalled
+        expr: >-
+          time() - max(layerfair_published_timestamp_seconds) > 3 * max(layerfair_round_seconds)
+          and max(layerfair_paused) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No version for three round lengths; `layerfair status` says why."}
+      - alert: LayerfairWorstMembersFalling
+        expr: >-
+          max(avg_over_time(layerfair_worst_decile_accuracy[1h]))
+          < max(avg_over_time(layerfair_worst_decile_accuracy[1h] offset 1d)) - 0.05
+        labels: {severity: warning}
+        annotations: {summary: "The worst 10% lost five points in a day; see `layerfair report`."}
+      - alert: LayerfairLowCoverage
+        expr: max(layerfair_coverage_ratio) < 0.2
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "Under 20% of members evaluate, so reports miss the absent ones."}
+      - alert: LayerfairWeightsRestored
+        expr: max(layerfair_round_restored) == 1
+        labels: {severity: info}
+        annotations: {summary: "A round restored earlier weights; `layerfair report` says why."}
