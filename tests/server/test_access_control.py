@@ -1,6 +1,7 @@
 """What a member's kit can reach on a cluster of three servers."""
 
 import http.client
+import json
 import re
 import socket
 import ssl
@@ -63,7 +64,7 @@ async def test_every_route_is_public_or_for_members_or_refuses_them(cluster):
         target = re.sub(r"{\w+}", "0", path)
         response = member.request(method, target, b"{}", {"Authorization": None})
         assert response.problem == (401, "unauthenticated"), path
-        if path not in MEMBER_ROUTES and not path.startswith(("/dashboard", "/v1/dashboard")):
+        if path not in MEMBER_ROUTES:
             assert member.request(method, target, b"{}").problem == (403, "forbidden"), path
             refused_paths.add(path)
     assert "/v1/admin/members" in refused_paths
@@ -140,6 +141,28 @@ def test_stored_hash_and_altered_credentials_are_refused(cluster):
     for value in ("", hash_credential(credential), credential[:-1], credential.upper()):
         response = member.request("GET", "/v1/model", b"", {"Authorization": f"Bearer {value}"})
         assert response.problem == (401, "unauthenticated")
+
+
+def test_revocation_also_stops_requests_that_are_in_progress(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01, http_worker_count=1) as cluster:
+        revoked, other, _ = connect_members(cluster)
+        model = revoked.fetch_model()
+        content = encode_delta(model.create_delta())
+        body = json.dumps(model.create_evaluation()).encode()
+        headers = {"Content-Length": len(body)}
+        with (
+            revoked.start_request("GET", "/v1/model?after_version=0&wait=60") as download,
+            revoked.start_request("PUT", "/v1/evaluations/0", body[:-1], headers) as evaluation,
+            revoked.start_update("u", model, content, len(content) - 1) as upload,
+        ):
+            revoked.get_json("/v1/status")  # The earlier requests are authenticated before this.
+            revocation = json.dumps({"member_id": revoked.member_id}).encode()
+            RawApi(cluster.admin_kit).request("POST", "/v1/admin/members/revoke", revocation)
+            evaluation.sendall(body[-1:])
+            upload.sendall(content[-1:])
+            other.complete_round()
+            for connection in (download, evaluation, upload):
+                assert read_response(connection).problem == (401, "unauthenticated")
 
 
 def test_administrator_cannot_act_as_a_member(cluster):

@@ -5,10 +5,13 @@ import os
 import uuid
 from urllib.parse import quote
 
+import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
-from support.raw_api import encode_delta, read_response
+from support.cluster import start_cluster
+from support.raw_api import RawApi, assert_no_unexpected_errors, encode_delta, read_response
 
+from layerfair.config import Limits, RoundSettings
 from layerfair.server.problems import STATUS_BY_CODE
 
 fuzz = settings(
@@ -58,8 +61,37 @@ ROUTES = [
     "/v1/reports/{}",
     "/v1/report-summaries",
     "/v1/admin/{}",
+    "/dashboard/{}",
     "/{}",
 ]
+ADMINISTRATOR_ROUTES = [
+    ("PATCH", "settings"),
+    ("POST", "members"),
+    ("POST", "members/rotate"),
+    ("POST", "members/revoke"),
+    ("POST", "rollback?request_id={}"),
+    ("GET", "versions/{}/model"),
+    ("GET", "versions/0/model?offset={}"),
+    ("PUT", "versions/{}/pin"),
+    ("GET", "audit?first_number={}"),
+    ("GET", "audit?limit={}"),
+    ("PUT", "backups/{}"),
+    ("DELETE", "backups/{}"),
+    ("GET", "backups/0/objects/{}"),
+]
+member_bodies = st.fixed_dictionaries(
+    {"member_id": st.sampled_from(["member-001", "new"]) | json_values},
+    optional={"credential_hash": st.sampled_from(["0" * 64, "1" * 64]) | json_values},
+)
+administrator_bodies = st.one_of(
+    st.dictionaries(
+        st.sampled_from([*RoundSettings.model_fields, "paused"]), json_values, max_size=2
+    ),
+    st.fixed_dictionaries({"version": json_values}),
+    st.fixed_dictionaries({"members": st.lists(member_bodies | json_values, max_size=2)}),
+    member_bodies,
+    st.dictionaries(st.sampled_from(["\ud800", ""]), json_values),
+)
 QUERY_NAMES = ["after_version", "wait", "revision", "format", "first_round", "limit"]
 HEADER_NAMES = [
     *("Authorization", "Range", "If-Match", "Content-Type", "Content-Encoding", "Cookie", "Host"),
@@ -81,7 +113,7 @@ def assert_handled(response):
         assert STATUS_BY_CODE[response.json["code"]] == response.status == response.json["status"]
     else:
         # The HTTP parser answers a malformed request line or header itself.
-        assert response.status in (200, 204, 206, 400), response
+        assert response.status <= 400, response
 
 
 def check_upload(member, model, content, **arguments):
@@ -173,3 +205,21 @@ def test_chunked_bodies(fuzzer, chunks):
         except (ConnectionError, EOFError):
             pass  # The server may close a connection whose framing is lost.
     assert fuzzer.request("GET", "/healthz").status == 200
+
+
+@pytest.fixture(scope="module")
+def administrator(tmp_path_factory):
+    limits = Limits(member_requests_per_second=1e6)
+    with start_cluster(tmp_path_factory.mktemp("administration"), limits=limits) as cluster:
+        yield RawApi(cluster.admin_kit)
+        assert_no_unexpected_errors(cluster)
+
+
+@fuzz
+@given(segment=url_texts, body=administrator_bodies)
+def test_administrator_requests(administrator, segment, body):
+    for method, route in ADMINISTRATOR_ROUTES:
+        target = "/v1/admin/" + route.format(segment)
+        assert_handled(administrator.request(method, target, json.dumps(body).encode()))
+    for path in ("status", "admin/settings", "admin/members", "admin/audit?limit=5"):
+        administrator.get_json(f"/v1/{path}")

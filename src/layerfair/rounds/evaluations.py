@@ -8,6 +8,7 @@ from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.evaluation import Evaluation
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.members import create_authentication_error
 from layerfair.rounds.records import (
     Published,
     StoredEvaluation,
@@ -60,9 +61,14 @@ def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
     return Transaction(get_revisions(snapshot, digest_key, evaluation_key, latest_key), puts)
 
 
-async def record_evaluation(metadata: MetadataStore, bound: BoundEvaluation) -> None:
+async def record_evaluation(
+    metadata: MetadataStore, bound: BoundEvaluation, credential_key: str
+) -> None:
     while True:
-        transaction = plan_evaluation(await metadata.read(*bound.list_keys()), bound)
+        snapshot = await metadata.read(*bound.list_keys(), credential_key)
+        if snapshot.get(credential_key) is None:  # Revoked while the body was arriving.
+            raise create_authentication_error()
+        transaction = plan_evaluation(snapshot, bound)
         if not transaction.puts or await metadata.commit(transaction):
             return
 

@@ -10,6 +10,7 @@ from aiohttp import web
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.members import Caller, create_authentication_error
 from layerfair.rounds.records import (
     Published,
     RetainedVersion,
@@ -64,12 +65,14 @@ WATCHER = web.AppKey("watcher", VersionWatcher)
 
 
 async def _select_version(
-    node: Node, member_id: str | None, after_version: int, resumed_digest: str | None
+    node: Node, caller: Caller, after_version: int, resumed_digest: str | None
 ) -> RetainedVersion | None:
     """Choose the version to send, and record that the member has been given it."""
-    served_key = keys.build_key(keys.SERVED_VERSIONS, member_id or "")
+    served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
     while True:
-        snapshot = await node.metadata.read(keys.PUBLISHED, served_key)
+        snapshot = await node.metadata.read(keys.PUBLISHED, served_key, caller.credential_key)
+        if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
+            raise create_authentication_error()
         published = get_record(snapshot, keys.PUBLISHED, Published)
         served_version = find_record(snapshot, served_key, int)
         selected: RetainedVersion | None = RetainedVersion(
@@ -122,8 +125,9 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
     resumed_digest, start, last = _parse_range(request)
     await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
-    member_id = request[CALLER].member_id
-    selected = await _select_version(request.app[NODE], member_id, after_version, resumed_digest)
+    selected = await _select_version(
+        request.app[NODE], request[CALLER], after_version, resumed_digest
+    )
     if selected is None:
         return web.Response(status=204)
     size = selected.model.reference.size

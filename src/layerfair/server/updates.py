@@ -104,5 +104,5 @@ async def put_evaluation(request: web.Request) -> web.Response:
         parse_integer("version", request.match_info["version"]),
     )
     bound = parse_evaluation(member_id, version, await read_json_object(request))
-    await record_evaluation(request.app[NODE].metadata, bound)
+    await record_evaluation(request.app[NODE].metadata, bound, request[CALLER].credential_key)
     return web.Response(status=204)
