@@ -10,7 +10,7 @@ from support.commands import read_json, run_command
 from support.members import EVALUATION, perturb_weights, publish_next_version
 
 from layerfair import Client
-from layerfair.administration.kits import KitIssuer
+from layerfair.administration.kits import KitIssuer, rotate_administrator_credential
 from layerfair.administration.session import Session
 from layerfair.client import ApiError, AuthenticationError
 from layerfair.cluster.member_list import MAX_MEMBER_COUNT
@@ -88,13 +88,27 @@ def test_revoked_member_is_rejected_and_returns_with_a_new_credential(cluster, t
         assert wait_until(lambda: client.get_report(version))["update_count"] == 1
 
 
+class InterruptedSession(Session):
+    def apply(self, *arguments):
+        super().apply(*arguments)
+        raise UnavailableError("the reply was lost")
+
+
+def test_administrator_rotation_survives_a_lost_reply(cluster, admin, tmp_path):
+    old_kit = shutil.copytree(cluster.admin_kit, tmp_path / "old")
+    with pytest.raises(UnavailableError):
+        rotate_administrator_credential(InterruptedSession(admin))
+    run_command(cluster.admin_kit, "cluster", "rotate-admin")
+    assert "rotated" in run_command(old_kit, "cluster", "rotate-admin", expected_code=1)
+    assert_refused(old_kit)
+    assert [one["action"] for one in read_json(cluster.admin_kit, "audit")] == [
+        "administrator.rotate"
+    ]
+    assert read_json(cluster.admin_kit, "status")["member_count"] == 3
+
+
 @pytest.mark.parametrize("operation", ["add", "rotate"])
 def test_kit_survives_a_lost_reply(cluster, admin, tmp_path, operation):
-    class InterruptedSession(Session):
-        def apply(self, *arguments):
-            super().apply(*arguments)
-            raise UnavailableError("the reply was lost")
-
     issuer = KitIssuer(InterruptedSession(admin), tmp_path / "kits")
     member_id = "new" if operation == "add" else "member-001"
     issue = issuer.add_members if operation == "add" else lambda ids: issuer.rotate_credential(*ids)

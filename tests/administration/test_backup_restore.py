@@ -107,6 +107,7 @@ def test_members_continue_with_their_kits_and_never_see_an_older_version(tmp_pat
         lost_model = [publish_next_version(client) for _ in range(3)][-1]
         run_command(admin_kit, "member", "revoke", "member-002")
         run_command(admin_kit, "member", "rotate", "member-003")
+        run_command(admin_kit, "cluster", "rotate-admin")
 
     with ExitStack() as stack:
         restored = restore_cluster(source, tmp_path / "backup", tmp_path / "restored")
@@ -135,6 +136,39 @@ def test_members_continue_with_their_kits_and_never_see_an_older_version(tmp_pat
         actions = [entry["action"] for entry in read_json(admin_kit, "audit")]
         assert actions == ["backup.start", "backup.restore"]
         assert not (restored.servers[0].config.directory / "restore").exists()
+
+
+def test_interrupted_load_resumes_with_a_closed_round(cluster, admin, tmp_path):
+    with Client(cluster.member_kits["member-001"]) as client:
+        base = client.fetch_model()
+        for number in (1, 2):  # Nobody evaluates version 1, so round 2 stays closed.
+            client.submit_update(base, perturb_weights(base), EVALUATION, update_id=str(number))
+            wait_until(lambda number=number: admin.get_status()["open_round"] == number + 1)
+        digest = client.fetch_model(after_version=0, timeout=60).digest
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    with closing(restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored")) as restored:
+        server = restored.servers[0]
+        path = next((server.config.directory / "restore").rglob("update-*"))
+        path.rename(tmp_path / "removed")
+        server.start()
+        wait_until(lambda: f"{path} is missing" in server.log_path.read_text())
+        assert not server.is_ready()
+        server.kill()
+        (tmp_path / "removed").rename(path)
+        restored.start()
+        with Client(cluster.member_kits["member-001"]) as client:
+            model = client.fetch_model()
+            assert model.digest == digest
+            client.submit_evaluation(model, EVALUATION)
+            following = client.fetch_model(after_version=model.version, timeout=60)
+            client.submit_evaluation(following, EVALUATION)
+            wait_until(lambda: client.get_report(following.version))
+            receipts = [client.get_receipt(update_id) for update_id in "12"]
+    assert [(one.state, one.round_number) for one in receipts] == [
+        ("committed", model.version),
+        ("committed", following.version),
+    ]
 
 
 def test_backup_before_the_first_round_restores_twice(cluster, tmp_path):

@@ -8,12 +8,15 @@ completes it.
 import json
 import os
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from layerfair.administration.session import Session
-from layerfair.cluster.files import replace_file
+from layerfair.client.call import Call
+from layerfair.client.errors import AuthenticationError
+from layerfair.cluster.files import replace_file, sync_directory
 from layerfair.errors import ConfigurationError
 from layerfair.kit import (
     derive_directory_name,
@@ -38,6 +41,28 @@ def save_roster(session: Session) -> None:
     if os.access(directory, os.W_OK):
         roster = {"format_version": 1} | session.get("/v1/admin/members")
         replace_file(directory / ROSTER_FILE_NAME, json.dumps(roster).encode())
+
+
+def rotate_administrator_credential(session: Session) -> None:
+    directory = session.transport.kit.directory
+    if not (pending_path := directory / ".credential.pending").exists():
+        replace_file(pending_path, f"{generate_credential()}\n".encode())
+    credential = pending_path.read_text().strip()
+    # The old credential fails if an earlier attempt was applied, so the new one decides.
+    with suppress(AuthenticationError):
+        body = {"credential_hash": hash_credential(credential)}
+        session.apply("PUT", "/v1/admin/credential", body)
+
+    def is_accepted(call: Call) -> bool:
+        call.credential = credential
+        with suppress(AuthenticationError), call.open_response("GET", "/v1/status") as connection:
+            return bool(connection.read_body())
+        return False
+
+    if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
+        raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
+    pending_path.replace(directory / "credential")
+    sync_directory(directory)
 
 
 @dataclass(frozen=True)

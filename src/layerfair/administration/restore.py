@@ -34,7 +34,15 @@ from layerfair.rounds.backup_format import (
 )
 from layerfair.rounds.bootstrap import BootstrapFile
 from layerfair.rounds.members import list_member_records
-from layerfair.rounds.records import Checkpoint, Member, Published, get_record, get_settings
+from layerfair.rounds.records import (
+    Checkpoint,
+    Identity,
+    Member,
+    Published,
+    get_record,
+    get_settings,
+    list_records,
+)
 from layerfair.rounds.renumbering import renumber_rounds
 from layerfair.rounds.restoration import RESTORE_DIRECTORY_NAME
 from layerfair.serialization import decode_json, encode_json
@@ -98,14 +106,15 @@ def _find_later_roster(source: Deployment, backup: Backup, snapshot: Snapshot) -
     return roster if (roster.published_version, roster.audit_entry_count) > position else None
 
 
-def _replace_members(values: dict[str, bytes], roster: _Roster) -> None:
-    for key in [key for key in values if key.startswith(keys.MEMBERS)]:
-        credential_hash = decode_json(Member, values[key]).credential_hash
-        values.pop(keys.build_key(keys.CREDENTIALS, credential_hash), None)
-    for member in roster.members:
+def _list_identities(source: Deployment, members: Sequence[Member]) -> dict[str, bytes]:
+    """Return all member and credential records. The administrator's is the source kit's."""
+    credential_hash = hash_credential(load_kit(source.admin_kit).credential)
+    values = {keys.build_key(keys.CREDENTIALS, credential_hash): encode_json(Identity(None))}
+    for member in members:
         values[keys.build_key(keys.MEMBERS, member.member_id)] = encode_json(member)
         if member.revoked_at is None:
             values |= list_member_records(member)
+    return values
 
 
 def _link_file(source_path: Path, path: Path) -> None:
@@ -116,7 +125,11 @@ def _link_file(source_path: Path, path: Path) -> None:
 
 
 def _write_renumbered_backup(
-    directory: Path, backup: Backup, snapshot: Snapshot, first_version: int, roster: _Roster | None
+    directory: Path,
+    backup: Backup,
+    snapshot: Snapshot,
+    first_version: int,
+    identities: dict[str, bytes],
 ) -> None:
     manifest, checkpoint = backup.manifest, Checkpoint()
     if reference := get_record(snapshot, keys.PUBLISHED, Published).checkpoint:
@@ -126,11 +139,10 @@ def _write_renumbered_backup(
     details = {"version": manifest.published_version, "new_version": first_version}
     change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
     values = {
-        **renumbering.values,
+        **{k: v for k, v in renumbering.values.items() if not k.startswith(keys.CREDENTIALS)},
+        **identities,
         **add_audit_entry(snapshot, "backup.restore", change, origin).puts,
     }
-    if roster:
-        _replace_members(values, roster)
     digests = {}
     for reference, content in renumbering.new_objects.items():
         replace_file(directory / (name := get_object_name(reference)), content)
@@ -167,12 +179,9 @@ def _adopt_identity(deployment: Deployment, source: Deployment, backup: Backup) 
         write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
 
 
-def _check_source(source: Deployment, backup: Backup, snapshot: Snapshot) -> None:
+def _check_source(source: Deployment, backup: Backup) -> None:
     certificate = load_authority(source.authority_directory).certificate_pem.decode()
-    credential_hash = hash_credential(load_kit(source.admin_kit).credential)
-    if certificate.split() != backup.manifest.ca_certificate.split() or not snapshot.get(
-        keys.build_key(keys.CREDENTIALS, credential_hash)
-    ):
+    if certificate.split() != backup.manifest.ca_certificate.split():
         raise ConfigurationError(
             f"{backup.directory} is a backup of another deployment than {source.directory}"
         )
@@ -190,11 +199,13 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
     if existing := [part for part in deployment.list_parts() if part.exists()]:
         raise ConfigurationError(f"{existing[-1]} already exists; choose another directory")
     config = plan.source.load_server_configs()[0]
-    _check_source(plan.source, backup, snapshot)
+    _check_source(plan.source, backup)
     servers = plan.servers or config.servers
     has_same_hosts = {one.host for one in servers} == {one.host for one in config.servers}
     first_version = _choose_first_version(backup, snapshot, plan.last_version)
     roster = _find_later_roster(plan.source, backup, snapshot)
+    members = roster.members if roster else list_records(snapshot, keys.MEMBERS, Member)
+    identities = _list_identities(plan.source, members)
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     deployment_plan = DeploymentPlan(
         model_path=backup.directory / get_object_name(model.reference),
@@ -207,7 +218,7 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
         staged = provision_deployment(Path(temporary), deployment_plan)
         _adopt_identity(staged, plan.source, backup)
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
-        _write_renumbered_backup(target, backup, snapshot, first_version, roster)
+        _write_renumbered_backup(target, backup, snapshot, first_version, identities)
         for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
             staged_part.rename(part)
     has_new_addresses = not {one.url for one in servers} & {one.url for one in config.servers}

@@ -89,5 +89,20 @@ def wait_for_health(
         typer.echo("Every server is healthy. Stopping one delays rounds until it runs again.")
 
 
+@app.command("rotate-admin")
+def rotate_administrator(
+    kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
+) -> None:
+    """Replace the administrator's credential in the kit. If it is interrupted, run it again."""
+    from layerfair.administration.kits import rotate_administrator_credential
+
+    with connect(kit, timeout) as session:
+        rotate_administrator_credential(session)
+    typer.echo(
+        "The old credential no longer works. Update its copies, such as Prometheus's, from\n"
+        f"  {session.transport.kit.directory / 'credential'}"
+    )
+
+
 app.command("replace")(machines.replace_server)
 app.command("renew-certificates")(machines.renew_certificates)

@@ -9,8 +9,8 @@ from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.audit import Action, Change
-from layerfair.rounds.members import list_member_records
-from layerfair.rounds.records import Member, find_record
+from layerfair.rounds.members import create_authentication_error, list_member_records
+from layerfair.rounds.records import Identity, Member, find_record
 from layerfair.serialization import encode_json
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
@@ -81,6 +81,22 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
         return Change(transaction, {"member_ids": [member_id]})
 
     return Action("member.rotate", [member_id, credential_hash], _RANGES, plan)
+
+
+def rotate_administrator_credential(credential_key: str, credential_hash: str) -> Action:
+    """`credential_key` is the caller's."""
+    new_key = keys.build_key(keys.CREDENTIALS, credential_hash)
+
+    def plan(snapshot: Snapshot) -> Change | None:
+        if snapshot.get(credential_key) is None:
+            raise create_authentication_error()
+        if new_key == credential_key:
+            return None
+        _check_unused(snapshot, [credential_hash])
+        puts = {new_key: encode_json(Identity(None))}
+        return Change(Transaction(puts=puts, deletes=[credential_key]), {})
+
+    return Action("administrator.rotate", credential_hash, _RANGES, plan)
 
 
 def revoke_member(member_id: str) -> Action:

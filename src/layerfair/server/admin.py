@@ -27,6 +27,7 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
+from layerfair.server.access import CALLER
 from layerfair.server.downloads import send_model
 from layerfair.server.node import NODE
 from layerfair.server.parsing import get_query_integer, parse_integer, read_json_object
@@ -48,6 +49,10 @@ class _MemberBody(_Body):
 
 
 class _CredentialBody(_MemberBody):
+    credential_hash: CredentialHash
+
+
+class _AdministratorBody(_Body):
     credential_hash: CredentialHash
 
 
@@ -146,6 +151,15 @@ async def rotate_credential(request: web.Request) -> web.Response:
 async def revoke_member(request: web.Request) -> web.Response:
     body = await _read_body(request, _MemberBody)
     return await _apply_action(request, enrollment.revoke_member(body.member_id))
+
+
+@routes.put("/v1/admin/credential")
+async def rotate_administrator_credential(request: web.Request) -> web.Response:
+    credential_hash = (await _read_body(request, _AdministratorBody)).credential_hash
+    action = enrollment.rotate_administrator_credential(
+        request[CALLER].credential_key, credential_hash
+    )
+    return await _apply_action(request, action)
 
 
 @routes.get("/v1/admin/versions")

@@ -187,6 +187,12 @@ _ADMINISTRATOR_OPERATIONS = (
         _as_json(create_object({"member_id": MEMBER_ID})),
     ),
     Operation(
+        "PUT /v1/admin/credential", "rotateAdministratorCredential", "administrator",
+        "Replace the administrator's own credential",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID],
+        _as_json(create_object({"credential_hash": DIGEST})),
+    ),
+    Operation(
         "GET /v1/admin/versions", "listVersions", "administrator", "List the retained versions",
         {200: _as_list("versions", "Version")},
     ),
