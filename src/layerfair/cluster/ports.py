@@ -10,7 +10,7 @@ LOOPBACK_HOST = "127.0.0.1"
 BLOCK_SIZE = 8
 # Below every common ephemeral range, so that an outgoing connection cannot take the port of a
 # server that is restarting.
-BASE_PORTS = range(12_000, 32_000, BLOCK_SIZE)
+BASE_PORTS = range(8_200, 16_384, BLOCK_SIZE)
 
 
 def listen_on_port(host: str, port: int) -> socket.socket:
