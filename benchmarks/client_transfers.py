@@ -53,6 +53,7 @@ def measure_transfers(arguments):
         for version in range(arguments.repeats):
             while client.get_status()["published_version"] < version:
                 time.sleep(0.1)
+            time.sleep(4)  # Members idle between rounds, and a hypervisor may reclaim free memory.
             with print_duration("download"):
                 model = client.fetch_model()
             with print_duration("copy for model.weights"):

@@ -6,7 +6,7 @@ import threading
 import numpy as np
 import pytest
 from safetensors import safe_open
-from support.cluster import wait_until
+from support.cluster import start_cluster, wait_until
 from support.members import EVALUATION, list_committed_updates, publish_next_version
 
 from layerfair import Client, InvalidUpdateError
@@ -228,3 +228,12 @@ def test_user_errors_name_the_tensor(cluster):
         adapter.run_member(kit_directory, model, train, evaluate)
     with pytest.raises(TypeError, match="rounds"):
         adapter.run_member(kit_directory, model, train, evaluate, rounds=1)
+
+
+def test_a_compiled_module_joins_a_model_saved_without_duplicate_tied_names(tmp_path):
+    weights = {name: tensor.numpy() for name, tensor in Network().state_dict().items()}
+    del weights["decoder.weight"]
+    with start_cluster(tmp_path, weights) as cluster:
+        model = torch.compile(Network(), backend="eager")
+        adapter.run_member(cluster.member_kits["member-001"], model, train, evaluate, round_count=1)
+    assert not np.array_equal(model.decoder.weight.detach(), weights["encoder.weight"])

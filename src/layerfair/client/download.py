@@ -8,9 +8,9 @@ from functools import cached_property
 from typing import Any
 from urllib.parse import urlencode
 
-import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.client.buffers import allocate_buffer, copy_weights
 from layerfair.client.call import Call
 from layerfair.client.connection import Connection
 from layerfair.client.errors import (
@@ -41,7 +41,7 @@ class Model:
     @cached_property
     def weights(self) -> Weights:
         """A writable copy, made on first access, which may be trained in place."""
-        return {name: array.copy() for name, array in self.published_weights.items()}
+        return copy_weights(self.published_weights)
 
 
 class PartialDownload:
@@ -50,7 +50,7 @@ class PartialDownload:
     def __init__(self, version: int, digest: str, size: int) -> None:
         self.version = version
         self.digest = digest
-        self.content = np.empty(size, np.uint8)
+        self.content = allocate_buffer(size)
         self.offset = 0
         self.hasher = hashlib.sha256()
 

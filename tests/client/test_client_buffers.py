@@ -1,0 +1,41 @@
+import gc
+
+import numpy as np
+import pytest
+
+from layerfair import Model
+from layerfair.client.buffers import allocate_buffer
+
+SIZE = 5 << 20
+
+
+@pytest.mark.parametrize(
+    "create_view",
+    [lambda b: b[8:].view(np.float32)[::2].T, lambda b: np.asarray(b[8:].data), memoryview],
+)
+def test_a_buffer_is_reused_only_after_its_last_view_is_gone(create_view):
+    buffer = allocate_buffer(SIZE)
+    buffer[:] = 0
+    address, view = buffer.ctypes.data, create_view(buffer)
+    del buffer
+    gc.collect()
+    other_buffer = allocate_buffer(SIZE)
+    other_buffer[:] = 1
+    assert not np.any(view)
+    del view
+    assert allocate_buffer(SIZE).ctypes.data == address
+
+
+def test_model_weights_are_independent_writable_copies():
+    published = {
+        "a": np.arange(3, dtype=np.int8),
+        "b": np.arange(SIZE // 4, dtype=np.float64).reshape(-1, 4).T,
+        "c": np.array(7),
+        "d": np.zeros((0, 2), np.float32),
+    }
+    weights = Model(0, "", published).weights
+    for array in weights.values():
+        array += 1
+    for name, array in published.items():
+        np.testing.assert_array_equal(weights[name], array + array.dtype.type(1), strict=True)
+        assert weights[name].flags.aligned
