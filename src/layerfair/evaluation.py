@@ -42,6 +42,8 @@ def validate_loss(value: Any) -> float:
 
 
 def validate_sample_count(value: Any, field: str = "sample_count") -> int:
+    if type(value) is int and 0 <= value <= MAX_SAMPLE_COUNT:
+        return value  # A confusion matrix has up to 10,000 of these.
     number = _validate_number(field, value, MAX_SAMPLE_COUNT)
     if not number.is_integer():
         raise InvalidUpdateError(f"{field} must be an integer, received {value!r}")

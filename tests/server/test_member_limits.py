@@ -1,3 +1,6 @@
+import asyncio
+import itertools
+import time
 from contextlib import ExitStack
 
 from support.cluster import start_cluster, wait_until
@@ -5,6 +8,7 @@ from support.raw_api import connect_members, encode_delta
 
 from layerfair.config import Limits
 from layerfair.rounds.admission import MAX_UPDATES_PER_ROUND
+from layerfair.server.reports import ReportCache
 
 RATE_LIMITED = (429, "rate_limited")
 
@@ -56,3 +60,18 @@ def test_superseding_updates_are_limited_in_each_round(tmp_path):
         update_ids = {update["update_id"] for update in quiet.wait_for_report(1)["updates"]}
         assert update_ids == {f"u{MAX_UPDATES_PER_ROUND - 1}", "based-on-0"}
         assert noisy.put_update("excess", model).json["round_number"] == 2
+
+
+async def test_each_report_build_is_followed_by_a_pause_for_the_transfers():
+    cache, intervals = ReportCache(), []
+
+    async def build_report():
+        async with cache.pace_build():
+            started_at, cpu_deadline = time.monotonic(), time.thread_time() + 0.03
+            await asyncio.sleep(0)
+            while time.thread_time() < cpu_deadline:
+                pass
+            intervals.append((started_at, time.monotonic()))
+
+    await asyncio.gather(*(build_report() for _ in range(4)))
+    assert min(later[0] - earlier[1] for earlier, later in itertools.pairwise(intervals)) > 0.025

@@ -83,6 +83,5 @@ async def report_problems(request: web.Request, handler: Handler) -> web.StreamR
         code = _classify_error(error)
         if request.writer.output_size and request.transport:
             request.transport.abort()  # Part of a response is out, so only a reset can signal this.
-        return create_problem(
-            code, "see the server's log" if code == "internal_error" else str(error)
-        )
+        detail = "see the server's log" if code == "internal_error" else str(error)
+        return create_problem(code, detail or repr(error))

@@ -1,8 +1,12 @@
 """The routes for reports, as JSON and CSV."""
 
+import asyncio
 import csv
 import io
 import json
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,6 +20,7 @@ from layerfair.server.parsing import get_query_integer, parse_integer
 
 MAX_SUMMARY_COUNT = 2000
 _CACHED_REPORT_COUNT = 8
+_BUILD_TIMEOUT_SECONDS = 60
 _CSV_COLUMNS = (
     "round_number",
     "member_id",
@@ -38,17 +43,39 @@ routes = web.RouteTableDef()
 class ReportCache:
     """Every member asks for the same report, which changes only with its evaluation count."""
 
-    _bodies: dict[tuple[int, int | None, int | None], bytes] = field(default_factory=dict)
+    _bodies: dict[tuple[object, ...], bytes] = field(default_factory=dict)
+    _lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _next_build_at: float = 0.0
 
-    async def get_body(self, node: Node, number: int, revision: int | None) -> bytes:
-        key = (number, revision, await node.ledger.count_evaluations(number))
-        if (body := self._bodies.get(key)) is None:
-            tensor_names = {layer.name: layer.tensor_names for layer in node.schema.layers}
-            report = build_report(await node.ledger.get_round(number), tensor_names, revision)
-            body = self._bodies[key] = json.dumps(report, separators=(",", ":")).encode()
-            while len(self._bodies) > _CACHED_REPORT_COUNT:
-                del self._bodies[next(iter(self._bodies))]
-        return body
+    @asynccontextmanager
+    async def pace_build(self) -> AsyncIterator[None]:
+        """Build one response at a time, each followed by a pause as long as its CPU time.
+
+        A build blocks the event loop, so back-to-back builds would starve the transfers.
+        """
+        async with asyncio.timeout(_BUILD_TIMEOUT_SECONDS), self._lock:
+            await asyncio.sleep(max(0.0, self._next_build_at - time.monotonic()))
+            started_at = time.thread_time()
+            try:
+                yield
+            finally:
+                self._next_build_at = time.monotonic() + time.thread_time() - started_at
+
+    async def get_body(self, node: Node, number: int, revision: int | None, is_csv: bool) -> bytes:
+        key = (number, revision, is_csv, await node.ledger.count_evaluations(number))
+        if key not in self._bodies:
+            async with self.pace_build():
+                if key not in self._bodies:  # An earlier request in the queue may have built it.
+                    self._bodies[key] = await _build_body(node, number, revision, is_csv)
+                if len(self._bodies) > _CACHED_REPORT_COUNT:
+                    del self._bodies[next(iter(self._bodies))]
+        return self._bodies[key]
+
+
+async def _build_body(node: Node, number: int, revision: int | None, is_csv: bool) -> bytes:
+    tensor_names = {layer.name: layer.tensor_names for layer in node.schema.layers}
+    report = build_report(await node.ledger.get_round(number), tensor_names, revision)
+    return (format_csv(report) if is_csv else json.dumps(report, separators=(",", ":"))).encode()
 
 
 REPORTS = web.AppKey("reports", ReportCache)
@@ -89,9 +116,10 @@ async def get_report(request: web.Request) -> web.Response:
         number = await node.ledger.get_committed_version()
     else:
         number = parse_integer("round_number", text)
-    body = await request.app[REPORTS].get_body(node, number, get_query_integer(request, "revision"))
-    if output_format == "csv":
-        return web.Response(text=format_csv(json.loads(body)), content_type="text/csv")
+    revision, is_csv = get_query_integer(request, "revision"), output_format == "csv"
+    body = await request.app[REPORTS].get_body(node, number, revision, is_csv)
+    if is_csv:
+        return web.Response(body=body, content_type="text/csv", charset="utf-8")
     return web.Response(body=body, content_type="application/json")
 
 
@@ -103,10 +131,10 @@ async def list_report_summaries(request: web.Request) -> web.Response:
     first_round = get_query_integer(request, "first_round")
     stop = await ledger.get_committed_version() + 1
     start = max(1, stop - limit if first_round is None else first_round)
-    summaries = [
-        summary.fields | ({"own_accuracy": summary.accuracies.get(member_id)} if member_id else {})
-        for summary in await ledger.list_summaries(
-            range(start, min(stop, start + limit)), member_id
-        )
-    ]
-    return web.json_response({"summaries": summaries})
+    numbers = range(start, min(stop, start + limit))
+    async with request.app[REPORTS].pace_build():
+        summaries = [
+            one.fields | ({"own_accuracy": one.accuracies.get(member_id)} if member_id else {})
+            for one in await ledger.list_summaries(numbers, member_id)
+        ]
+        return web.json_response({"summaries": summaries})
