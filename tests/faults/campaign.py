@@ -103,13 +103,12 @@ def run_campaign(arguments):
         kits = testbed.cluster.member_kits.values()
         with Workload(kits, directory / "history", arguments.seed) as workload:
             completed_count, failures = inject_schedule(arguments, testbed, workload)
-        exported_digests = {}
         try:
-            exported_digests = testbed.export_retained_versions(testbed.servers[0])
+            testbed.export_retained_versions(testbed.servers[0])
         except TimeoutError as error:
             failures.append(f"a retained version cannot be exported: {error}")
     history = load_history(directory / "history")
-    for version, digest in exported_digests.items():
+    for version, digest in testbed.exported_digests:
         if version in history.final_reports and history.final_reports[version]["digest"] != digest:
             failures.append(f"the export of version {version} has the SHA-256 {digest}")
     result = asdict(check_history(history))

@@ -103,6 +103,18 @@ def fail_minority(injector, trial):
         trial.hold_fault()
 
 
+def rely_on_repaired_servers(injector, trial):
+    """After the repair, kill f other servers, so that every read needs the rebuilt shards."""
+    fail_minority(injector, trial)
+    trial.testbed.wait_until_healthy()
+    repaired = trial.failed_servers
+    others = trial.list_other_servers(repaired)[: trial.testbed.minority_size]
+    trial.failed_servers = repaired + others
+    with trial.inject_faults(injectors.inject_kill, others):
+        trial.expect_progress()
+        trial.testbed.export_retained_versions(repaired[0])
+
+
 def fail_one_server(injector, trial):
     with trial.inject_faults(injector, trial.choose_servers(1)):
         trial.hold_fault()
@@ -219,6 +231,8 @@ def replay_lost_write(is_disk_empty, trial):
 def list_scenarios(use_namespaces):
     """Return {kind: function of a Trial}."""
     scenarios = {kind: partial(fail_minority, one) for kind, one in PORTABLE_INJECTORS.items()} | {
+        "corrupt_fragments": partial(rely_on_repaired_servers, injectors.inject_corrupt_fragments),
+        "empty_disk_then_kill": partial(rely_on_repaired_servers, injectors.inject_empty_disk),
         "paused_coordinator": pause_coordinator,
         "majority_killed": partial(fail_majority, injectors.inject_kill),
         "majority_paused": partial(fail_majority, injectors.inject_pause),

@@ -5,6 +5,7 @@ import json
 import shutil
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -50,6 +51,7 @@ class Testbed:
     cluster: LocalCluster
     networks: dict = field(default_factory=dict)
     disks: dict = field(default_factory=dict)
+    exported_digests: list = field(default_factory=list)  # (version, SHA-256 of the content)
 
     @property
     def servers(self):
@@ -102,18 +104,23 @@ class Testbed:
             ) from None
 
     def export_retained_versions(self, server):
-        """Return the SHA-256 of each retained version's content. No round may be in progress."""
+        """Add every retained version to `exported_digests`. A lost one raises TimeoutError."""
+        digests = {}
+
+        def list_versions():
+            listing = wait_until(lambda: self.get_document(server, "/v1/admin/versions"))
+            return [entry["version"] for entry in listing["versions"]]
 
         def export_version(version):
             response = self.send_admin_request(server, f"/v1/admin/versions/{version}/model")
-            return response and response.status == 200 and hashlib.sha256(response.data).hexdigest()
+            if response and response.status == 200:
+                digests[version] = hashlib.sha256(response.data).hexdigest()
+            return version in digests or version not in list_versions()
 
-        listing = wait_until(lambda: self.get_document(server, "/v1/admin/versions"))["versions"]
-        # Older entries are past retention, and may be collected at any time.
-        versions = sorted(entry["version"] for entry in listing)[
-            -ROUND_SETTINGS.retained_versions :
-        ]
-        return {v: wait_until(lambda v=v: export_version(v), interval=0.5) for v in versions}
+        for version in list_versions():
+            wait_until(partial(export_version, version), interval=0.5)
+        assert digests, "no version is retained"
+        self.exported_digests += digests.items()
 
 
 def get_name(server):

@@ -263,4 +263,4 @@ def test_gaps_count_only_first_acknowledgements(recorded_history):
         faults=[Fault("kill", start=2, end=10, failed_urls=("z",))],
     )
     longest_gap, [gap] = measure_gaps(history)
-    assert (longest_gap, gap.seconds, gap.survivor_seconds) == (5, 5, 9)
+    assert (longest_gap, gap.seconds, gap.survivor_seconds) == (5, 5, 8)

@@ -38,7 +38,6 @@ def measure_gaps(history: History) -> tuple[float, list[FaultGap]]:
 
 
 def _find_longest_gap(times: list[float], fault: Fault) -> float:
-    """A gap that is open at `fault.end` counts until the next acknowledgement."""
     first, last = bisect.bisect_left(times, fault.start), bisect.bisect_left(times, fault.end)
-    points = [fault.start, *times[first:last], times[last] if last < len(times) else fault.end]
+    points = [fault.start, *times[first:last], fault.end]
     return max(later - earlier for earlier, later in itertools.pairwise(points))

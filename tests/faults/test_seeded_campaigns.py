@@ -1,0 +1,53 @@
+"""A fixed subset of the fault campaign. A failure prints the schedule and the violations."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from faults.namespaces import can_create_namespaces
+from faults.scenarios import list_scenarios
+from faults.summary import RESULT_FILE_NAME
+
+
+@pytest.mark.parametrize(
+    ("server_count", "seed", "kinds"),
+    [
+        pytest.param(
+            3,
+            1,
+            ["kill", "paused_coordinator", "corrupt_fragments", "old_disk", "majority_killed"],
+            id="processes",
+        ),
+        pytest.param(3, 2, ["partition", "one_way_partition", "lost_replies"], id="network"),
+        pytest.param(3, 3, ["cluster_power_loss", "full_disk", "slow_disk"], id="disks"),
+        pytest.param(3, 4, ["clock_skew"], id="clock"),
+        pytest.param(5, 5, ["lost_write_empty_disk", "lost_write_old_disk"], id="lost_write"),
+    ],
+)
+def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
+    if missing_kinds := set(kinds) - set(list_scenarios(can_create_namespaces())):
+        pytest.skip(f"{sorted(missing_kinds)} need root, nftables, iproute2 or libfaketime")
+    directory = tmp_path / "campaign"
+    options = [
+        "--servers",
+        server_count,
+        "--seed",
+        seed,
+        "--directory",
+        directory,
+        "--kinds",
+        *kinds,
+    ]
+    import_paths = [str(Path(__file__).parents[1]), *sys.path]
+    process = subprocess.run(
+        [sys.executable, "-m", "faults.campaign", *map(str, options)],
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(import_paths)},
+        check=False,
+    )
+    assert process.returncode == 0
+    result = json.loads((directory / RESULT_FILE_NAME).read_text())
+    assert sorted(gap["fault"]["kind"] for gap in result["fault_gaps"]) == sorted(kinds)
+    assert result["replayed_round_count"] > len(kinds)
