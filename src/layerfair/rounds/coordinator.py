@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass, field
 
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
+from layerfair.compute.exclusions import Exclusions
 from layerfair.concurrency import gather_or_cancel, repeat_forever, wait_for_first
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
@@ -24,7 +25,6 @@ _MIN_WAIT_SECONDS = 0.02
 _MAX_WAIT_SECONDS = 0.5
 _RETRY_SECONDS = 0.1
 _MAINTENANCE_SECONDS = 1.0
-_EXCLUSION_SECONDS = 60.0
 _FAILURE_DETECTION_SECONDS = 0.3
 # A precomputation reads every row, so it waits for a batch of new ones or for a pause in arrivals.
 _PRECOMPUTE_BATCH_ROWS = 32
@@ -63,8 +63,7 @@ class Coordinator:
     _published_age: _Stopwatch = field(default_factory=_Stopwatch)
     _precomputation: _Precomputation = field(default_factory=_Precomputation)
     _grams: GramMemory = field(default_factory=GramMemory)
-    _last_failed_servers: tuple[int, ...] = ()
-    _excluded_until: dict[int, float] = field(default_factory=dict)
+    _exclusions: Exclusions = field(default_factory=Exclusions)
 
     async def run(self) -> None:
         collector = IntentCollector(self.term)
@@ -127,8 +126,7 @@ class Coordinator:
         await asyncio.gather(wait_for_first(waits), asyncio.sleep(_MIN_WAIT_SECONDS))
 
     def _create_job(self) -> RoundJob:
-        excluded = (i for i, until in self._excluded_until.items() if until > time.monotonic())
-        return create_job(self.term.control, self._grams, frozenset(excluded))
+        return create_job(self.term.control, self._grams, self._exclusions.list_excluded())
 
     async def _publish(self, state: RoundState, basis: Snapshot) -> None:
         started_at = time.monotonic()
@@ -139,13 +137,9 @@ class Coordinator:
         self.term.is_publishing = True
         try:
             await publish_closed_round(self.term, job, state, basis)
-            self._last_failed_servers = ()
+            self._exclusions.record_success(job.server_indexes)
         except StageError as error:
-            # One server's death makes others fail too, so only a repeated failure excludes them.
-            if error.is_timeout or self._last_failed_servers == job.server_indexes:
-                until = time.monotonic() + _EXCLUSION_SECONDS
-                self._excluded_until |= dict.fromkeys(error.server_indexes, until)
-            self._last_failed_servers = job.server_indexes
+            self._exclusions.record_failure(job.server_indexes, error)
             await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
             raise
         finally:

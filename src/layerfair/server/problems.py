@@ -81,6 +81,8 @@ async def report_problems(request: web.Request, handler: Handler) -> web.StreamR
         raise
     except Exception as error:
         code = _classify_error(error)
+        if STATUS_BY_CODE[code] > 500 and request.method != "GET":
+            logger.warning("%s %s failed: %s", request.method, request.raw_path, error)
         if request.writer.output_size and request.transport:
             request.transport.abort()  # Part of a response is out, so only a reset can signal this.
         detail = "see the server's log" if code == "internal_error" else str(error)

@@ -60,7 +60,7 @@ class ShardMaintainer:
         damaged = await asyncio.to_thread(self.network.local.list_damaged_shards)
         shards = {(r.object_id, self.network.server_index) for r in self.missing or ()} | damaged
         pending = sorted(shards)
-        errors: list[Exception] = []
+        errors: dict[str, Exception] = {}
 
         async def repair_next(reader: ObjectReader, group: list[tuple[str, int]]) -> None:
             while group:
@@ -69,7 +69,7 @@ class ShardMaintainer:
                     if reference := self.objects.get(object_id):
                         await self._rebuild_shard(reader, reference, shard_index)
                 except (UnavailableError, OSError) as error:
-                    errors.append(error)
+                    errors[OBJECT_PREFIX + object_id] = error
 
         for start in range(0, len(pending), _REPAIR_GROUP_SIZE):
             intact = await asyncio.to_thread(self.network.local.list_intact_shards)
@@ -78,7 +78,12 @@ class ShardMaintainer:
             reader = await open_reader(self.network, [object_id for object_id, _ in group])
             await asyncio.gather(*(repair_next(reader, group) for _ in range(_REPAIR_CONCURRENCY)))
         if errors:
-            raise UnavailableError(f"{len(errors)} shard(s) were not rebuilt: {errors[0]}")
+            # An object that was released meanwhile is expected to be unreadable.
+            snapshot = await self.metadata.read(
+                Range(OBJECT_PREFIX, is_prefix=True, keys_only=True)
+            )
+            if failures := [error for key, error in errors.items() if snapshot.get(key)]:
+                raise UnavailableError(f"{len(failures)} shard(s) were not rebuilt: {failures[0]}")
 
     async def release_extra_shards(self) -> None:
         """Delete the extra shards of degraded writes once every home shard is intact."""

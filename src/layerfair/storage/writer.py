@@ -1,6 +1,7 @@
 """Write an object so that it meets the durability invariant."""
 
 import errno
+import logging
 import random
 import uuid
 from collections.abc import Callable, Iterable
@@ -15,6 +16,7 @@ from layerfair.storage.network import ShardNetwork
 from layerfair.storage.placement import Placement, is_durable, plan_placement
 from layerfair.storage.shards import ShardWrite
 
+logger = logging.getLogger(__name__)
 _MIN_HEDGE_SECONDS = 3.0
 
 # Yields the object's bytes from start to stop. It is entered again for the same range when a
@@ -97,6 +99,8 @@ async def _write_shards(
                 min_hedge_seconds=_MIN_HEDGE_SECONDS,
             )
             del content, records
+        for error in batch_errors.values():
+            logger.warning("a server is left out of %s: %s", reference.object_id, error)
         errors |= batch_errors
     return errors
 
