@@ -116,8 +116,10 @@ class KitIssuer:
 
     def _prepare_credential(self, member_id: str, revoked_hash: str | None = None) -> str:
         directory, authority = self.get_kit_directory(member_id), self.session.transport.kit.ca_path
+        spent_hashes = {revoked_hash}
         if (directory / "kit.json").exists():
             kit = load_kit(directory)
+            spent_hashes.add(hash_credential(kit.credential))
             is_same_deployment = kit.ca_path.read_bytes().split() == authority.read_bytes().split()
             if kit.member_id != member_id or not is_same_deployment:
                 raise ConfigurationError(
@@ -125,19 +127,18 @@ class KitIssuer:
                     "choose another --output directory"
                 )
         credential = self._read_pending(member_id)
-        if credential is None or hash_credential(credential) == revoked_hash:
+        if credential is None or hash_credential(credential) in spent_hashes:
             credential = generate_credential()
             replace_file(self._get_pending_path(member_id), credential.encode())
         return credential
 
     def _write_kits(self, credentials: dict[str, str], first_index: int) -> None:
         transport = self.session.transport
+        save_roster(self.session)
         transport.get_status()  # Learns the addresses of replaced machines.
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
         for index, (member_id, credential) in enumerate(credentials.items(), first_index):
             directory = self.get_kit_directory(member_id)
             write_kit(directory, member_id, urls, authority, credential, index)
             replace_file(directory / "credential", f"{credential}\n".encode())
-        save_roster(self.session)
-        for member_id in credentials:
             self._get_pending_path(member_id).unlink()

@@ -1,5 +1,6 @@
 """Options shared by the commands that talk to a running deployment."""
 
+import os
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -33,6 +34,8 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 def connect(
     kit_directory: Path | None, timeout: float, is_member_allowed: bool = False
 ) -> AbstractContextManager["Session"]:
+    # These commands do no arithmetic, and OpenBLAS would start a spinning thread for each core.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from layerfair.administration.session import open_session
 
     defaults = (path for path in _DEFAULT_KIT_DIRECTORIES if (path / "kit.json").is_file())
