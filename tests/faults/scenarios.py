@@ -10,7 +10,9 @@ from faults import injectors
 from faults.namespaces import find_libfaketime
 from faults.testbed import Testbed
 from support.cluster import wait_until
+from typer.testing import CliRunner
 
+from layerfair.cli.main import app
 from layerfair.verification import Workload
 
 PROGRESS_TIMEOUT_SECONDS = 60
@@ -139,6 +141,24 @@ def pause_coordinator(trial):
         trial.expect_progress()
 
 
+def roll_back_and_kill_coordinator(trial):
+    """An acknowledged rollback takes effect exactly once. The replay checks its weights."""
+    [coordinator] = trial.choose_servers(1, includes_coordinator=True)
+    observer = trial.list_other_servers([coordinator])[0]
+    version = trial.workload.latest_version - 1
+    arguments = ["model", "rollback", str(version), "--kit", str(trial.testbed.cluster.admin_kit)]
+    assert CliRunner().invoke(app, arguments, catch_exceptions=False).exit_code == 0
+    time.sleep(trial.generator.uniform(0, 0.2))
+    with trial.inject_faults(injectors.inject_kill, [coordinator]):
+        trial.expect_progress()
+        trial.expect_progress()
+        reports = [
+            wait_until(partial(trial.testbed.get_document, observer, f"/v1/reports/{number}"))
+            for number in range(version + 1, trial.workload.latest_version)
+        ]
+    assert [report["restore_version"] for report in reports].count(version) == 1
+
+
 def partition_minority(trial):
     minority = trial.choose_minority()
     majority = trial.list_other_servers(minority)
@@ -234,6 +254,7 @@ def list_scenarios(use_namespaces):
         "corrupt_fragments": partial(rely_on_repaired_servers, injectors.inject_corrupt_fragments),
         "empty_disk_then_kill": partial(rely_on_repaired_servers, injectors.inject_empty_disk),
         "paused_coordinator": pause_coordinator,
+        "rollback_then_kill": roll_back_and_kill_coordinator,
         "majority_killed": partial(fail_majority, injectors.inject_kill),
         "majority_paused": partial(fail_majority, injectors.inject_pause),
         "cluster_restart": partial(fail_all_servers, injectors.inject_kill),

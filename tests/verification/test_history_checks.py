@@ -145,6 +145,11 @@ def report_second_evaluation(editor):
     editor.edit_reports(lambda report: report["members"][member_id].update(values))
 
 
+def invent_last_known_accuracy(editor):
+    entry = {"accuracy": None, "last_known_version": 4, "last_known_accuracy": 0.1}
+    editor.edit_reports(lambda report: report["members"].update({"member-001": entry}))
+
+
 def lose_evaluation(editor):
     def remove_accuracies(report):
         for entry in report["members"].values():
@@ -191,6 +196,7 @@ ANOMALIES = [
     ("P3.report_stale", lambda e: e.append_report(revision=0)),
     ("P3.report_changed", lambda e: e.append_report(coverage=0.01)),
     ("P3.report_changed", lambda e: e.append_report(revision=99, evaluations={})),
+    ("P3.report_changed", lambda e: e.append_report(revision=99)),
     ("P4.fork", lambda e: e.edit_reports(lambda r: r.update(digest=OTHER_DIGEST))),
     ("P4.minority_answered", answer_from_minority),
     ("P5.wrong_report", lambda e: e.append_report(request={"round_number": 4})),
@@ -198,6 +204,7 @@ ANOMALIES = [
     ("P5.score", lambda e: e.edit_reports(lambda r: r.update(fairness_score=0.5))),
     ("P5.accuracy", lambda e: e.edit_reports(lambda r: r.update(members=e.reports[4]["members"]))),
     ("P5.accuracy", report_second_evaluation),
+    ("P5.accuracy", invent_last_known_accuracy),
     ("P5.evaluation_lost", lose_evaluation),
     ("P5.wrong_digest", lambda e: e.append_evaluation(204, evaluation={"digest": OTHER_DIGEST})),
     (

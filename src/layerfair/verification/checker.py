@@ -3,7 +3,13 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from layerfair.verification import check_reports, check_responses, check_updates, check_versions
+from layerfair.verification import (
+    check_evaluations,
+    check_reports,
+    check_responses,
+    check_updates,
+    check_versions,
+)
 from layerfair.verification.gaps import FaultGap, measure_gaps
 from layerfair.verification.history import History, Violation
 from layerfair.verification.replay import replay_rounds
@@ -19,7 +25,8 @@ _CHECKS = (
     check_versions.check_isolated_servers,
     check_reports.check_report_permanence,
     check_reports.check_report_statistics,
-    check_reports.check_evaluations,
+    check_evaluations.check_evaluation_responses,
+    check_evaluations.check_reported_evaluations,
     check_responses.check_errors,
     check_responses.check_completion,
 )

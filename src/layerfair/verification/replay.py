@@ -6,7 +6,7 @@ over hundreds of rounds would need a tolerance that hides a missing update.
 
 import glob
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import ml_dtypes
@@ -72,7 +72,6 @@ def _create_aggregator(initial_weights: Weights, history: History) -> FairAggreg
     trainable_names = {name for layer in report["layers"] for name in layer["tensor_names"]}
     return FairAggregator(
         initial_weights,
-        strategy=report["strategy"],
         layers={
             layer["layer_names"][0]: [glob.escape(name) for name in layer["tensor_names"]]
             for layer in report["layers"]
@@ -104,6 +103,7 @@ def _replay_round(
     replayed: dict[int, Weights],
     load_published: Callable[[int], Weights],
 ) -> float:
+    aggregator.settings = replace(aggregator.settings, strategy=report["strategy"])
     result = aggregator.aggregate(
         updates,
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},
