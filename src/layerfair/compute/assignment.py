@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import zip_longest
 
 from layerfair.storage.layout import Layout, get_layout
 from layerfair.tensors import ModelSchema
@@ -48,12 +49,13 @@ def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, C
 def split_share(
     layout: Layout, owner_indexes: tuple[int, ...], server_index: int, task_count: int
 ) -> list[list[int]]:
-    """Return one server's chunks by task. Those that must be decoded come first."""
+    """Return one server's chunks by task. Tasks that wait for the network alternate with others."""
     share = assign_chunks(layout, owner_indexes).get(server_index, ChunkShare((), ()))
-    return [
-        *split_chunks(layout, share.substitute, task_count),
-        *split_chunks(layout, share.home, task_count),
-    ]
+    pairs = zip_longest(
+        split_chunks(layout, share.substitute, task_count),
+        split_chunks(layout, share.home, task_count),
+    )
+    return [run for pair in pairs for run in pair if run]
 
 
 def split_chunks(layout: Layout, chunks: Sequence[int], task_count: int) -> list[list[int]]:

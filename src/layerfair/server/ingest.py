@@ -28,8 +28,7 @@ from layerfair.tensors.header import (
 )
 from layerfair.tensors.update_file import UpdateFile, get_max_header_size
 
-# A slow upload is received whole first, so that it holds nothing on other servers and its intent
-# does not expire.
+# A slow upload is only received until its end is near, so that its intent does not expire.
 _PROBE_BYTES = 4 << 20
 _MAX_STREAMING_SECONDS = 200.0
 
@@ -81,7 +80,7 @@ class UpdateStream:
             return content
 
         await self._spool.receive_until(self._file.get_required_size(first, last))
-        async with self._slots.acquire(-self._hashed_size):
+        async with self._slots.acquire(-self._spool.received_size):
             yield await asyncio.to_thread(read_and_hash)
 
     async def compute_digest(self, node: Node) -> str:
@@ -112,10 +111,10 @@ async def ingest_update(
             raise UnavailableError("storing the update took too long and was aborted")
         return receipt
 
-    started_at, spool.reserved_bytes = time.monotonic(), node.reserved_bytes
-    await spool.receive_until(_PROBE_BYTES)
-    expected_seconds = (time.monotonic() - started_at) * spool.total_size / spool.received_size
-    if not is_resumed and expected_seconds < _MAX_STREAMING_SECONDS:
+    spool.reserved_bytes = node.reserved_bytes
+    if not is_resumed:
+        await _receive_while_slow(spool)
+        started_at = time.monotonic()
         try:
             return await store_and_admit()
         except UnavailableError:
@@ -123,3 +122,13 @@ async def ingest_update(
                 raise
     await spool.receive_until(spool.total_size)
     return await store_and_admit()
+
+
+async def _receive_while_slow(spool: Spool) -> None:
+    """Return once the rest of the body would, at its latest rate, arrive in time."""
+    while True:
+        started_at = time.monotonic()
+        await spool.receive_until(spool.received_size + _PROBE_BYTES)
+        remaining_probes = (spool.total_size - spool.received_size) / _PROBE_BYTES
+        if (time.monotonic() - started_at) * remaining_probes < _MAX_STREAMING_SECONDS:
+            return

@@ -78,14 +78,15 @@ class ObjectReader:
                 yield content
 
     def _rank_holders(self, request: FragmentRequest) -> list[tuple[int, int]]:
-        """Order local shards first and slow servers last. The rest rotate, to spread the load."""
-        table = self.network.table
+        """Prefer local shards, then fast servers, then chunks, which are in the page cache."""
+        table, layout = self.network.table, self.network.get_layout(request.reference)
         rotation = hash((request.reference.object_id, request.stripe_index))
         return sorted(
             (h for h in self.holders.get(request.reference.object_id, ()) if table.is_up(h[0])),
             key=lambda holder: (
                 holder[0] != self.network.server_index,
                 table.is_slow(holder[0]),
+                layout.get_fragment_index(holder[1], request.stripe_index) >= layout.data_count,
                 (holder[0] + rotation) % table.server_count,
             ),
         )
