@@ -41,7 +41,7 @@ POINTS_BY_OPERATION = {
     "collect": [*list_points("expire_versions", "release_objects"), "during_delete_objects"],
 }
 REPAIR_POINTS = [*list_points("sync_repair", "delete_extra_shard"), "after_store_repair"]
-# Only delays the collection of a crashed writer's shards, which the tests wait for.
+# The tests wait for the collection of a crashed writer's shards, which this timeout delays.
 CONSTANTS = {"rounds.retention._INTENT_TIMEOUT_SECONDS": 3}
 
 
@@ -103,8 +103,8 @@ def test_crash_at_every_step_of_repair(tmp_path, monkeypatch):
             absent = cluster.servers[index % 3]
             absent.wipe() if point == "after_store_repair" else absent.kill()
             workload.wait_for_rounds(2)
-            absent.start()
             injector.arm(point, "crash")
+            absent.start()
             recover_from_crash(cluster, injector, workload, point)
 
 

@@ -1,5 +1,4 @@
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import restart_server, start_cluster, wait_until
@@ -99,25 +98,25 @@ def test_archived_rounds_answer_as_before(tmp_path, server_count):
 
 def test_retries_that_were_paused_until_after_archiving_are_not_applied(tmp_path, monkeypatch):
     injector = Injector(tmp_path, monkeypatch)
-    with start_cluster(tmp_path, **FAST_ROUNDS) as cluster, ThreadPoolExecutor(1) as executor:
+    with start_cluster(tmp_path, **FAST_ROUNDS) as cluster:
         member, trainer, _ = connect_members(cluster)
         model = member.fetch_model()
         content, upload_id = encode_delta(model.create_delta()), "a" * 16
-        # One attempt waits for its last byte, and another just before its transaction.
         headers = {"Layerfair-Upload-Id": upload_id}
-        with member.start_update(
-            "retried", model, content, len(content) - 1, headers
-        ) as unfinished:
+        injector.arm("before_admit", "delay")
+        # One attempt waits for its last byte, and another just before its transaction.
+        with (
+            member.start_update("retried", model, content, len(content) - 1, headers) as unfinished,
+            member.start_update("retried", model, content, len(content)) as delayed,
+        ):
             wait_until(lambda: member.get_json(f"/v1/uploads/{upload_id}")["offset"])
-            injector.arm("before_admit", "delay")
-            delayed = executor.submit(member.put_update, "retried", model)
             injector.wait_for_fault(cluster, "before_admit", "delay")
             member.complete_round("retried", content)
             run_rounds(trainer, FIRST_ARCHIVING_ROUND)
             wait_for_watermark(cluster, 1)
             injector.resume()
             unfinished.sendall(content[-1:])
-            for response in (delayed.result(), read_response(unfinished)):
+            for response in map(read_response, (delayed, unfinished)):
                 assert (response.json["state"], response.json["round_number"]) == ("committed", 1)
         status = member.get_json("/v1/status")
         assert (status["open_round"], status["update_count"]) == (FIRST_ARCHIVING_ROUND + 1, 0)

@@ -5,7 +5,8 @@ import uuid
 
 import numpy as np
 import pytest
-from support.raw_api import encode_delta, read_response
+from support.cluster import start_cluster
+from support.raw_api import connect_members, encode_delta, read_response
 
 from layerfair import Client, Evaluation, InvalidUpdateError
 
@@ -17,7 +18,6 @@ def assert_refused(member, model, *expected_texts, problem=(422, "invalid_update
     for text in expected_texts:
         assert text in response.json["detail"]
     assert member.get_receipt(update_id) is None
-    assert member.put_update(update_id, model).json["state"] == "pending"
 
 
 def replace_header(content, edit):
@@ -217,3 +217,21 @@ def test_tensor_order_and_dtype_do_not_change_an_update(member, model):
     for change in ({"delta": model.create_delta(1)}, {"loss": 0.25}):
         response = member.put_update("reordered", model, **change)
         assert response.problem == (409, "update_id_conflict")
+
+
+def test_refusal_leaves_no_trace_and_the_round_goes_on(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01, min_updates=2) as cluster:
+        first, second, third = connect_members(cluster)
+        model = first.fetch_model()
+        invalid = model.create_delta() | {"fc2.bias": np.full(4, np.nan, np.float32)}
+        assert first.put_update("valid", model).status == 200
+        for member in (first, second, third):
+            assert member.put_update("reused", model, invalid).status == 422
+        weights = second.complete_round("reused").weights
+        report = first.wait_for_report(1)
+    assert [(update["member_id"], update["update_id"]) for update in report["updates"]] == [
+        (first.member_id, "valid"),
+        (second.member_id, "reused"),
+    ]
+    assert third.member_id not in report["evaluations"]
+    assert np.isfinite(weights["fc2.bias"]).all()

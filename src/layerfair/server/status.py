@@ -13,6 +13,7 @@ from layerfair.rounds.state import read_round_state
 from layerfair.server.access import CALLER
 from layerfair.server.node import NODE, Node
 
+_OVERDUE_SECONDS = 60
 routes = web.RouteTableDef()
 
 
@@ -48,21 +49,34 @@ def _describe_server(node: Node, server_index: int, is_administrator: bool) -> d
     return description
 
 
+def _describe_delay(node: Node, closed_seconds: float) -> str:
+    counts = {
+        server.name: node.table.get_health(index).missing_shard_count
+        for index, server in enumerate(node.config.servers)
+    }
+    causes = [f"{name} has {n} missing or corrupt shard(s)" for name, n in counts.items() if n]
+    return "; ".join(
+        [f"it closed {closed_seconds:.0f} s ago", *causes, "see the coordinator's log"]
+    )
+
+
 async def read_status(node: Node, member_id: str | None) -> dict[str, Any]:
     state, _ = await read_round_state(node.metadata, node.config.rounds)
     credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
     snapshot = await node.metadata.read(keys.TERM, credentials)
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
-    decision = decide_action(
-        state, now - state.open_round.opened_at, now - state.published.published_at
-    )
+    open_seconds = now - state.open_round.opened_at
+    decision = decide_action(state, open_seconds, now - state.published.published_at)
+    reason = decision.reason
+    if decision.action == "publish" and open_seconds > _OVERDUE_SECONDS:
+        reason += f": {_describe_delay(node, open_seconds)}"
     return {
         "published_version": state.published.version,
         "digest": state.published.model.digest,
         "committed_version": state.committed_version,
         "open_round": state.open_round.number,
         "update_count": state.update_count,
-        "waiting_reason": decision.reason,
+        "waiting_reason": reason,
         "member_id": member_id,
         # Every credential but the administrator's belongs to one enrolled member.
         "member_count": snapshot.count(credentials.key) - 1,
