@@ -82,3 +82,8 @@ def test_a_bfloat16_file_holds_the_rounded_delta(offset):
     expected = save({name: array.astype(ml_dtypes.bfloat16) for name, array in DELTA.items()})
     blocks = DeltaFile(TRAINED, BASE, dtype_code="BF16").iterate_blocks(offset)
     assert b"".join(blocks) == expected[offset:]
+
+
+def test_importing_the_transport_loads_no_numpy():
+    code = "import sys; from layerfair.client import Transport; print(*sys.modules)"
+    assert "numpy" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()

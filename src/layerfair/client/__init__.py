@@ -1,8 +1,9 @@
 """The member SDK. Importing it loads no server or solver code."""
 
-from layerfair.client.api import Client, Receipt
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
 from layerfair.client.call import Call
-from layerfair.client.download import Model
 from layerfair.client.errors import (
     ApiError,
     AuthenticationError,
@@ -14,6 +15,10 @@ from layerfair.client.errors import (
 )
 from layerfair.client.progress import TransferProgress
 from layerfair.client.transport import Transport
+
+if TYPE_CHECKING:
+    from layerfair.client.api import Client, Receipt
+    from layerfair.client.download import Model
 
 __all__ = [
     "ApiError",
@@ -30,3 +35,12 @@ __all__ = [
     "Transport",
     "UpdateIdConflictError",
 ]
+
+# These need NumPy, which the administrator's commands should not wait for.
+_MODULE_BY_NAME = {"Client": "api", "Model": "download", "Receipt": "api"}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULE_BY_NAME:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(import_module(f"{__name__}.{_MODULE_BY_NAME[name]}"), name)

@@ -146,7 +146,8 @@ class Download:
             raise PersistentFailureError(
                 ModelVersionError(
                     f"the server offers version {version} with digest {digest}, but this member "
-                    f"has received version {known_version} with digest {known_digest}; if the "
-                    f"operator restored a backup, delete {self.state_file.path}"
+                    f"has received version {known_version} with digest {known_digest} (recorded in "
+                    f"{self.state_file.path}); if the operator restored a backup, it needs a "
+                    "higher --last-version"
                 )
             )
