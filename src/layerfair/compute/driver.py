@@ -19,7 +19,7 @@ from layerfair.aggregation import (
 )
 from layerfair.compute import messages
 from layerfair.errors import UnavailableError
-from layerfair.peers import HedgeTimeoutError, PeerClient, gather_with_hedge
+from layerfair.peers import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
 from layerfair.serialization import decode_json, encode_json
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
@@ -35,6 +35,11 @@ class StageError(UnavailableError):
     def __init__(self, path: str, errors: dict[int, Exception]) -> None:
         super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
         self.server_indexes = set(errors)
+        self.lost_object_ids = {
+            error.body
+            for error in errors.values()
+            if isinstance(error, PeerError) and error.status == messages.OBJECT_LOST_STATUS
+        }
         self.is_timeout = any(isinstance(error, HedgeTimeoutError) for error in errors.values())
 
 

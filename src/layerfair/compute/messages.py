@@ -15,6 +15,8 @@ RELEASE_PATH = "/compute/release"
 # Between servers, during the reduce and assemble stages.
 PARTIALS_PATH = "/compute/partials"
 DIRECTION_PATH = "/compute/direction"
+# The body of a response with this status is the ID of an object that cannot be recovered.
+OBJECT_LOST_STATUS = 410
 
 
 @dataclass(frozen=True)

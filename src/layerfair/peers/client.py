@@ -18,9 +18,10 @@ _READ_BUFFER_BYTES = 1 << 20
 class PeerError(UnavailableError):
     """`status` is None when no response arrived."""
 
-    def __init__(self, message: str, status: int | None = None) -> None:
+    def __init__(self, message: str, status: int | None = None, body: str = "") -> None:
         super().__init__(message)
         self.status = status
+        self.body = body
 
 
 class PeerClient:
@@ -86,5 +87,9 @@ class PeerClient:
             raise PeerError(f"{server.name} failed {path}: {error!r}") from error
         if response.status != 200:
             detail = content.decode(errors="replace")
-            raise PeerError(f"{server.name} refused {path}: {detail}", response.status)
+            raise PeerError(
+                f"{server.name} refused {path} ({response.status}): {detail}",
+                response.status,
+                detail,
+            )
         return content

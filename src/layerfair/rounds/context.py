@@ -1,5 +1,6 @@
 """What the duties of one coordinator term share."""
 
+from collections import Counter
 from dataclasses import dataclass, field, replace
 
 from layerfair.config import ServerConfig
@@ -23,6 +24,8 @@ class Term:
     control: PeerClient
     revision: int
     is_publishing: bool = False
+    loss_counts: Counter[str] = field(default_factory=Counter)
+    """By object ID, the attempts to publish the closed round that found the object lost."""
     _checkpoints: dict[ObjectReference, Checkpoint] = field(default_factory=dict)
 
     def fence(self, transaction: Transaction) -> Transaction:

@@ -138,8 +138,12 @@ class Coordinator:
         try:
             await publish_closed_round(self.term, job, state, basis)
             self._exclusions.record_success(job.server_indexes)
+            self.term.loss_counts.clear()
         except StageError as error:
-            self._exclusions.record_failure(job.server_indexes, error)
+            if error.lost_object_ids:
+                self.term.loss_counts.update(error.lost_object_ids)
+            else:
+                self._exclusions.record_failure(job.server_indexes, error)
             await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
             raise
         finally:

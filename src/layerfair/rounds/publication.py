@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 
 from layerfair.aggregation import (
     AggregationSettings,
@@ -37,6 +38,14 @@ from layerfair.storage.model_cache import StoredModel
 from layerfair.storage.writer import create_memory_source, write_object
 
 logger = logging.getLogger(__name__)
+
+# One report of a loss may come from a read that raced a repair.
+_LOSS_CONFIRMATION_COUNT = 3
+_LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
+
+
+def _is_lost(term: Term, reference: ObjectReference) -> bool:
+    return term.loss_counts[reference.object_id] >= _LOSS_CONFIRMATION_COUNT
 
 
 def _summarize_updates(updates: Sequence[Update]) -> tuple[UpdateSummary, ...]:
@@ -78,6 +87,14 @@ async def publish_closed_round(
     record = get_record(snapshot, round_key, RoundRecord)
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(previous)
+    # Training continues without lost rows. Removing their members keeps the round replayable.
+    lost_member_ids = {u.member_id for u in updates if _is_lost(term, u.reference)} | {
+        member_id for member_id, stored in checkpoint.history.items() if _is_lost(term, stored)
+    }
+    removed_ids = tuple(sorted({*record.removed_member_ids, *lost_member_ids}))
+    record = replace(record, removed_member_ids=removed_ids)
+    if previous.direction and _is_lost(term, previous.direction):
+        checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
     inputs = RoundInputs(
         _summarize_updates(updates),
         record.evaluations,
@@ -117,7 +134,8 @@ async def publish_closed_round(
                 UpdateInput(u.member_id, u.update_id, u.base_version, u.loss, u.sample_count)
                 for u in updates
             ),
-            rejections=plan.rejections,
+            rejections=plan.rejections
+            | dict.fromkeys(lost_member_ids & plan.rejections.keys(), _LOSS_REASON),
             layers=outcome.layers,
             step_size=outcome.step_size,
             outlier_member_ids=outcome.outlier_member_ids,

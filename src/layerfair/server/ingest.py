@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
 from layerfair.concurrency import PrioritySemaphore
-from layerfair.errors import UnavailableError
+from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds.admission import Submission, admit_update
 from layerfair.rounds.records import Receipt
@@ -73,7 +73,8 @@ class UpdateStream:
             # Shards of two passes that encode different bytes would decode to garbage.
             checksum = xxh3_64_intdigest(content)
             if self._checksums.setdefault(start, checksum) != checksum:
-                raise UnavailableError(f"the received file changed near byte {start}")
+                # A RequestError also discards the file, so that no retry resumes from it.
+                raise RequestError("unavailable", f"the received file changed near byte {start}")
             if start == self._hashed_size:
                 self._hash.update(content)
                 self._hashed_size = stop

@@ -18,6 +18,7 @@ from layerfair.serialization import decode_json, encode_json
 from layerfair.server.node import Node
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
+from layerfair.storage.reader import ObjectLostError
 from layerfair.storage.shards import RecordAddress, ShardWrite
 
 T = TypeVar("T")
@@ -28,6 +29,8 @@ _MAX_BODY_BYTES = 256 << 20
 async def _report_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
+    except ObjectLostError as error:
+        return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
     except (UnavailableError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
         return web.Response(status=507 if is_disk_full else 503, text=str(error))

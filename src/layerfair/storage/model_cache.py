@@ -123,5 +123,7 @@ class ModelCache:
                 async for content in reader.stream_object(reference):
                     await asyncio.to_thread(file.write, content)
             await asyncio.to_thread(self.insert, path, reference.object_id, digest)
+        except OSError as error:
+            raise UnavailableError(f"cannot cache model {reference.object_id}: {error}") from error
         finally:
             path.unlink(missing_ok=True)

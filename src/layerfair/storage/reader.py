@@ -16,6 +16,17 @@ _MIN_HEDGE_SECONDS = 3.0
 _PREFETCH_BATCH_COUNT = 4
 
 
+class ObjectLostError(UnavailableError):
+    """Every server answered, and together they hold too few intact fragments of the object."""
+
+    def __init__(self, object_id: str) -> None:
+        super().__init__(object_id)
+        self.object_id = object_id
+
+    def __str__(self) -> str:
+        return f"object {self.object_id} is lost or corrupt on more than a minority of servers"
+
+
 @dataclass(frozen=True)
 class FragmentRequest:
     reference: ObjectReference
@@ -29,10 +40,14 @@ class ObjectReader:
 
     network: ShardNetwork
     holders: dict[str, list[tuple[int, int]]]
+    silent_servers: set[int]
+    """The servers that have failed to answer a listing or a read."""
 
     async def read_fragments(self, requests: Sequence[FragmentRequest]) -> list[list[Buffer]]:
         """Return the verified fragments of each request, or raise UnavailableError."""
         fragments: list[dict[int, Buffer]] = [{} for _ in requests]
+        table = self.network.table
+        self.silent_servers.update(set(range(table.server_count)).difference(table.list_up()))
         candidates = [self._rank_holders(request) for request in requests]
         while True:
             reads: dict[int, list[tuple[int, RecordAddress]]] = defaultdict(list)
@@ -46,11 +61,12 @@ class ObjectReader:
             if not reads:
                 break
             responses, errors = await gather_with_hedge(
-                self.network.table,
+                table,
                 {i: self.network.read_records(i, [a for _, a in reads[i]]) for i in reads},
                 required_count=len(reads),
                 min_hedge_seconds=_MIN_HEDGE_SECONDS,
             )
+            self.silent_servers.update(errors)
             candidates = [[h for h in holders if h[0] not in errors] for holders in candidates]
             for server_index, records in responses.items():
                 self._unwrap_records(reads[server_index], memoryview(records), fragments)
@@ -111,6 +127,8 @@ class ObjectReader:
             options.append([best_holders[index] for index in missing])
         if len(best_holders) >= required_count:
             options.append(list(best_holders.values())[:required_count])
+        if not options and not self.silent_servers:
+            raise ObjectLostError(request.reference.object_id)
         if not options:
             raise UnavailableError(
                 f"stripe {request.stripe_index} of object {request.reference.object_id} has "
@@ -160,7 +178,9 @@ async def open_reader(
     for server_index, listing in listings.items():
         for object_id, shard_indexes in listing.items():
             holders[object_id] += [(server_index, shard_index) for shard_index in shard_indexes]
-    return ObjectReader(network, dict(holders))
+    return ObjectReader(
+        network, dict(holders), set(range(network.table.server_count)) - listings.keys()
+    )
 
 
 async def read_object(network: ShardNetwork, reference: ObjectReference) -> bytes:
