@@ -5,9 +5,11 @@ once the change is confirmed. An interrupted command therefore loses nothing, an
 completes it.
 """
 
+import itertools
 import json
 import os
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +31,8 @@ from layerfair.kit import (
 ROSTER_FILE_NAME = "roster.json"
 # The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
 _BATCH_SIZE = 250
+# A file system commits concurrent syncs together.
+_SYNC_THREAD_COUNT = 16
 
 
 def fetch_roster(session: Session) -> dict[str, dict[str, Any]]:
@@ -75,19 +79,20 @@ class KitIssuer:
 
     def add_members(self, member_ids: Sequence[str]) -> list[str]:
         """Return the members whose kits were written. The others were already enrolled."""
-        roster, credentials = fetch_roster(self.session), {}
-        for member_id in member_ids:
-            known = roster.get(member_id)
-            if known is None:
-                credentials[member_id] = self._prepare_credential(member_id)
-            elif known["revoked_at"] is not None:
-                credentials[member_id] = self._prepare_credential(
-                    member_id, known["credential_hash"]
-                )
-            elif (pending := self._read_pending(member_id)) and (
-                hash_credential(pending) == known["credential_hash"]
-            ):
-                credentials[member_id] = pending
+        roster = fetch_roster(self.session)
+
+        def choose_credential(member_id: str) -> str | None:
+            if (known := roster.get(member_id)) is None:
+                return self._prepare_credential(member_id)
+            if known["revoked_at"] is not None:
+                return self._prepare_credential(member_id, known["credential_hash"])
+            pending = self._read_pending(member_id)
+            is_applied = pending and hash_credential(pending) == known["credential_hash"]
+            return pending if is_applied else None
+
+        with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
+            choices = zip(member_ids, executor.map(choose_credential, member_ids), strict=True)
+            credentials = {member_id: credential for member_id, credential in choices if credential}
         members = [
             {"member_id": member_id, "credential_hash": hash_credential(credential)}
             for member_id, credential in credentials.items()
@@ -112,7 +117,7 @@ class KitIssuer:
 
     def _read_pending(self, member_id: str) -> str | None:
         path = self._get_pending_path(member_id)
-        return path.read_text() if path.exists() else None
+        return path.read_text().strip() if path.exists() else None
 
     def _prepare_credential(self, member_id: str, revoked_hash: str | None = None) -> str:
         directory, authority = self.get_kit_directory(member_id), self.session.transport.kit.ca_path
@@ -129,7 +134,7 @@ class KitIssuer:
         credential = self._read_pending(member_id)
         if credential is None or hash_credential(credential) in spent_hashes:
             credential = generate_credential()
-            replace_file(self._get_pending_path(member_id), credential.encode())
+            replace_file(self._get_pending_path(member_id), f"{credential}\n".encode())
         return credential
 
     def _write_kits(self, credentials: dict[str, str], first_index: int) -> None:
@@ -137,8 +142,12 @@ class KitIssuer:
         save_roster(self.session)
         transport.get_status()  # Learns the addresses of replaced machines.
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
-        for index, (member_id, credential) in enumerate(credentials.items(), first_index):
+
+        def write_member_kit(member_id: str, member_index: int) -> None:
             directory = self.get_kit_directory(member_id)
-            write_kit(directory, member_id, urls, authority, credential, index)
-            replace_file(directory / "credential", f"{credential}\n".encode())
-            self._get_pending_path(member_id).unlink()
+            write_kit(directory, member_id, urls, authority, credentials[member_id], member_index)
+            self._get_pending_path(member_id).replace(directory / "credential")
+            sync_directory(directory)
+
+        with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
+            list(executor.map(write_member_kit, credentials, itertools.count(first_index)))

@@ -1,7 +1,6 @@
 """The `layerfair` command."""
 
 import sys
-from importlib.metadata import version
 from typing import Annotated
 
 import typer
@@ -43,6 +42,8 @@ app.add_typer(backup.app, name="backup")
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
+        from importlib.metadata import version
+
         typer.echo(f"layerfair {version('layerfair')}")
         raise typer.Exit
 
