@@ -197,6 +197,7 @@ ANOMALIES = [
     ("P3.report_changed", lambda e: e.append_report(coverage=0.01)),
     ("P3.report_changed", lambda e: e.append_report(revision=99, evaluations={})),
     ("P3.report_changed", lambda e: e.append_report(revision=99)),
+    ("P3.data_lost", lambda e: e.edit_reports(lambda r: r["removed_member_ids"].append("x"))),
     ("P4.fork", lambda e: e.edit_reports(lambda r: r.update(digest=OTHER_DIGEST))),
     ("P4.minority_answered", answer_from_minority),
     ("P5.wrong_report", lambda e: e.append_report(request={"round_number": 4})),

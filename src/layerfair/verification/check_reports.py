@@ -71,6 +71,13 @@ def check_report_permanence(history: History) -> Iterator[Violation]:
             )
 
 
+def check_removed_members(history: History) -> Iterator[Violation]:
+    """No member is revoked in a run, so a removal means that the servers lost its stored data."""
+    for round_number, report in history.final_reports.items():
+        if member_ids := report["removed_member_ids"]:
+            yield Violation("P3.data_lost", f"round {round_number} continued without {member_ids}")
+
+
 def check_report_statistics(history: History) -> Iterator[Violation]:
     for report in list_distinct_reports(history):
         name = f"round {report['round_number']} revision {report['revision']}"
