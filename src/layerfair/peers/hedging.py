@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 from layerfair.errors import UnavailableError
@@ -16,6 +16,23 @@ _HEDGE_FACTOR = 4
 
 class HedgeTimeoutError(UnavailableError):
     """A server took far longer than the others."""
+
+
+async def call_with_duplicate(call: Callable[[], Awaitable[T]], delay_seconds: float) -> T:
+    """Make a second call if the first takes `delay_seconds`, and return the first success."""
+    tasks = {asyncio.ensure_future(call())}
+    try:
+        if not (await asyncio.wait(tasks, timeout=delay_seconds))[0]:
+            tasks.add(asyncio.ensure_future(call()))
+        while True:
+            task = (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop()
+            tasks.remove(task)
+            if not tasks or task.exception() is None:
+                return task.result()
+    finally:
+        for task in tasks:
+            if not task.cancel():
+                task.exception()  # Marks a failure as retrieved.
 
 
 async def gather_with_hedge(

@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from layerfair.config import ServerConfig
 from layerfair.peers import PeerClient, PeerTable
+from layerfair.peers.hedging import call_with_duplicate
 from layerfair.serialization import decode_json, encode_json
 from layerfair.storage.codec import Buffer
 from layerfair.storage.layout import Layout, ObjectReference, get_layout
@@ -15,6 +17,8 @@ APPEND_PATH = "/shards/append"
 READ_PATH = "/shards/read"
 LIST_PATH = "/shards/list"
 _READ_TIMEOUT_SECONDS = 30
+# After packet loss one connection can stall for seconds while the server's others are fine.
+_DUPLICATE_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -46,7 +50,8 @@ class ShardNetwork:
             await asyncio.to_thread(self.local.append, write, records)
         else:
             query = {"write": encode_json(write).decode()}
-            await self.peers.request(server_index, APPEND_PATH, records, query)
+            send = partial(self.peers.request, server_index, APPEND_PATH, records, query)
+            await call_with_duplicate(send, _DUPLICATE_SECONDS)
 
     async def read_records(self, server_index: int, addresses: list[RecordAddress]) -> Buffer:
         if server_index == self.server_index:

@@ -23,7 +23,7 @@ _ABANDONED_SECONDS = 3600
 class ShardWrite:
     """The records of consecutive stripes. The last ones make the shard durable and visible.
 
-    A writer sends each stripe once, in order, and stops at the first failure.
+    A writer sends the stripes in order, and stops at the first failure. A duplicate is harmless.
     """
 
     reference: ObjectReference
@@ -76,7 +76,8 @@ class ShardStore:
         is_last = stop_stripe == layout.stripe_count
         sync_stripe_count = max(1, _WRITEBACK_BYTES // layout.record_size)
         # Only the first write creates the file, so earlier records cannot go missing unnoticed.
-        with path.open("r+b" if write.first_stripe else "xb", buffering=0) as file:
+        flags = os.O_WRONLY if write.first_stripe else os.O_WRONLY | os.O_CREAT
+        with open(os.open(path, flags, 0o600), "wb", buffering=0) as file:
             _write_records(file.fileno(), layout, write, memoryview(records))
             # Syncing as the shard grows keeps the last sync, which delays the receipt, short.
             if (
