@@ -174,7 +174,7 @@ def test_history_never_outweighs_live_updates(strategy, seed, counts, alignment,
     direction, live_direction = (record.direction.astype(np.float64) for record in records)
     distance = np.linalg.norm(direction - live_direction)
     share = distance / (np.linalg.norm(live_direction) + distance)
-    assert 0 < share <= 1 / 3
+    assert 0 < share <= records[0].plan.settings.max_history_share < 0.5
     assert records[0].outcome.layers[0].history_share == pytest.approx(share, abs=1e-4)
 
 

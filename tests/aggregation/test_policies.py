@@ -65,11 +65,77 @@ def test_history_fades_faster_when_returning_members_disagree_with_it():
     assert fades[1] < fades[0]
 
 
-def test_step_size_follows_the_losses():
-    _, improving = run_rounds_with_losses(0.9 ** np.arange(8))
-    _, worsening = run_rounds_with_losses(1.1 ** np.arange(8))
-    assert improving[0].outcome.step_size == 1
-    assert worsening[-1].outcome.step_size < 1 < improving[-1].outcome.step_size
+def test_history_from_before_a_jump_of_most_losses_expires():
+    runner = RoundRunner([SIZE], regression_loss_ratio=1e6)
+    runner.run_round(generate_aligned_deltas(30), 0.2)
+    runner.run_round(generate_aligned_deltas(10, seed=1), [0.2] * 6 + [0.9] * 4)
+    assert len(runner.state.stored_member_ids) == 30
+    record = runner.run_round(generate_aligned_deltas(10, seed=2), 3.0)
+    assert not any(record.assessment.fades)
+    assert len(runner.state.stored_member_ids) == 10
+
+
+def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
+    step_sizes = {}
+    for sign in (1, -1):
+        runner = RoundRunner([SIZE])
+        step_sizes[sign] = [
+            runner.run_round(sign**seed * generate_aligned_deltas(40, seed)).outcome.step_size
+            for seed in range(6)
+        ]
+    assert step_sizes[1][0] == 1
+    assert (np.diff(step_sizes[1]) > 0).all()
+    assert max(step_sizes[-1][1:]) < 0.5
+
+
+def test_late_updates_do_not_change_the_step_size():
+    runner = RoundRunner([SIZE])
+    runner.run_round(generate_aligned_deltas(10))
+    assert runner.run_round(generate_aligned_deltas(10, 1), staleness=1).outcome.step_size == 1
+
+
+def test_step_is_shorter_while_a_group_is_overdue():
+    runner = RoundRunner([SIZE])
+    runner.run_round(generate_aligned_deltas(40))
+    for seed in range(1, 20):
+        runner.run_round(generate_aligned_deltas(20, seed))
+    assert runner.state.step.applied_size < 0.6 * runner.state.step.base_size
+    runner.run_round(generate_aligned_deltas(40, seed=20))
+    assert runner.state.step.applied_size == runner.state.step.base_size
+
+
+def test_jump_of_every_norm_shortens_the_step():
+    runner, records = run_rounds_with_losses([0.5] * 8)
+    record = runner.run_round(1000 * generate_aligned_deltas(40), 0.5)
+    assert record.outcome.step_size == pytest.approx(1)
+    assert records[-1].outcome.step_size > 5
+
+
+def test_member_whose_loss_stays_above_its_first_value_loses_priority():
+    # Members 0-3 rise to 0.9 and members 4-7 fall to it, while the others improve.
+    first, later = [0.7] * 4 + [1.5] * 4 + [0.7] * 32, [0.9] * 8 + [0.3] * 32
+    priorities = run_rounds_with_losses([first] + [later] * 40)[1][-1].assessment.priorities
+    assert priorities[8] <= priorities[0] < priorities[4] / 4
+
+
+def test_few_members_gain_no_influence_from_scaled_updates_and_inflated_losses():
+    deltas = generate_aligned_deltas(100)
+    deltas[:3] *= 100
+    assessment = RoundRunner([SIZE]).run_round(deltas, [1.2] * 3 + [0.3] * 97).assessment
+    influences = np.linalg.norm(deltas, axis=1) * assessment.norm_scales * assessment.priorities
+    assert influences[:3].max() < np.median(influences)
+
+
+@pytest.mark.parametrize("is_colluding", [False, True])
+def test_veto_with_plausible_norms_and_losses_is_relaxed(is_colluding):
+    honest = generate_aligned_deltas(98)
+    offset = is_colluding * np.random.default_rng(5).standard_normal(SIZE)
+    veto = -(0.1 if is_colluding else 1) * honest.mean(axis=0)
+    runner = RoundRunner([SIZE])
+    for _ in range(3):
+        record = runner.run_round(np.vstack([honest, veto + offset, veto - offset]))
+        assert set() < set(record.outcome.outlier_member_ids) <= {"0098", "0099"}
+        assert compute_cosines(honest, record.direction).min() > 0.3
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)

@@ -1,14 +1,18 @@
-"""The decisions of a round that depend on the whole model: outliers, drift and priorities."""
+"""The decisions of a round that depend on the whole model: outliers, drift, priorities, step."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from layerfair.aggregation.geometry import clip_norms, compute_cosines, compute_norms, invert_norms
-from layerfair.aggregation.history import compute_fade, estimate_drift
+from layerfair.aggregation import history, step_size
+from layerfair.aggregation.geometry import clip_norms, compute_length, invert_norms
 from layerfair.aggregation.outliers import detect_outliers
 from layerfair.aggregation.priorities import compute_loss_ratios, compute_priorities
-from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
+from layerfair.aggregation.records import Assessment, BoolArray, FloatArray, LayerShape, RoundPlan
+from layerfair.aggregation.rows import RowSummary, summarize_rows
+
+# A stored update predicts its member's gradient less well than a live one does.
+_HISTORY_PRIORITY = 0.5
 
 
 def summarize_layers(layers: Sequence[LayerShape], grams: Sequence[FloatArray]) -> FloatArray:
@@ -24,53 +28,66 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     """Weight the rows of `plan`, given the sum of `summarize_layers` over all partitions."""
     settings, state = plan.settings, plan.state
     if not plan.rows:
-        return Assessment(typical_agreement=state.typical_agreement)
-    row_count, live_count = len(plan.rows), len(plan.updates)
-    norms = compute_norms(summary, size=1)
-    cosines = compute_cosines(summary, norms)
-    losses = np.array(
-        [
-            1.0 if row.member_id is None else state.losses[row.member_id].smoothed
-            for row in plan.rows
-        ]
+        return Assessment(typical_agreement=state.typical_agreement, progress=state.progress)
+    rows = summarize_rows(plan, summary)
+    is_outlier, progress = detect_outliers(plan, rows)
+    is_live = rows.is_update & ~is_outlier
+    retention, typical_agreement = history.estimate_drift(
+        state, _collect_agreements(plan, rows, is_live)
     )
-    is_outlier = detect_outliers(
-        cosines[:live_count, :live_count],
-        norms[:live_count],
-        losses[:live_count],
-        len(state.losses),
-    )
-    is_live = np.zeros(row_count, dtype=bool)
-    is_live[:live_count] = ~is_outlier
+    fades = np.zeros(len(plan.rows))
+    for index in np.flatnonzero(rows.is_absent):
+        stored = state.history[str(plan.rows[index].member_id)]
+        fades[index] = retention * history.compute_fade(settings, stored, state.version)
 
-    live_indices = {update.member_id: index for index, update in enumerate(plan.updates)}
-    fades = np.zeros(row_count)
-    agreements = []
-    for index, row in enumerate(plan.rows[live_count:], live_count):
-        if row.member_id is None:
-            continue
-        live_index = live_indices.get(row.member_id)
-        if live_index is None:
-            fades[index] = compute_fade(settings, state.history[row.member_id], state.version)
-        elif is_live[live_index] and norms[live_index] and norms[index]:
-            agreements.append(cosines[live_index, index])
-    retention, typical_agreement = estimate_drift(state, np.array(agreements))
-    fades *= retention
-
-    staleness = np.array([state.version - update.base_version for update in plan.updates])
     # Relative to the freshest update, which has weight 1. The floor keeps a late update live.
-    half_lives = (staleness - staleness.min()) / settings.staleness_half_life
-    age_weights = fades.copy()
-    age_weights[:live_count] = np.maximum(0.5**half_lives, 1e-6) * ~is_outlier
-    loss_ratios = compute_loss_ratios(losses, is_live) * (age_weights > 0)
-    priorities = compute_priorities(settings, loss_ratios, is_live) * age_weights
-    norm_scales = clip_norms(norms, is_live, settings.max_norm_ratio) * invert_norms(norms)
+    half_lives = np.maximum(rows.ages - rows.ages[is_live].min(), 0) / settings.staleness_half_life
+    age_weights = np.where(is_live, np.maximum(0.5**half_lives, 1e-6), fades)
+    norms = clip_norms(rows.norms, is_live, settings.max_norm_ratio)
+    loss_ratios = compute_loss_ratios(rows, is_live) * (age_weights > 0)
+    priorities = age_weights * compute_priorities(settings, loss_ratios, norms, is_live)
+    mean = norms * priorities * is_live / priorities[is_live].sum()
+    # Momentum that outweighs the current updates would overshoot a minimum that they have reached.
+    norms[rows.is_direction] = np.minimum(
+        norms[rows.is_direction], compute_length(rows.cosines, mean)
+    )
+    norm_scales = norms * invert_norms(rows.norms)
+
+    step = step_size.adapt_base_size(
+        settings,
+        state.step or step_size.start_step_state(settings),
+        step_size.measure_alignment(rows, is_live, priorities),
+        float(norm_scales @ rows.is_direction),
+    )
+    momentum = settings.momentum * (settings.strategy == "projected" and rows.is_direction.any())
+    target = momentum * norms * rows.is_direction + (1 - momentum) * mean
+    is_member = is_live | rows.is_absent
+    step = step_size.limit_step_size(
+        settings,
+        step,
+        priorities[is_member],
+        (rows.ages * rows.is_absent)[is_member],
+        compute_length(rows.cosines, target),
+    )
     return Assessment(
         loss_ratios=tuple(loss_ratios.tolist()),
-        priorities=tuple(priorities.tolist()),
+        priorities=tuple(np.where(is_live, priorities, _HISTORY_PRIORITY * priorities).tolist()),
         fades=tuple(fades.tolist()),
         norm_scales=tuple(norm_scales.tolist()),
         outlier_member_ids=tuple(plan.updates[i].member_id for i in np.flatnonzero(is_outlier)),
         history_retention=retention,
         typical_agreement=typical_agreement,
+        progress=progress,
+        step=step,
     )
+
+
+def _collect_agreements(plan: RoundPlan, rows: RowSummary, is_live: BoolArray) -> FloatArray:
+    """Return the cosine between each drift probe and its member's live update."""
+    live_indices = {plan.rows[index].member_id: index for index in np.flatnonzero(is_live)}
+    pairs = [
+        (live_indices[row.member_id], index)
+        for index, row in enumerate(plan.rows)
+        if row.kind == "stored" and row.member_id in live_indices
+    ]
+    return np.array([rows.cosines[i, j] for i, j in pairs if rows.norms[i] and rows.norms[j]])

@@ -3,7 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from layerfair.aggregation.history import advance_history, select_stored_members
+from layerfair.aggregation.history import (
+    advance_history,
+    expire_shifted_history,
+    select_stored_members,
+)
 from layerfair.aggregation.priorities import clamp_loss, record_losses
 from layerfair.aggregation.records import (
     AggregatorState,
@@ -17,7 +21,7 @@ from layerfair.aggregation.records import (
 )
 from layerfair.aggregation.regression import detect_regression, discard_versions, is_discarded
 from layerfair.aggregation.settings import AggregationSettings
-from layerfair.aggregation.step_size import adapt_step_size
+from layerfair.aggregation.step_size import shrink_step_size, start_step_state
 
 
 def plan_round(
@@ -46,7 +50,8 @@ def plan_round(
         if version == state.version
     }
     regression = detect_regression(settings, state, latest_losses)
-    step_size = adapt_step_size(settings, state, latest_losses, regression is not None)
+    if regression and state.step:
+        state = replace(state, step=shrink_step_size(settings, state.step))
 
     if inputs.restore_version is not None:
         base_version = inputs.restore_version
@@ -54,15 +59,17 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.last_good_version, regression
     else:
-        state = replace(state, losses=record_losses(state.losses, reports))
-        rows = _select_rows(settings, state, updates)
-        return RoundPlan(
-            settings, state, rows, tuple(updates), state.version, step_size, rejections
+        state = replace(
+            state,
+            losses=record_losses(state.losses, reports),
+            history=expire_shifted_history(state, latest_losses),
         )
+        rows = _select_rows(settings, state, updates)
+        return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
 
     rejections.update({update.member_id: restore_reason for update in updates})
     state = discard_versions(state, base_version)
-    return RoundPlan(settings, state, (), (), base_version, step_size, rejections, restore_reason)
+    return RoundPlan(settings, state, (), (), base_version, rejections, restore_reason)
 
 
 def finish_round(
@@ -70,21 +77,23 @@ def finish_round(
 ) -> RoundOutcome:
     """Conclude the round. `solutions` has one entry per layer of the model, in order."""
     version = plan.state.version + 1
+    step = assessment.step or plan.state.step or start_step_state(plan.settings)
     state = replace(
         plan.state,
         version=version,
         last_good_version=version if plan.restore_reason else plan.base_version,
-        step_size=plan.step_size,
+        step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
         typical_agreement=assessment.typical_agreement,
+        progress=assessment.progress,
     )
     return RoundOutcome(
         # A step above 1 would take a buffer outside the convex hull of the members' values.
-        steps=tuple(plan.step_size if solution.report else 1.0 for solution in solutions),
+        steps=tuple(step.applied_size if solution.report else 1.0 for solution in solutions),
         state=state,
         layers=tuple(dict.fromkeys(solution.report for solution in solutions if solution.report)),
-        step_size=plan.step_size,
+        step_size=step.applied_size,
         outlier_member_ids=assessment.outlier_member_ids,
     )
 
@@ -130,6 +139,6 @@ def _select_rows(
     stored_ids = select_stored_members(settings, state, {update.member_id for update in updates})
     rows = [Row("live", update.member_id) for update in updates]
     rows += [Row("stored", member_id) for member_id in stored_ids]
-    if state.has_direction and settings.strategy == "projected" and settings.momentum > 0:
+    if state.has_direction:
         rows.append(Row("direction"))
     return tuple(rows)

@@ -58,6 +58,24 @@ class MemberLoss:
     latest: float
     smoothed: float
     version: int
+    # The first report, and the minimum of `smoothed` since.
+    first: float = 1.0
+    lowest: float = 1.0
+    # Moving average in [0, 1] of whether the loss was no better than at the start.
+    stagnation: float = 0.0
+
+
+@dataclass(frozen=True)
+class StepState:
+    """`applied_size` is `base_size` after the round's limits. Zero means no observation yet."""
+
+    base_size: float
+    peak_size: float
+    applied_size: float
+    signal_count: int = 0
+    mean_square_alignment: float = 0.0
+    typical_attendance: float = 0.0
+    typical_norm: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -75,12 +93,14 @@ class AggregatorState:
     format_version: int = STATE_FORMAT_VERSION
     version: int = 0
     last_good_version: int = 0
-    step_size: float | None = None
+    step: StepState | None = None
     has_direction: bool = False
     losses: dict[str, MemberLoss] = field(default_factory=dict)
     history: dict[str, StoredUpdate] = field(default_factory=dict)
     # Moving average of the cosine between members' live and stored updates.
     typical_agreement: float | None = None
+    # Fraction of the mean unit update that the live constraints left in the last round.
+    progress: float = 1.0
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
 
@@ -118,7 +138,6 @@ class RoundPlan:
     rows: tuple[Row, ...]
     updates: tuple[UpdateSummary, ...]
     base_version: int
-    step_size: float
     rejections: dict[str, str]
     # Set when the round only republishes the weights of `base_version`.
     restore_reason: str | None = None
@@ -140,6 +159,9 @@ class Assessment:
     # Factor applied to the retention of every stored update.
     history_retention: float = 1.0
     typical_agreement: float | None = None
+    progress: float = 1.0
+    # None when the round has no rows.
+    step: StepState | None = None
 
 
 @dataclass(frozen=True)

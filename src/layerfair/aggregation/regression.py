@@ -3,8 +3,8 @@
 from collections.abc import Mapping
 from dataclasses import replace
 
-from layerfair.aggregation.outliers import compute_outlier_limit
 from layerfair.aggregation.records import AggregatorState
+from layerfair.aggregation.rows import compute_outlier_limit
 from layerfair.aggregation.settings import AggregationSettings
 
 _MIN_WORSE_COUNT = 3
@@ -21,10 +21,12 @@ def detect_regression(
     """
     if state.last_good_version == state.version:
         return None
+    # Losses from before the last restore may predate a change of the data.
+    first_version = state.discarded_versions[-1][1] + 1 if state.discarded_versions else 0
     ratios = [
         loss / max(previous.latest, previous.smoothed)
         for member_id, loss in latest_losses.items()
-        if (previous := state.losses.get(member_id))
+        if (previous := state.losses.get(member_id)) and previous.version >= first_version
     ]
     worse_count = sum(ratio > settings.regression_loss_ratio for ratio in ratios)
     # The second bound stops a few members from forcing a restore in a round with low attendance.

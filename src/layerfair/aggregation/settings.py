@@ -33,7 +33,7 @@ class AggregationSettings:
     initial_step_size: float = 1.0
     # The step size adapts within these bounds. Equal bounds fix it.
     min_step_size: float = 0.01
-    max_step_size: float = 20.0
+    max_step_size: float = 300.0
     # Weight of the previous direction in the target of the `projected` strategy.
     momentum: float = 0.7
     # priority = (loss / median live loss) ** priority_exponent
@@ -43,10 +43,10 @@ class AggregationSettings:
     # Upper bound on the norm of a row, relative to the median live norm.
     max_norm_ratio: float = 10.0
     staleness_half_life: float = 3.0
-    history_half_life: float = 40.0
+    history_half_life: float = 100.0
     # A stored update expires after this age. Zero disables history.
-    max_history_age: int = 280
-    max_history_share: float = 1 / 3
+    max_history_age: int = 700
+    max_history_share: float = 0.4
     # A version is discarded when most members' losses grow by more than this factor.
     regression_loss_ratio: float = 2.0
 

@@ -1,0 +1,76 @@
+"""Whole-model quantities of a round's rows, shared by the policies."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from layerfair.aggregation.geometry import compute_cosines, compute_norms
+from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss, RoundPlan
+
+_DIRECTION_LOSS = MemberLoss(1.0, 1.0, 0)
+_INFLATED_LOSS_RATIO = 5.0
+
+
+@dataclass(frozen=True)
+class RowSummary:
+    """Each sequence has one entry per row of the plan."""
+
+    norms: FloatArray
+    cosines: FloatArray
+    losses: list[MemberLoss]
+    # The smoothed loss relative to the highest plausible loss. A value above 1 is inflated.
+    loss_inflation: FloatArray
+    is_update: BoolArray
+    is_absent: BoolArray
+    is_direction: BoolArray
+    # Versions between the row's base version and the latest.
+    ages: FloatArray
+    outlier_limit: int
+
+
+def compute_outlier_limit(known_count: int) -> int:
+    return max(1, known_count // 20)
+
+
+def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
+    """Return the largest of `values` that remains without the `skipped_count` largest."""
+    return float(np.sort(values)[max(0, len(values) - 1 - skipped_count)])
+
+
+def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
+    state = plan.state
+    live_versions = {update.member_id: update.base_version for update in plan.updates}
+    losses, base_versions = [], []
+    for row in plan.rows:
+        if row.member_id is None:
+            losses.append(_DIRECTION_LOSS)
+            base_versions.append(state.version)
+            continue
+        losses.append(state.losses[row.member_id])
+        if row.kind == "live":
+            base_versions.append(live_versions[row.member_id])
+        else:
+            base_versions.append(state.history[row.member_id].base_version)
+    outlier_limit = compute_outlier_limit(len(state.losses))
+    # A member that training left behind is about as badly off as members were at their start, or
+    # has more than `outlier_limit` peers.
+    max_plausible_loss = _INFLATED_LOSS_RATIO * max(
+        float(np.median([loss.first for loss in state.losses.values()])),
+        get_ranked_value(
+            np.array([loss.smoothed for loss in state.losses.values()]), outlier_limit
+        ),
+    )
+    norms = compute_norms(gram, size=1)
+    return RowSummary(
+        norms=norms,
+        cosines=compute_cosines(gram, norms),
+        losses=losses,
+        loss_inflation=np.array([loss.smoothed for loss in losses]) / max_plausible_loss,
+        is_update=np.array([row.kind == "live" for row in plan.rows]),
+        is_absent=np.array(
+            [row.kind == "stored" and row.member_id not in live_versions for row in plan.rows]
+        ),
+        is_direction=np.array([row.kind == "direction" for row in plan.rows]),
+        ages=state.version - np.array(base_versions, np.float64),
+        outlier_limit=outlier_limit,
+    )
