@@ -99,9 +99,10 @@ def _detect_vetoes(
         is_paired = is_kept & (cosines[is_kept].min(axis=0) < _OPPOSITE_COSINE)
         if len(cosines) >= _MIN_PAIR_ROW_COUNT and is_paired.any():
             multipliers *= is_paired
-        elif progress >= min_progress:
-            if is_kept.all() or _is_independent(cosines[np.ix_(is_kept, is_kept)]):
-                return ~is_kept, progress
+        elif progress >= min_progress and (
+            is_kept.all() or _is_independent(cosines[np.ix_(is_kept, is_kept)])
+        ):
+            return ~is_kept, progress
         # Copies of one update share its multiplier.
         is_duplicate = cosines > _DUPLICATE_COSINE
         scores = (is_duplicate @ multipliers) * (is_kept & (products < 0))

@@ -143,7 +143,7 @@ def _create_restore_round(
         updates=(),
         rejections={},
         layers=(),
-        step_size=state.step_size or 0.0,
+        step_size=state.step.applied_size if state.step else 0.0,
         outlier_member_ids=(),
         restored_version=state.version,
         restore_reason=f"an administrator restored a backup of version {state.version}",
