@@ -57,7 +57,7 @@ def destroy_a_server_after_degraded_writes(cluster, injector, workload):
 
 
 SCENARIOS = {
-    "acknowledgement_before_fsync": (lose_power_everywhere, "run.incomplete"),
+    "acknowledgement_before_fsync": (lose_power_everywhere, "P3.data_lost"),
     "requeued_round": (fail_publications("after_publish"), "P1.applied_twice"),
     "repeated_step": (fail_publications("before_publish"), "replay.weights"),
     "unfenced_coordinator": (pause_coordinator_before_publication, "P4.fork"),

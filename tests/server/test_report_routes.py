@@ -1,5 +1,7 @@
 import csv
+import gzip
 import io
+import json
 
 import pytest
 from support.cluster import create_small_weights
@@ -47,6 +49,11 @@ def test_absent_report_is_not_found(members, target):
 def test_summary_has_the_callers_own_accuracy(members):
     summaries = [member.get_json("/v1/report-summaries")["summaries"] for member in members]
     assert [summary["own_accuracy"] for (summary,) in summaries] == [0.8, 0.4, 0.6, None, None]
+
+
+def test_summaries_are_compressed_on_request(members):
+    response = members[0].request("GET", "/v1/report-summaries", b"", {"Accept-Encoding": "gzip"})
+    assert json.loads(gzip.decompress(response.body)) == members[0].get_json("/v1/report-summaries")
 
 
 def test_csv_keeps_member_ids_as_text(members):

@@ -4,7 +4,7 @@ import uuid
 
 import pytest
 from support.cluster import start_cluster, wait_until
-from support.injection import Injector
+from support.injection import Injector, wait_until_healthy
 from support.members import create_large_weights
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
@@ -67,6 +67,7 @@ def test_member_keeps_only_two_partial_uploads(member, model):
 def test_round_closes_despite_broken_uploads_and_their_files_are_reclaimed(tmp_path, monkeypatch):
     Injector(tmp_path, monkeypatch, constants={"server.spool._EXPIRY_SECONDS": 2})
     with start_cluster(tmp_path, create_large_weights(4_000_000), 3, **FAST_ROUNDS) as cluster:
+        wait_until_healthy(cluster)
         active, silent, disconnecting = connect_members(cluster)
         model = active.fetch_model()
         content = encode_delta(model.create_delta())
@@ -146,3 +147,26 @@ def test_full_disk_refuses_new_updates_but_answers_duplicates(tmp_path):
         assert member.put_evaluation(member.fetch_model(after_version=0)).status == 204
         member.wait_for_report(1)
         assert member.put_update("early", model).json["state"] == "committed"
+
+
+def test_file_that_changes_between_two_passes_is_not_acknowledged(tmp_path):
+    """Shards of both passes would have valid checksums, and would decode to unvalidated values."""
+    with start_cluster(tmp_path, create_large_weights(4_000_000), 3) as cluster:
+        wait_until_healthy(cluster)
+        member = connect_members(cluster)[0]
+        model = member.fetch_model()
+        content = encode_delta(model.create_delta())
+        upload_id, connection = start_partial_upload(member, model, content, len(content) - 1)
+        with connection:
+            wait_until(lambda: list_files(cluster.servers[2], "shards-v1/incoming"))
+            cluster.servers[2].kill()
+            (path,) = cluster.servers[0].data_directory.glob("scratch/uploads/*")
+            with path.open("r+b") as file:
+                file.seek(4000)
+                file.write(bytes(8))
+            connection.sendall(content[-1:])
+            response = read_response(connection)
+        assert response.problem == (503, "unavailable")
+        wait_until(lambda: member.request("GET", "/v1/status").status == 200)
+        assert member.get_receipt(upload_id) is None
+        assert get_offset(member, upload_id) == 0

@@ -137,4 +137,6 @@ async def list_report_summaries(request: web.Request) -> web.Response:
             one.fields | ({"own_accuracy": one.accuracies.get(member_id)} if member_id else {})
             for one in await ledger.list_summaries(numbers, member_id)
         ]
-        return web.json_response({"summaries": summaries})
+        response = web.json_response({"summaries": summaries})
+    response.enable_compression()  # 1,000 summaries are 1 MB, or 4 s on a 2 Mbit/s link.
+    return response
