@@ -2,7 +2,7 @@
 
 import { createSvgElement } from "./dom.js";
 
-const MARGIN = { top: 20, right: 16, bottom: 22, left: 50 };
+const MARGIN = { top: 20, right: 20, bottom: 22, left: 50 };
 const PIXELS_PER_X_TICK = 90;
 
 export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {

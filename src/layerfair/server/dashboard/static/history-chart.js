@@ -3,7 +3,7 @@
 import { addMarker, createPlot, listTicks } from "./axes.js";
 import { createLegend } from "./components.js";
 import { createElement, createSvgElement, setChildren } from "./dom.js";
-import { formatNumber, formatTime } from "./format.js";
+import { formatTime } from "./format.js";
 import { computeExtent, computeMean } from "./statistics.js";
 import { changeView } from "./view.js";
 
@@ -40,21 +40,25 @@ function listRuns(plot, summaries, getValue, bucketSize) {
 
 function createSeries(runs, color) {
   const joinPoints = (run, field) => run.map((point) => `${point.x},${point[field]}`).join("L");
-  const outlineBand = (run) => `M${joinPoints(run, "high")}L${joinPoints(run.toReversed(), "low")}Z`;
+  const outlineBand = (run) =>
+    `M${joinPoints(run, "high")}L${joinPoints(run.toReversed(), "low")}Z`;
   const hasFewPoints = runs.flat().length <= MAX_MARKED_POINT_COUNT;
   const markedPoints = runs.filter((run) => hasFewPoints || run.length === 1).flat();
   return createSvgElement(
     "g",
     { class: color },
     createSvgElement("path", { class: "band", d: runs.map(outlineBand).join("") }),
-    createSvgElement("path", { class: "line", d: runs.map((run) => `M${joinPoints(run, "y")}`).join("") }),
+    createSvgElement("path", {
+      class: "line",
+      d: runs.map((run) => `M${joinPoints(run, "y")}`).join(""),
+    }),
     markedPoints.map(({ x, y }) => createSvgElement("circle", { cx: x, cy: y, r: 2 })),
   );
 }
 
 function describeRound(summary, { series, formatValue }) {
   return [
-    createElement("strong", {}, `Round ${formatNumber(summary.round_number)}`),
+    createElement("strong", {}, `Round ${summary.round_number}`),
     createElement("p", { class: "muted" }, formatTime(summary.closed_at)),
     series.map(({ label, color, getValue }) =>
       createElement(
@@ -65,7 +69,7 @@ function describeRound(summary, { series, formatValue }) {
       ),
     ),
     summary.restored_version != null &&
-      createElement("p", {}, `Restored version ${formatNumber(summary.restored_version)}`),
+      createElement("p", {}, `Restored version ${summary.restored_version}`),
   ];
 }
 
@@ -133,7 +137,7 @@ export function renderHistoryChart(container, options) {
     xDomain,
     minimumXStep: 1,
     yTicks: listTicks(extent, height / PIXELS_PER_Y_TICK, options.minimumTickStep),
-    formatX: formatNumber,
+    formatX: String,
     formatY: options.formatTick ?? options.formatValue,
   });
   const pointCount = Math.max(1, (plot.right - plot.left) / PIXELS_PER_POINT);
@@ -144,7 +148,7 @@ export function renderHistoryChart(container, options) {
   const restores = summaries.filter((summary) => summary.restored_version != null);
   for (const summary of restores) addMarker(plot, summary.round_number, "red");
   if (selectedRound >= xDomain[0] && selectedRound <= xDomain[1]) {
-    addMarker(plot, selectedRound, "gray", hasKey && `Round ${formatNumber(selectedRound)}`);
+    addMarker(plot, selectedRound, "gray", hasKey && `Round ${selectedRound}`);
   }
   const key = hasKey && restores.length ? [{ label: "Restore (dashed)", color: "red" }] : [];
   const note = hasKey && bucketSize > 1 && `Line: mean of ${bucketSize} rounds. Band: their range.`;

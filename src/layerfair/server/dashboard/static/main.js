@@ -9,9 +9,17 @@ import { initializeToolbar, renderOutage, renderPage, renderStatus } from "./she
 import { readView } from "./view.js";
 
 const REFRESH_MILLISECONDS = 5000;
+// Late evaluations revise a report without changing the status.
+const MAX_REPORT_AGE_MILLISECONDS = 30_000;
 const SIGN_OUT_REASON_KEY = "layerfair-sign-out-reason";
 
-const state = { view: readView(), status: null, reports: null, updatedAt: null };
+const state = {
+  view: readView(),
+  status: null,
+  isStatusCurrent: false,
+  updatedAt: null,
+  reports: null,
+};
 const mainElement = document.querySelector("main");
 let refreshController = null;
 let refreshTimer = null;
@@ -36,23 +44,31 @@ function reportError(error) {
   if (!(error instanceof ApiError)) console.error(error);
 }
 
-/** Cancels the refresh in progress, whose late response could belong to another view. */
-async function refreshData() {
+/** Renders the page only if its data or the view changed. */
+async function refreshReports(maxAgeMilliseconds, signal) {
+  const reports = await loadReports(state.view, state.status, maxAgeMilliseconds, signal);
+  signal.throwIfAborted();
+  if (Object.entries(reports).every(([name, value]) => state.reports?.[name] === value)) return;
+  state.reports = reports;
+  renderPage(state);
+  mainElement.ariaBusy = "false";
+}
+
+/**
+ * Cancels the refresh in progress, whose late response could belong to another view. With
+ * `isViewNew`, the page is first rendered from cached data, which also works in an outage.
+ */
+async function refreshData(isViewNew = false) {
   clearTimeout(refreshTimer);
   refreshController?.abort();
   const { signal } = (refreshController = new AbortController());
   try {
-    const isFirstStatus = state.status === null;
+    if (isViewNew && state.status) await refreshReports(Infinity, signal);
+    state.isStatusCurrent = false;
     state.status = await requestJson("status", signal);
-    state.updatedAt = new Date();
+    Object.assign(state, { isStatusCurrent: true, updatedAt: new Date() });
     renderStatus(state);
-    if (isFirstStatus) renderPage(state);
-    const reports = await loadReports(state.view, state.status, state.reports, signal);
-    signal.throwIfAborted();
-    if (reports !== state.reports) {
-      state.reports = reports;
-      renderPage(state);
-    }
+    await refreshReports(MAX_REPORT_AGE_MILLISECONDS, signal);
     renderOutage(state, null);
   } catch (error) {
     if (signal.aborted) return;
@@ -66,7 +82,7 @@ function showView() {
   state.view = readView();
   mainElement.ariaBusy = "true";
   renderPage(state);
-  refreshData();
+  refreshData(true);
 }
 
 function startApplication() {

@@ -31,18 +31,20 @@ function renderTiles(status) {
     createTile("Healthy servers", `${healthyCount} of ${status.servers.length}`, tolerance, color),
     createTile(
       "Open round",
-      formatNumber(status.open_round),
+      status.open_round,
       `${formatCount(status.update_count, "update")} from ${formatCount(status.member_count, "member")}`,
     ),
     createTile(
       "Published version",
-      formatNumber(status.published_version),
+      status.published_version,
       `SHA-256 ${status.digest.slice(0, 12)}…`,
     ),
     createTile(
       "Committed version",
-      formatNumber(status.committed_version),
-      status.committed_version < status.published_version ? "Evaluations are pending" : "Up to date",
+      status.committed_version,
+      status.committed_version < status.published_version
+        ? "Evaluations are pending"
+        : "Up to date",
     ),
   );
 }

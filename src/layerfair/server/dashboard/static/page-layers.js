@@ -33,7 +33,9 @@ function createLayerRow(layer, updateCount) {
   nameCell.title = layer.tensor_names.join(", ");
   return createRow([
     nameCell,
-    createCell(createBar(conflictCount / updateCount, `${conflictCount} of ${updateCount}`, "orange")),
+    createCell(
+      createBar(conflictCount / updateCount, `${conflictCount} of ${updateCount}`, "orange"),
+    ),
     createCell(createBar(historyShare / HISTORY_SHARE_LIMIT, formatPercent(historyShare), "blue")),
     createCell(formatCosine(layer.min_cosine), "number"),
     createCell(createBadge(layer.status, SOLVER_COLORS[layer.status] ?? "gray")),
@@ -48,7 +50,9 @@ function listTiles({ layers, update_count: updateCount, step_size: stepSize, str
     createTile(
       "Layers",
       formatNumber(layers.length),
-      degradedCount ? `${degradedCount} blocked or on the fallback` : "None blocked or on the fallback",
+      degradedCount
+        ? `${degradedCount} blocked or on the fallback`
+        : "None blocked or on the fallback",
       degradedCount ? "red" : null,
     ),
     createTile(

@@ -4,9 +4,15 @@ import { requestBlob } from "./api.js";
 import { createScale } from "./axes.js";
 import { createBadge, createCell, createEmptyRow, createName, createRow } from "./components.js";
 import { createElement, createSvgElement, getElement, setChildren, updateChildren } from "./dom.js";
-import { MISSING, formatInterval, formatNumber, formatPercent, formatPoints } from "./format.js";
-import { createStateBadges, formatKnownAccuracy, listStandings, sortStandings } from "./standings.js";
+import { formatInterval, formatNumber, formatPercent, formatPoints } from "./format.js";
+import {
+  createStateBadges,
+  formatKnownAccuracy,
+  listStandings,
+  sortStandings,
+} from "./standings.js";
 import { computeExtent } from "./statistics.js";
+import { buildViewUrl } from "./view.js";
 
 const PAGE_SIZE = 50;
 const LONG_ABSENCE_ROUND_COUNT = 10;
@@ -27,7 +33,10 @@ let current = null;
 
 /** Search ignores case and accents. */
 function normalizeText(text) {
-  return text.normalize("NFKD").replace(/\p{Mark}/gu, "").toLowerCase();
+  return text
+    .normalize("NFKD")
+    .replace(/\p{Mark}/gu, "")
+    .toLowerCase();
 }
 
 function createIntervalPlot(standing, scale, mean) {
@@ -38,15 +47,27 @@ function createIntervalPlot(standing, scale, mean) {
   return createSvgElement(
     "svg",
     { class: `interval ${color}`, "aria-hidden": true },
-    createSvgElement("line", { class: "reference", x1: getX(mean), x2: getX(mean), y1: "-45%", y2: "145%" }),
+    createSvgElement("line", {
+      class: "reference",
+      x1: getX(mean),
+      x2: getX(mean),
+      y1: "-45%",
+      y2: "145%",
+    }),
     !standing.isAbsent && createSvgElement("line", { x1, x2, y1: "50%", y2: "50%" }),
     createSvgElement("circle", { cx: getX(standing.knownAccuracy), cy: "50%", r: 3 }),
   );
 }
 
+/** An absent member's interval and other metrics are in the report that it last evaluated. */
+function describeInterval({ confidence_interval: interval, last_known_version: round }) {
+  if (!round) return formatInterval(interval);
+  return createElement("a", { href: buildViewUrl({ round }) }, `See round ${round}`);
+}
+
 function describeUpdate({ hasUpdate, rejectionReason }) {
   if (rejectionReason) return [createBadge("Rejected", "red"), rejectionReason];
-  return hasUpdate ? "Included" : MISSING;
+  return hasUpdate && "Included";
 }
 
 /** A column with a `key` sorts by that field of a standing. */
@@ -57,7 +78,7 @@ function listColumns(standings, report, baseline) {
     label,
     key,
     className: "number",
-    createContent: (standing) => formatValue(standing[key]),
+    createContent: (standing) => standing[key] != null && formatValue(standing[key]),
   });
   const confusionColumns = [
     createNumberColumn("Balanced", "balanced_accuracy", formatPercent),
@@ -65,15 +86,25 @@ function listColumns(standings, report, baseline) {
     createNumberColumn("Precision", "precision", formatPercent),
   ];
   return [
-    { label: "Member", key: "memberId", className: "wrap", createContent: (one) => createName(one.memberId) },
-    { label: "Accuracy", key: "knownAccuracy", className: "number", createContent: formatKnownAccuracy },
+    {
+      label: "Member",
+      key: "memberId",
+      className: "wrap",
+      createContent: (one) => createName(one.memberId),
+    },
+    {
+      label: "Accuracy",
+      key: "knownAccuracy",
+      className: "number",
+      createContent: formatKnownAccuracy,
+    },
     { label: "State", key: "absentRoundCount", createContent: createStateBadges },
-    { label: "95% interval", className: "muted", createContent: (one) => formatInterval(one.confidence_interval) },
+    { label: "95% interval", className: "muted", createContent: describeInterval },
     {
       label: `Against the mean, ${formatPercent(report.mean_accuracy)}`,
       createContent: (one) => createIntervalPlot(one, scale, report.mean_accuracy),
     },
-    baseline && createNumberColumn(`Since round ${formatNumber(baseline.version)}`, "change", formatPoints),
+    baseline && createNumberColumn(`Since round ${baseline.version}`, "change", formatPoints),
     ...(report.mean_balanced_accuracy == null ? [] : confusionColumns),
     createNumberColumn("Samples", "sample_count", formatNumber),
     { label: "Update", className: "wrap", createContent: describeUpdate },
@@ -137,7 +168,10 @@ async function downloadCsv() {
 
 export function initializeMembers(reportError) {
   const filter = getElement("member-filter");
-  setChildren(filter, Object.keys(FILTERS).map((value) => createElement("option", { value })));
+  setChildren(
+    filter,
+    Object.keys(FILTERS).map((value) => createElement("option", { value })),
+  );
   filter.onchange = getElement("member-search").oninput = () => changeTable({ pageIndex: 0 });
   getElement("previous-members").onclick = () => changeTable({ pageIndex: table.pageIndex - 1 });
   getElement("next-members").onclick = () => changeTable({ pageIndex: table.pageIndex + 1 });

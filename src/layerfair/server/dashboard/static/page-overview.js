@@ -24,12 +24,17 @@ const METRIC_LABELS = {
 };
 const PERCENT_AXIS = { formatValue: formatPercent, formatTick: formatPercentTick };
 
-function describeOwnAccuracy(own, standings, report) {
+function describeOwnAccuracy(own, standings, report, summaries) {
   if (own.knownAccuracy === null) return "You have not evaluated any version yet.";
   const accuracy = createElement("strong", {}, formatPercent(own.knownAccuracy));
   if (own.isAbsent) {
-    const version = formatNumber(own.last_known_version);
-    return ["You did not evaluate this version. You had ", accuracy, ` on version ${version}.`];
+    const summary = summaries.find((one) => one.version === own.last_known_version);
+    return [
+      "You did not evaluate this version. You had ",
+      accuracy,
+      ` on version ${own.last_known_version}`,
+      summary ? `, when the mean was ${formatPercent(summary.mean_accuracy)}.` : ".",
+    ];
   }
   const rank = 1 + standings.filter((other) => other.accuracy > own.accuracy).length;
   return [
@@ -50,17 +55,21 @@ function describeOwnUpdate(own) {
   return own.hasUpdate ? "Your update is in this round." : "You have no update in this round.";
 }
 
-function renderOwnStanding(memberId, own, standings, report) {
+function renderOwnStanding(memberId, own, standings, report, summaries) {
   const card = getElement("own-standing");
   card.hidden = memberId === null;
   if (card.hidden) return;
   const paragraphs = own
-    ? [describeOwnAccuracy(own, standings, report), describeOwnUpdate(own)]
+    ? [describeOwnAccuracy(own, standings, report, summaries), describeOwnUpdate(own)]
     : ["You were not enrolled when this round was committed."];
   setChildren(
     card,
     createElement("h2", {}, "You and the alliance"),
-    createElement("p", {}, paragraphs.map((text) => [text, " "])),
+    createElement(
+      "p",
+      {},
+      paragraphs.map((text) => [text, " "]),
+    ),
   );
 }
 
@@ -69,7 +78,7 @@ function renderTiles(report, standings, metric) {
   const knownAccuracies = standings.map((one) => one.knownAccuracy).filter((one) => one !== null);
   const worstDetail =
     isAccuracy && knownAccuracies.length > report.evaluation_count
-      ? `${formatPercent(computeWorstDecile(knownAccuracies))} with absent members' last values`
+      ? `${formatPercent(computeWorstDecile(knownAccuracies))} with absent members`
       : METRIC_LABELS[metric];
   const meanDetail =
     isAccuracy && report.mean_balanced_accuracy != null
@@ -155,15 +164,15 @@ function renderLowestMembers(standings, own) {
   setChildren(getElement("lowest-members"), rows);
 }
 
-export function renderOverview({ view, status, reports: { report, baseline, summaries } }) {
-  const standings = listStandings(report, baseline);
+export function renderOverview({ view, status, reports: { report, summaries } }) {
+  const standings = listStandings(report);
   const own = standings.find((standing) => standing.memberId === status.member_id);
   // Metrics other than accuracy exist only where members sent confusion matrices.
   const metric = report[`mean_${view.metric}`] == null ? "accuracy" : view.metric;
   const selector = getElement("metric");
   for (const option of selector.options) option.disabled = report[`mean_${option.value}`] == null;
   selector.value = metric;
-  renderOwnStanding(status.member_id, own, standings, report);
+  renderOwnStanding(status.member_id, own, standings, report, summaries);
   renderTiles(report, standings, metric);
   renderHistory(summaries, view, metric, status.member_id);
   renderDistribution(standings, metric, own);

@@ -42,11 +42,20 @@ function renderTiles(summaries) {
     createTile(
       "Slowest publication",
       formatDuration(getPublicationSeconds(slowest)),
-      `Round ${formatNumber(slowest.round_number)}`,
+      `Round ${slowest.round_number}`,
     ),
-    createTile("Publication to commit", formatDuration(getMedian(getCommitSeconds)), detail, "green"),
-    createTile("Time open", formatDuration(getMedian((one) => one.closed_at - one.opened_at)), detail),
-    createTile("Updates", formatNumber(getMedian((one) => one.update_count)), detail),
+    createTile(
+      "Publication to commit",
+      formatDuration(getMedian(getCommitSeconds)),
+      detail,
+      "green",
+    ),
+    createTile(
+      "Time open",
+      formatDuration(getMedian((one) => one.closed_at - one.opened_at)),
+      detail,
+    ),
+    createTile("Updates", Math.round(getMedian((one) => one.update_count)), detail),
   );
 }
 
@@ -84,7 +93,7 @@ function renderStages(report) {
   const totalSeconds = Math.max(stageSeconds, getPublicationSeconds(report));
   stages.push(["Waiting and metadata", totalSeconds - stageSeconds]);
   getElement("stage-title").textContent =
-    `Round ${formatNumber(report.round_number)}: ${formatDuration(totalSeconds)} to publication`;
+    `Round ${report.round_number}: ${formatDuration(totalSeconds)} to publication`;
   const rows = stages.map(([label, seconds]) =>
     createRow([
       createCell(label),
@@ -97,7 +106,7 @@ function renderStages(report) {
 function createRoundRow(summary, selectedRound) {
   const round = summary.round_number;
   const cells = [
-    createCell(createElement("a", { href: buildViewUrl({ round }) }, formatNumber(round))),
+    createCell(createElement("a", { href: buildViewUrl({ round }) }, round)),
     createCell(formatTime(summary.closed_at)),
     createCell(formatNumber(summary.update_count), "number"),
     createCell(formatPercent(summary.coverage), "number"),
@@ -118,5 +127,8 @@ export function renderRounds({ view, reports: { report, summaries } }) {
     .filter((summary) => summary.restored_version != null)
     .slice(-RECENT_RESTORE_COUNT);
   const listed = [...earlierRestores, ...summaries.slice(-RECENT_ROUND_COUNT)].reverse();
-  updateChildren(getElement("round-rows"), listed.map((one) => createRoundRow(one, view.round)));
+  updateChildren(
+    getElement("round-rows"),
+    listed.map((one) => createRoundRow(one, view.round)),
+  );
 }

@@ -6,8 +6,11 @@ const SUMMARY_PAGE_SIZE = 2000;
 // Late evaluations revise a report until it is archived, within this many rounds plus the
 // staleness limit.
 const REVISABLE_ROUND_COUNT = 48;
-const REVISION_CHECK_MILLISECONDS = 30_000;
 const BASELINE_DISTANCE = 25;
+
+export const HISTORY_PAGES = ["overview", "rounds"];
+
+const cache = new Map();
 
 /** Returns null for a round that is not committed, or that a restore from backup skipped. */
 async function findReport(roundNumber, signal) {
@@ -21,6 +24,7 @@ async function findReport(roundNumber, signal) {
 }
 
 async function loadSummaries(firstRound, status, previous, signal) {
+  const lastRound = status.committed_version;
   const revisableCount = REVISABLE_ROUND_COUNT + status.settings.max_staleness;
   let start = firstRound;
   let summaries = [];
@@ -30,34 +34,42 @@ async function loadSummaries(firstRound, status, previous, signal) {
       (summary) => summary.round_number >= firstRound && summary.round_number < start,
     );
   }
-  for (; start <= status.committed_version; start += SUMMARY_PAGE_SIZE) {
-    const limit = Math.min(SUMMARY_PAGE_SIZE, status.committed_version - start + 1);
+  for (; start <= lastRound; start += SUMMARY_PAGE_SIZE) {
+    const limit = Math.min(SUMMARY_PAGE_SIZE, lastRound - start + 1);
     const page = await requestJson(`report-summaries?first_round=${start}&limit=${limit}`, signal);
     summaries = summaries.concat(page.summaries);
   }
-  return summaries;
+  return { firstRound, lastRound, summaries };
+}
+
+/** Reuses the last value of `name` if it has the same `key` and is recent enough. */
+async function loadCached(name, key, maxAgeMilliseconds, load) {
+  const entry = cache.get(name);
+  const now = performance.now();
+  if (entry?.key === key && now - entry.loadedAt < maxAgeMilliseconds) return entry.value;
+  const value = await load(entry?.value);
+  cache.set(name, { key, value, loadedAt: now });
+  return value;
 }
 
 /**
- * Returns `previous` itself while it is current. `report` is the selected round's, and `baseline`
- * an earlier one, against which each member's change is measured. Either can be null.
+ * Loads only what `view.page` shows. `report` is the selected round's, and `baseline` an earlier
+ * one, against which each member's change is measured. Either is null if it does not exist.
  */
-export async function loadReports(view, status, previous, signal) {
+export async function loadReports(view, status, maxAgeMilliseconds, signal) {
   const lastRound = status.committed_version;
   const firstRound = view.range === "all" ? 1 : Math.max(1, lastRound - Number(view.range) + 1);
   const roundNumber = view.round ?? lastRound;
-  const areSummariesCurrent =
-    previous?.firstRound === firstRound &&
-    previous.lastRound === lastRound &&
-    performance.now() - previous.loadedAt < REVISION_CHECK_MILLISECONDS;
-  if (areSummariesCurrent && previous.roundNumber === roundNumber) return previous;
-
   const baselineNumber = Math.min(roundNumber - 1, Math.max(1, roundNumber - BASELINE_DISTANCE));
-  const [summaries, report, baseline] = await Promise.all([
-    areSummariesCurrent ? previous.summaries : loadSummaries(firstRound, status, previous, signal),
-    findReport(roundNumber, signal),
-    findReport(baselineNumber, signal),
+  const loadReport = (name, number) =>
+    loadCached(name, number, maxAgeMilliseconds, () => findReport(number, signal));
+  const loadHistory = (previous) => loadSummaries(firstRound, status, previous, signal);
+  const [report, baseline, history] = await Promise.all([
+    view.page === "cluster" || roundNumber > lastRound ? null : loadReport("report", roundNumber),
+    view.page === "members" ? loadReport("baseline", baselineNumber) : null,
+    HISTORY_PAGES.includes(view.page)
+      ? loadCached("history", `${firstRound}-${lastRound}`, maxAgeMilliseconds, loadHistory)
+      : null,
   ]);
-  const loadedAt = areSummariesCurrent ? previous.loadedAt : performance.now();
-  return { firstRound, lastRound, roundNumber, loadedAt, summaries, report, baseline };
+  return { view, lastRound, roundNumber, report, baseline, summaries: history?.summaries };
 }

@@ -2,12 +2,13 @@
 
 import { createBadge } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { capitalizeText, formatCount, formatNumber, formatTime } from "./format.js";
+import { capitalizeText, formatCount, formatTime } from "./format.js";
 import { assessHealth, renderCluster } from "./page-cluster.js";
 import { renderLayers } from "./page-layers.js";
 import { renderMembers } from "./page-members.js";
 import { renderOverview } from "./page-overview.js";
 import { renderRounds } from "./page-rounds.js";
+import { HISTORY_PAGES } from "./reports.js";
 import { buildViewUrl, changeView } from "./view.js";
 
 const REPORT_PAGES = {
@@ -33,32 +34,36 @@ export function renderStatus({ status, updatedAt }) {
   getElement("identity").textContent = status.member_id ?? "Administrator";
   updateChildren(
     getElement("status-bar"),
-    createBadge(`${healthyCount} of ${formatCount(status.servers.length, "server")} healthy`, color),
+    createBadge(
+      `${healthyCount} of ${formatCount(status.servers.length, "server")} healthy`,
+      color,
+    ),
     status.settings.paused && createBadge("Paused", "orange"),
     createElement("strong", {}, capitalizeText(status.waiting_reason)),
     createElement(
       "span",
       { class: "muted" },
-      `${formatCount(status.update_count, "update")} in round ${formatNumber(status.open_round)}`,
+      `${formatCount(status.update_count, "update")} in round ${status.open_round}`,
     ),
     createElement("span", { class: "hint" }, `Updated ${updatedAt.toLocaleTimeString()}`),
   );
   renderCluster(status);
 }
 
-/** `error` is null when the last refresh succeeded. */
-export function renderOutage({ status, updatedAt }, error) {
+/** `error` is null when the last refresh succeeded. The status can be current despite an error. */
+export function renderOutage({ status, updatedAt, isStatusCurrent }, error) {
   const notice = getElement("outage");
   notice.hidden = error === null;
-  document.body.classList.toggle("is-stale", error !== null);
+  document.body.classList.toggle("is-stale", !isStatusCurrent);
   if (error === null) return;
+  const problem = isStatusCurrent ? "Cannot load reports" : "Cannot refresh";
   const otherServers = (status?.servers ?? []).filter(
     (server) => new URL(server.url).origin !== location.origin,
   );
   updateChildren(
     notice,
-    createElement("strong", {}, `Cannot refresh: ${error.message}.`),
-    status && ` This page shows the state at ${updatedAt.toLocaleString()}.`,
+    createElement("strong", {}, `${problem}: ${error.message}.`),
+    status && !isStatusCurrent && ` This page shows the state at ${updatedAt.toLocaleString()}.`,
     " It keeps retrying.",
     otherServers.length > 0 && " Other servers:",
     otherServers.map((server) => [" ", createElement("a", { href: server.url }, server.name)]),
@@ -83,7 +88,7 @@ function renderToolbar(view, reports) {
   roundInput.max = reports.lastRound;
   getElement("show-latest").disabled = view.round === null;
   getElement("range").value = view.range;
-  getElement("range-control").hidden = !["overview", "rounds"].includes(view.page);
+  getElement("range-control").hidden = !HISTORY_PAGES.includes(view.page);
   getElement("metric-control").hidden = view.page !== "overview";
   getElement("report-caption").textContent = report
     ? `Committed ${formatTime(report.committed_at)}, revision ${report.revision}`
@@ -91,22 +96,22 @@ function renderToolbar(view, reports) {
 }
 
 /** Returns why a page that needs a report cannot be shown, or null if it can. */
-function explainMissingReport(reports) {
-  if (!reports) return "Loading…";
+function explainMissingReport(view, reports) {
+  if (reports?.view.page !== view.page) return "Loading…";
   if (reports.lastRound === 0) {
     return (
       "No round is committed yet. The first report appears once members have submitted " +
       "updates and evaluated the resulting version."
     );
   }
-  if (reports.report && reports.summaries.length) return null;
-  return `Round ${formatNumber(reports.roundNumber)} has no report.`;
+  if (!reports.report) return `Round ${reports.roundNumber} has no report.`;
+  return reports.summaries?.length === 0 ? "This range of rounds has no reports." : null;
 }
 
 export function renderPage(state) {
   const { view, status, reports } = state;
   const isCluster = view.page === "cluster";
-  const explanation = isCluster && status ? null : explainMissingReport(reports);
+  const explanation = isCluster && status ? null : explainMissingReport(view, reports);
   const restoreReason = !isCluster && reports?.report?.restore_reason;
   renderNavigation(view);
   renderToolbar(view, reports);

@@ -8,7 +8,7 @@ function getKnownAccuracy(member) {
   return member?.accuracy ?? member?.last_known_accuracy ?? null;
 }
 
-/** Returns one record per member, by ascending accuracy, with unknown accuracies last. */
+/** Returns one record per member, by ascending accuracy. `baseline` is an optional report. */
 export function listStandings(report, baseline) {
   // Member IDs are arbitrary text such as "constructor", so they are not used as property names.
   const earlierMembers = new Map(Object.entries(baseline?.members ?? {}));

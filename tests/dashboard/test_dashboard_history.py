@@ -1,0 +1,195 @@
+"""The dashboard of a deployment whose history is partly archived."""
+
+import csv
+import re
+from importlib.resources import files
+
+import pytest
+import urllib3
+from playwright.sync_api import expect
+from support.browser import PAGE_NAMES, TIMEOUT_MILLISECONDS, open_page, sign_in, submit_credential
+from support.history import create_history
+from support.history_sources import SyntheticSource, get_restored_version
+
+from layerfair.client import Transport
+from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.member_list import generate_member_ids
+from layerfair.kit import load_kit
+
+ROUND_COUNT = 80
+RESTORE_ROUND = next(
+    number for number in range(ROUND_COUNT) if get_restored_version(number, ROUND_COUNT)
+)
+UNUSUAL_IDS = [
+    "<script>alert(1)</script>",
+    '"><img src=x onerror=alert(1)>',
+    "__proto__",
+    "=SUM(A1)",
+    "Crédit Émile",
+    "W" * 64,
+]
+MEMBER_IDS = [*UNUSUAL_IDS, *generate_member_ids(64)]
+
+expect.set_options(timeout=TIMEOUT_MILLISECONDS)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("history")
+    create_history(directory, SyntheticSource(MEMBER_IDS, ROUND_COUNT, layer_count=4))
+    with LocalCluster.open(directory) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def report(cluster):
+    with Transport(cluster.admin_kit) as transport:
+        return transport.request_json("GET", "/v1/reports/latest")
+
+
+@pytest.fixture
+def admin_page(page, cluster):
+    sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+    return page
+
+
+def get_tile_value(page, label):
+    tiles = page.locator(".tile:visible").filter(has=page.locator("dt", has_text=label))
+    return tiles.locator(".value")
+
+
+def list_member_names(page):
+    return page.locator("#member-rows bdi").all_inner_texts()
+
+
+def test_public_routes_serve_only_the_packaged_files(cluster):
+    static_directory = files("layerfair.server.dashboard") / "static"
+    expected = {f"/dashboard/{file.name}": file.read_bytes() for file in static_directory.iterdir()}
+    expected["/"] = expected["/dashboard/index.html"]
+    url = cluster.servers[0].url
+    with urllib3.PoolManager(ca_certs=str(load_kit(cluster.admin_kit).ca_path)) as pool:
+        for path, content in expected.items():
+            response = pool.request("GET", url + path)
+            policy = response.headers["Content-Security-Policy"]
+            assert response.data == content
+            assert "default-src 'none'" in policy
+            assert "unsafe" not in policy
+        for name in ("assets.py", "..%2Fassets.py", "missing.js"):
+            assert pool.request("GET", f"{url}/dashboard/{name}").status == 404
+
+
+def test_sign_in_refuses_bad_credentials_and_sign_out_discards_the_data(page, cluster):
+    page.goto(cluster.servers[0].url)
+    submit_credential(page, "lf_wrong")
+    expect(page.get_by_role("alert")).to_contain_text("unknown, rotated or revoked")
+    submit_credential(page, "clé secrète")
+    expect(page.get_by_role("alert")).to_contain_text("ASCII")
+    submit_credential(page, f"\ufeff{load_kit(cluster.admin_kit).credential} ")
+    expect(page.locator("#lowest-members")).to_contain_text("member-")
+    page.reload()
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Credential")).to_be_visible()
+    assert "member-0" not in page.content()
+    assert page.evaluate("sessionStorage.length + localStorage.length") == 0
+
+
+def test_pages_show_the_values_of_the_report(admin_page, report):
+    page = admin_page
+    fields = {"Worst 10%": "worst_decile_accuracy", "Five largest": "largest_members_accuracy"}
+    for label, field in (fields | {"Mean": "mean_accuracy", "Coverage": "coverage"}).items():
+        expect(get_tile_value(page, label)).to_have_text(f"{report[field]:.1%}")
+    bar_titles = page.locator("#distribution-chart rect title").all_text_contents()
+    assert sum(int(re.search(r"(\d+) members?$", text)[1]) for text in bar_titles) == sum(
+        member["accuracy"] is not None or "last_known_accuracy" in member
+        for member in report["members"].values()
+    )
+    page.get_by_label("Metric").select_option("recall")
+    expect(get_tile_value(page, "Mean")).to_have_text(f"{report['mean_recall']:.1%}")
+
+    open_page(page, "layers")
+    expect(page.locator("#layer-rows tr")).to_contain_text(
+        [
+            f"{one['conflict_count']} of {report['update_count']}{one['history_share']:.1%}"
+            for one in report["layers"]
+        ]
+    )
+    open_page(page, "rounds")
+    expect(page.locator("#round-rows tr").last).to_contain_text("restored the weights")
+
+
+def test_members_can_be_filtered_searched_and_sorted(admin_page, report):
+    page, members = admin_page, report["members"]
+    open_page(page, "members")
+    expected_by_filter = {
+        "absent": {name for name, one in members.items() if one["accuracy"] is None},
+        "behind": {
+            name
+            for name, one in members.items()
+            if one["accuracy"] and one["confidence_interval"][1] < report["mean_accuracy"]
+        },
+    }
+    for name, expected in expected_by_filter.items():
+        page.get_by_label("Filter").select_option(name)
+        assert expected
+        assert set(list_member_names(page)) == expected
+    page.get_by_label("Filter").select_option("evaluated")
+    page.get_by_role("button", name="Accuracy").press("Enter")
+    accuracies = [members[name]["accuracy"] for name in list_member_names(page)]
+    assert accuracies == sorted(accuracies, reverse=True)
+    expect(page.get_by_role("button", name="Accuracy")).to_be_focused()
+    page.get_by_label("Filter").select_option("all")
+    page.get_by_label("Search").fill("CREDIT emi")
+    assert list_member_names(page) == ["Crédit Émile"]
+
+
+def test_member_ids_stay_text_in_the_table_and_the_csv(admin_page):
+    page = admin_page
+    open_page(page, "members")
+    names = list_member_names(page)
+    page.get_by_role("button", name="Next").click()
+    assert sorted(names + list_member_names(page)) == sorted(MEMBER_IDS)
+    assert page.locator("main script, main img").count() == 0
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download CSV").click()
+    with download.value.path().open(encoding="utf-8-sig") as file:
+        assert {"'=SUM(A1)", UNUSUAL_IDS[0]} < {row["member_id"] for row in csv.DictReader(file)}
+
+
+def test_member_sees_its_standing_and_no_administrator_fields(page, cluster, report):
+    member_id = UNUSUAL_IDS[0]
+    accuracy = report["members"][member_id]["accuracy"]
+    rank = 1 + sum((one["accuracy"] or 0) > accuracy for one in report["members"].values())
+    sign_in(page, cluster.servers[0].url, cluster.member_kits[member_id])
+    expect(page.locator("#identity")).to_have_text(member_id)
+    expect(page.locator("#own-standing")).to_contain_text(f"Your accuracy is {accuracy:.1%}")
+    expect(page.locator("#own-standing")).to_contain_text(f"rank {rank} of")
+    page.locator("#accuracy-chart").focus()
+    expect(page.locator("#accuracy-chart .tooltip")).to_contain_text(f"You {accuracy:.1%}")
+    open_page(page, "cluster")
+    expect(page.locator("#server-columns th")).to_have_text(["Server", "State", "URL"])
+
+
+def test_keyboard_opens_an_earlier_round_from_the_chart(admin_page):
+    page = admin_page
+    page.locator("#accuracy-chart").focus()
+    for _ in range(ROUND_COUNT - RESTORE_ROUND):
+        page.keyboard.press("ArrowLeft")
+    expect(page.locator("#accuracy-chart .tooltip")).to_contain_text("Restored version")
+    page.keyboard.press("Enter")
+    expect(page.locator("#restore-notice")).to_contain_text("restored the weights")
+    expect(page.locator("#accuracy-chart")).to_be_focused()
+    open_page(page, "layers")
+    expect(page.locator("#layer-rows")).to_have_text("This round applied no step.")
+    page.evaluate("location.hash = 'page=layers&round=9999'")
+    expect(page.locator("#placeholder")).to_have_text("Round 9999 has no report.")
+    page.get_by_role("button", name="Follow latest").press("Enter")
+    expect(page.locator("#round")).to_have_value(str(ROUND_COUNT))
+
+
+def test_every_page_fits_a_narrow_screen(page, cluster):
+    page.set_viewport_size({"width": 360, "height": 700})
+    sign_in(page, cluster.servers[0].url, cluster.member_kits["W" * 64])
+    for page_name in PAGE_NAMES:
+        open_page(page, page_name)
+        assert page.evaluate("document.documentElement.scrollWidth") == 360, page_name
+        assert not re.search("NaN|undefined|null|Infinity", page.inner_html("main")), page_name

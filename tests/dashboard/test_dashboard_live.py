@@ -1,0 +1,61 @@
+"""The dashboard follows a running cluster without being reloaded."""
+
+import re
+
+from playwright.sync_api import expect
+from support.browser import PAGE_NAMES, TIMEOUT_MILLISECONDS, open_page, sign_in
+from support.cluster import start_cluster
+from support.members import publish_next_version
+
+from layerfair import Client
+from layerfair.client import Transport
+
+expect.set_options(timeout=TIMEOUT_MILLISECONDS)
+
+
+def test_empty_deployment_explains_the_wait_and_then_shows_each_round(page, tmp_path):
+    with start_cluster(tmp_path) as cluster, Client(cluster.member_kits["member-001"]) as client:
+        sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+        expect(page.locator("#placeholder")).to_contain_text("No round is committed yet")
+        expect(page.locator("#status-bar")).to_contain_text("has 0 of the 1 update")
+        publish_next_version(client)
+        expect(page.locator("#overview-tiles")).to_contain_text("1 of 3 evaluated")
+        for page_name in PAGE_NAMES:
+            open_page(page, page_name)
+            expect(page.locator(f"#page-{page_name}")).to_be_visible()
+            assert not re.search("NaN|undefined|null|Infinity", page.inner_html("main")), page_name
+
+        open_page(page, "members")
+        page.get_by_label("Search").fill("002")
+        publish_next_version(client)
+        expect(page.locator("#round")).to_have_value("2")
+        expect(page.get_by_label("Search")).to_be_focused()
+        expect(page.locator("#member-rows tr")).to_contain_text(["Never evaluated"])
+        open_page(page, "rounds")
+        expect(page.locator("#round-rows a")).to_have_text(["2", "1"])
+
+
+def test_outage_keeps_the_last_data_and_recovery_needs_no_reload(page, tmp_path):
+    with start_cluster(tmp_path, server_count=3) as cluster:
+        first, second, third = cluster.servers
+        sign_in(page, first.url, cluster.admin_kit, "cluster")
+        expect(page.locator("#status-bar")).to_contain_text("3 of 3 servers healthy")
+        third.kill()
+        expect(page.locator("#server-rows tr").last).to_contain_text("down")
+        second.kill()
+        expect(page.locator("#outage")).to_contain_text("Cannot refresh")
+        first.kill()
+        expect(page.locator("#outage")).to_contain_text("the connection failed")
+        expect(page.locator("#outage a")).to_have_text(["server-2", "server-3"])
+        expect(page.locator("#server-rows tr")).to_have_count(3)
+        cluster.start()
+        expect(page.locator("#outage")).to_be_hidden()
+        expect(page.locator("#status-bar")).to_contain_text("3 of 3 servers healthy")
+
+
+def test_revoked_member_is_signed_out(page, tmp_path):
+    with start_cluster(tmp_path) as cluster, Transport(cluster.admin_kit) as transport:
+        sign_in(page, cluster.servers[0].url, cluster.member_kits["member-002"])
+        transport.request_json("POST", "/v1/admin/members/revoke", body={"member_id": "member-002"})
+        expect(page.locator("#sign-in-error")).to_contain_text("revoked")
+        expect(page.locator("#application")).to_be_hidden()

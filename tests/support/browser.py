@@ -1,0 +1,60 @@
+"""Headless Chromium for the dashboard's tests and benchmark."""
+
+import shutil
+from contextlib import contextmanager
+
+from playwright.sync_api import sync_playwright
+
+from layerfair.kit import load_kit
+
+CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
+PAGE_NAMES = ("overview", "members", "layers", "rounds", "cluster")
+TIMEOUT_MILLISECONDS = 60_000
+_CHROMIUM_ARGUMENTS = (
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+)
+
+
+@contextmanager
+def open_browser():
+    with (
+        sync_playwright() as playwright,
+        playwright.chromium.launch(
+            executable_path=CHROMIUM_PATH, args=_CHROMIUM_ARGUMENTS
+        ) as browser,
+    ):
+        yield browser
+
+
+def create_page(browser, **context_options):
+    """Return a page with its own cache and storage, which accepts a deployment's private CA."""
+    options = {"viewport": {"width": 1360, "height": 900}} | context_options
+    page = browser.new_page(ignore_https_errors=True, **options)
+    page.set_default_timeout(TIMEOUT_MILLISECONDS)
+    return page
+
+
+def wait_until_loaded(page, page_name):
+    page.wait_for_selector(f'nav [data-page="{page_name}"][aria-current]')
+    page.wait_for_selector('main[aria-busy="false"]')
+
+
+def submit_credential(page, credential):
+    page.get_by_label("Credential").fill(credential)
+    page.keyboard.press("Enter")
+
+
+def sign_in(page, server_url, kit_directory, page_name="overview"):
+    page.goto(f"{server_url}/#page={page_name}")
+    submit_credential(page, load_kit(kit_directory).credential)
+    wait_until_loaded(page, page_name)
+
+
+def open_page(page, page_name):
+    page.locator(f'nav [data-page="{page_name}"]').click()
+    wait_until_loaded(page, page_name)
