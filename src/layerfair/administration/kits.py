@@ -5,11 +5,9 @@ once the change is confirmed. An interrupted command therefore loses nothing, an
 completes it.
 """
 
-import itertools
 import json
 import os
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,8 +29,6 @@ from layerfair.kit import (
 ROSTER_FILE_NAME = "roster.json"
 # The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
 _BATCH_SIZE = 250
-# A file system commits concurrent syncs together.
-_SYNC_THREAD_COUNT = 16
 
 
 def fetch_roster(session: Session) -> dict[str, dict[str, Any]]:
@@ -90,9 +86,11 @@ class KitIssuer:
             is_applied = pending and hash_credential(pending) == known["credential_hash"]
             return pending if is_applied else None
 
-        with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
-            choices = zip(member_ids, executor.map(choose_credential, member_ids), strict=True)
-            credentials = {member_id: credential for member_id, credential in choices if credential}
+        credentials = {
+            member_id: credential
+            for member_id in member_ids
+            if (credential := choose_credential(member_id))
+        }
         members = [
             {"member_id": member_id, "credential_hash": hash_credential(credential)}
             for member_id, credential in credentials.items()
@@ -142,12 +140,9 @@ class KitIssuer:
         save_roster(self.session)
         transport.get_status()  # Learns the addresses of replaced machines.
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
-
-        def write_member_kit(member_id: str, member_index: int) -> None:
+        for index, (member_id, credential) in enumerate(credentials.items(), first_index):
             directory = self.get_kit_directory(member_id)
-            write_kit(directory, member_id, urls, authority, credentials[member_id], member_index)
+            write_kit(directory, member_id, urls, authority, credential, index)
+            # The pending file is already durable, unlike the one that write_kit has written.
             self._get_pending_path(member_id).replace(directory / "credential")
             sync_directory(directory)
-
-        with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as executor:
-            list(executor.map(write_member_kit, credentials, itertools.count(first_index)))
