@@ -193,3 +193,17 @@ def test_every_page_fits_a_narrow_screen(page, cluster):
         open_page(page, page_name)
         assert page.evaluate("document.documentElement.scrollWidth") == 360, page_name
         assert not re.search("NaN|undefined|null|Infinity", page.inner_html("main")), page_name
+
+
+def test_absent_member_links_to_the_report_that_it_last_evaluated(admin_page, report):
+    page = admin_page
+    open_page(page, "members")
+    link = page.locator("#member-rows a").first
+    member_id = link.locator("xpath=ancestor::tr").locator("bdi").inner_text()
+    member = report["members"][member_id]
+    link.click()
+    expect(page.locator("#round")).to_have_value(str(member["last_known_version"]))
+    assert list_member_names(page) == [member_id]
+    expect(page.locator("#member-rows td").nth(1)).to_have_text(
+        f"{member['last_known_accuracy']:.1%}"
+    )

@@ -55,4 +55,6 @@ async def get_asset(request: web.Request) -> web.Response:
     if (body := _load_assets().get(name)) is None:
         raise RequestError("not_found", f"the dashboard has no file {name!r:.80}")
     content_type = _CONTENT_TYPES[PurePath(name).suffix]
-    return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)
+    response = web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)
+    response.enable_compression()
+    return response

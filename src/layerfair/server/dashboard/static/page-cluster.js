@@ -32,7 +32,7 @@ function renderTiles(status) {
     createTile(
       "Open round",
       status.open_round,
-      `${formatCount(status.update_count, "update")} from ${formatCount(status.member_count, "member")}`,
+      `${formatNumber(status.update_count)} of ${formatNumber(status.member_count)} members submitted`,
     ),
     createTile(
       "Published version",

@@ -60,9 +60,14 @@ function createIntervalPlot(standing, scale, mean) {
 }
 
 /** An absent member's interval and other metrics are in the report that it last evaluated. */
-function describeInterval({ confidence_interval: interval, last_known_version: round }) {
+function describeInterval({ memberId, confidence_interval: interval, last_known_version: round }) {
   if (!round) return formatInterval(interval);
-  return createElement("a", { href: buildViewUrl({ round }) }, `See round ${round}`);
+  const link = createElement("a", { href: buildViewUrl({ round }) }, `See round ${round}`);
+  link.onclick = () => {
+    getElement("member-search").value = memberId;
+    getElement("member-filter").value = "all";
+  };
+  return link;
 }
 
 function describeUpdate({ hasUpdate, rejectionReason }) {
