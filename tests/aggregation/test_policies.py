@@ -111,6 +111,17 @@ def test_jump_of_every_norm_shortens_the_step():
     assert records[-1].outcome.step_size > 5
 
 
+def test_veto_by_a_known_member_is_relaxed_once_it_repeats():
+    runner = RoundRunner([SIZE])
+    runner.run_round(generate_aligned_deltas(40))
+    outlier_ids = []
+    for seed in range(1, 4):
+        honest = generate_aligned_deltas(39, seed)
+        record = runner.run_round(np.vstack([honest, -honest.mean(axis=0)]))
+        outlier_ids.append(record.outcome.outlier_member_ids)
+    assert outlier_ids == [(), ("0039",), ("0039",)]
+
+
 def test_member_whose_loss_stays_above_its_first_value_loses_priority():
     # Members 0-3 rise to 0.9 and members 4-7 fall to it, while the others improve.
     first, later = [0.7] * 4 + [1.5] * 4 + [0.7] * 32, [0.9] * 8 + [0.3] * 32

@@ -8,8 +8,8 @@ from layerfair.aggregation import history, step_size
 from layerfair.aggregation.geometry import clip_norms, compute_length, invert_norms
 from layerfair.aggregation.outliers import detect_outliers
 from layerfair.aggregation.priorities import compute_loss_ratios, compute_priorities
-from layerfair.aggregation.records import Assessment, BoolArray, FloatArray, LayerShape, RoundPlan
-from layerfair.aggregation.rows import RowSummary, summarize_rows
+from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
+from layerfair.aggregation.rows import summarize_rows
 
 # A stored update predicts its member's gradient less well than a live one does.
 _HISTORY_PRIORITY = 0.5
@@ -28,13 +28,11 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     """Weight the rows of `plan`, given the sum of `summarize_layers` over all partitions."""
     settings, state = plan.settings, plan.state
     if not plan.rows:
-        return Assessment(typical_agreement=state.typical_agreement, progress=state.progress)
+        return Assessment(typical_agreement=state.typical_agreement)
     rows = summarize_rows(plan, summary)
-    is_outlier, progress = detect_outliers(plan, rows)
+    is_outlier, has_suspected_veto = detect_outliers(plan, rows)
     is_live = rows.is_update & ~is_outlier
-    retention, typical_agreement = history.estimate_drift(
-        state, _collect_agreements(plan, rows, is_live)
-    )
+    retention, typical_agreement = history.estimate_drift(state, rows.get_agreements(is_live))
     fades = np.zeros(len(plan.rows))
     for index in np.flatnonzero(rows.is_absent):
         stored = state.history[str(plan.rows[index].member_id)]
@@ -77,17 +75,6 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         outlier_member_ids=tuple(plan.updates[i].member_id for i in np.flatnonzero(is_outlier)),
         history_retention=retention,
         typical_agreement=typical_agreement,
-        progress=progress,
+        has_suspected_veto=has_suspected_veto,
         step=step,
     )
-
-
-def _collect_agreements(plan: RoundPlan, rows: RowSummary, is_live: BoolArray) -> FloatArray:
-    """Return the cosine between each drift probe and its member's live update."""
-    live_indices = {plan.rows[index].member_id: index for index in np.flatnonzero(is_live)}
-    pairs = [
-        (live_indices[row.member_id], index)
-        for index, row in enumerate(plan.rows)
-        if row.kind == "stored" and row.member_id in live_indices
-    ]
-    return np.array([rows.cosines[i, j] for i, j in pairs if rows.norms[i] and rows.norms[j]])

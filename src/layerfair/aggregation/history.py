@@ -48,7 +48,7 @@ def select_stored_members(
         if compute_fade(settings, state.history[member_id], state.version)
     ]
     absent_ids = [member_id for member_id in usable_ids if member_id not in live_ids]
-    if not absent_ids:
+    if not absent_ids and not state.has_suspected_veto:
         return []
     # The oldest stored updates are the most similar to those of the absent members.
     probe_ids = sorted(

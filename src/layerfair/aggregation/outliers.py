@@ -18,9 +18,9 @@ _LOSS_JUMP_RATIO = 5.0
 _INFLATED_NORM_RATIO = 4.0
 # A large update is plausible from a member whose loss is at least this multiple of the median.
 _HIGH_LOSS_RATIO = 1.5
-_VETO_PROGRESS = 0.05
-# Convergence reduces progress too, but not by this factor in one round.
-_VETO_SHRINK_FACTOR = 20.0
+_VETO_PROGRESS = 0.02
+# Below this cosine between two updates from the same weights, local training is stochastic.
+_DETERMINISTIC_AGREEMENT = 0.99
 _MAX_VETO_ITERATIONS = 12
 _DUPLICATE_COSINE = 0.99
 _OPPOSITE_COSINE = -0.9999
@@ -29,38 +29,41 @@ _MIN_EIGENVALUE = 1e-4
 _RIDGE = 1e-6
 
 
-def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, float]:
-    """Return a flag per row, and the next value of `AggregatorState.progress`.
+def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, bool]:
+    """Return a flag per row, and the next value of `AggregatorState.has_suspected_veto`.
 
     Suspects that number more than max(1, 5% of the known members), absent ones included, or at
     least a third of the live members, are a minority to protect and none is flagged.
     """
     live_count = len(plan.updates)
     if not rows.norms[:live_count].any():
-        return np.zeros_like(rows.is_update), plan.state.progress
+        return np.zeros_like(rows.is_update), False
     max_count = min(rows.outlier_limit, (live_count - 1) // 3)
-    is_suspect = _detect_inflated_opponents(plan, rows)
+    # An outlier's update is not stored, so these members are new or were outliers last time.
+    is_unproven = np.array([row.member_id not in plan.state.history for row in plan.rows])
+    is_suspect = _detect_inflated_opponents(rows, is_unproven)
     is_outlier = is_suspect & rows.is_update
     if is_outlier.sum() > max_count or is_suspect.sum() > rows.outlier_limit:
         is_outlier[:] = False
     indices = np.flatnonzero(rows.is_update & ~is_outlier & (rows.norms > 0))
-    is_veto, progress = _detect_vetoes(
-        rows.cosines[np.ix_(indices, indices)],
-        plan.state.progress,
-        max_count - int(is_outlier.sum()),
-    )
-    is_outlier[indices] = is_veto
-    return is_outlier, progress
+    remaining_count = max_count - int(is_outlier.sum())
+    veto_indices = indices[_detect_vetoes(rows.cosines[np.ix_(indices, indices)], remaining_count)]
+    # Deterministic updates also cancel exactly at a Pareto-stationary model. Stochastic ones cancel
+    # in two consecutive rounds only if one was computed from the others.
+    agreements = rows.get_agreements(rows.is_update) if plan.state.has_suspected_veto else []
+    is_stochastic = len(agreements) and np.median(agreements) < _DETERMINISTIC_AGREEMENT
+    if not (is_stochastic or is_unproven[veto_indices].all()):
+        return is_outlier, True
+    is_outlier[veto_indices] = True
+    return is_outlier, False
 
 
-def _detect_inflated_opponents(plan: RoundPlan, rows: RowSummary) -> BoolArray:
+def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> BoolArray:
     """Flag the members with an implausible loss or norm that oppose the others or the last step."""
     is_member = rows.is_update | rows.is_absent
     # A high loss that has not jumped since an accepted update is a fact about the member's data.
-    is_unexplained = rows.is_absent | [
-        row.member_id not in plan.state.history or loss.latest > _LOSS_JUMP_RATIO * loss.lowest
-        for row, loss in zip(plan.rows, rows.losses, strict=True)
-    ]
+    has_jumped = [loss.latest > _LOSS_JUMP_RATIO * loss.lowest for loss in rows.losses]
+    is_unexplained = rows.is_absent | is_unproven | has_jumped
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
     is_large = rows.norms > _INFLATED_NORM_RATIO * typical_norm
     losses = np.array([max(loss.latest, loss.smoothed) for loss in rows.losses])
@@ -76,15 +79,12 @@ def _detect_inflated_opponents(plan: RoundPlan, rows: RowSummary) -> BoolArray:
     return np.asarray(is_member & is_inflated & is_opposed)
 
 
-def _detect_vetoes(
-    cosines: FloatArray, previous_progress: float, max_count: int
-) -> tuple[BoolArray, float]:
-    """Flag at most `max_count` rows that, alone or in collusion, suddenly block all progress.
+def _detect_vetoes(cosines: FloatArray, max_count: int) -> BoolArray:
+    """Flag at most `max_count` rows that, alone or in collusion, block all progress.
 
-    Progress is the fraction of the mean unit update that the constraints leave. Linearly
-    independent updates always leave some, so an update that blocks them was computed from them.
+    Progress is the fraction of the mean unit update that the constraints leave. The other rows
+    must be linearly independent: more rows than dimensions block each other without any veto.
     """
-    min_progress = min(_VETO_PROGRESS, previous_progress / _VETO_SHRINK_FACTOR)
     is_kept = np.ones(len(cosines), np.bool_)
     for _ in range(_MAX_VETO_ITERATIONS):
         if not is_kept.any() or (~is_kept).sum() > max_count:
@@ -99,17 +99,17 @@ def _detect_vetoes(
         is_paired = is_kept & (cosines[is_kept].min(axis=0) < _OPPOSITE_COSINE)
         if len(cosines) >= _MIN_PAIR_ROW_COUNT and is_paired.any():
             multipliers *= is_paired
-        elif progress >= min_progress and (
+        elif progress >= _VETO_PROGRESS and (
             is_kept.all() or _is_independent(cosines[np.ix_(is_kept, is_kept)])
         ):
-            return ~is_kept, progress
+            return ~is_kept
         # Copies of one update share its multiplier.
         is_duplicate = cosines > _DUPLICATE_COSINE
         scores = (is_duplicate @ multipliers) * (is_kept & (products < 0))
         if not scores.any():
             break
         is_kept &= ~is_duplicate[scores.argmax()]
-    return np.zeros_like(is_kept), previous_progress
+    return np.zeros_like(is_kept)
 
 
 def _is_independent(cosines: FloatArray) -> bool:

@@ -86,7 +86,7 @@ def finish_round(
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
         typical_agreement=assessment.typical_agreement,
-        progress=assessment.progress,
+        has_suspected_veto=assessment.has_suspected_veto,
     )
     return RoundOutcome(
         # A step above 1 would take a buffer outside the convex hull of the members' values.

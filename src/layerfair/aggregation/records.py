@@ -99,8 +99,8 @@ class AggregatorState:
     history: dict[str, StoredUpdate] = field(default_factory=dict)
     # Moving average of the cosine between members' live and stored updates.
     typical_agreement: float | None = None
-    # Fraction of the mean unit update that the live constraints left in the last round.
-    progress: float = 1.0
+    # Whether a few updates blocked the last round, with no proof yet that they are outliers.
+    has_suspected_veto: bool = False
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
 
@@ -159,7 +159,7 @@ class Assessment:
     # Factor applied to the retention of every stored update.
     history_retention: float = 1.0
     typical_agreement: float | None = None
-    progress: float = 1.0
+    has_suspected_veto: bool = False
     # None when the round has no rows.
     step: StepState | None = None
 

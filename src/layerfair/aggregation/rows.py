@@ -26,6 +26,18 @@ class RowSummary:
     # Versions between the row's base version and the latest.
     ages: FloatArray
     outlier_limit: int
+    # (live row index, stored row index) of each drift probe.
+    probe_pairs: list[tuple[int, int]]
+
+    def get_agreements(self, is_included: BoolArray) -> FloatArray:
+        """Return the cosine between each included live update and its member's stored update."""
+        return np.array(
+            [
+                self.cosines[live_index, stored_index]
+                for live_index, stored_index in self.probe_pairs
+                if is_included[live_index] and self.norms[live_index] and self.norms[stored_index]
+            ]
+        )
 
 
 def compute_outlier_limit(known_count: int) -> int:
@@ -39,7 +51,7 @@ def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
 
 def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     state = plan.state
-    live_versions = {update.member_id: update.base_version for update in plan.updates}
+    live_indices = {update.member_id: index for index, update in enumerate(plan.updates)}
     losses, base_versions = [], []
     for row in plan.rows:
         if row.member_id is None:
@@ -48,7 +60,7 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
             continue
         losses.append(state.losses[row.member_id])
         if row.kind == "live":
-            base_versions.append(live_versions[row.member_id])
+            base_versions.append(plan.updates[live_indices[row.member_id]].base_version)
         else:
             base_versions.append(state.history[row.member_id].base_version)
     outlier_limit = compute_outlier_limit(len(state.losses))
@@ -68,9 +80,14 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
         loss_inflation=np.array([loss.smoothed for loss in losses]) / max_plausible_loss,
         is_update=np.array([row.kind == "live" for row in plan.rows]),
         is_absent=np.array(
-            [row.kind == "stored" and row.member_id not in live_versions for row in plan.rows]
+            [row.kind == "stored" and row.member_id not in live_indices for row in plan.rows]
         ),
         is_direction=np.array([row.kind == "direction" for row in plan.rows]),
         ages=state.version - np.array(base_versions, np.float64),
         outlier_limit=outlier_limit,
+        probe_pairs=[
+            (live_indices[row.member_id], index)
+            for index, row in enumerate(plan.rows)
+            if row.kind == "stored" and row.member_id in live_indices
+        ],
     )
