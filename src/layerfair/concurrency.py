@@ -59,16 +59,20 @@ class PrioritySemaphore:
         self._sequence = itertools.count()
 
     @asynccontextmanager
-    async def acquire(self, priority: float) -> AsyncIterator[None]:
+    async def acquire(
+        self, priority: float, on_wait: Callable[[], Awaitable[None]], interval: float
+    ) -> AsyncIterator[None]:
+        """Call `on_wait`, which must be brief, after every `interval` seconds of waiting."""
         if self._free_count:
             self._free_count -= 1
         else:
             waiter = asyncio.get_running_loop().create_future()
             heapq.heappush(self._waiters, (priority, next(self._sequence), waiter))
             try:
-                await waiter
-            except asyncio.CancelledError:
-                if waiter.done() and not waiter.cancelled():
+                while not (await asyncio.wait([waiter], timeout=interval))[0]:
+                    await on_wait()
+            except BaseException:
+                if not waiter.cancel():
                     self._release()
                 raise
         try:

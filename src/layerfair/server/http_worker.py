@@ -43,6 +43,8 @@ _MIN_SLOT_BYTES = 4 << 20
 _MAX_SLOT_COUNT = 64
 _DISK_THREAD_COUNT = 32
 _API_READ_BUFFER_BYTES = 256 * 1024
+# Whatever is buffered when a member has sent its last byte still delays its receipt.
+_API_SOCKET_BUFFER_BYTES = 1 << 20
 _PEER_READ_BUFFER_BYTES = 2 << 20
 
 
@@ -86,6 +88,7 @@ async def _serve(
             address.api_port,
             create_api_context(config),
             is_shared=True,
+            receive_buffer_bytes=_API_SOCKET_BUFFER_BYTES,
             read_bufsize=_API_READ_BUFFER_BYTES,
             max_field_size=MAX_JSON_BYTES,
             max_headers=64,

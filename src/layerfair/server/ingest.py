@@ -31,6 +31,9 @@ from layerfair.tensors.update_file import UpdateFile, get_max_header_size
 # A slow upload is only received until its end is near, so that its intent does not expire.
 _PROBE_BYTES = 4 << 20
 _MAX_STREAMING_SECONDS = 200.0
+# A queued upload is read a little this often. A sender whose window stays closed backs off
+# exponentially, and would resume long after its turn has come.
+_TRICKLE_SECONDS = 2.0
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
@@ -81,7 +84,9 @@ class UpdateStream:
             return content
 
         await self._spool.receive_until(self._file.get_required_size(first, last))
-        async with self._slots.acquire(-self._spool.received_size):
+        async with self._slots.acquire(
+            -max(stop, self._hashed_size), self._spool.receive_buffered, _TRICKLE_SECONDS
+        ):
             yield await asyncio.to_thread(read_and_hash)
 
     async def compute_digest(self, node: Node) -> str:

@@ -19,6 +19,7 @@ async def start_listener(
     port: int,
     tls: ssl.SSLContext,
     is_shared: bool = False,
+    receive_buffer_bytes: int | None = None,
     **handler_options: Any,
 ) -> None:
     """With `is_shared`, the kernel spreads connections over all processes that listen."""
@@ -35,4 +36,13 @@ async def start_listener(
         listener = socket.create_server((host, port), family=family, reuse_port=is_shared)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error
+    if receive_buffer_bytes and _is_receive_buffer_granted(receive_buffer_bytes):
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
     await web.SockSite(runner, listener, ssl_context=tls, backlog=_BACKLOG).start()
+
+
+def _is_receive_buffer_granted(size: int) -> bool:
+    """Setting a size ends the kernel's tuning, even when net.core.rmem_max grants far less."""
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+        return probe.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= size

@@ -9,7 +9,6 @@ import errno
 import hashlib
 import os
 import re
-import socket
 import tempfile
 import time
 from collections.abc import Iterator
@@ -18,15 +17,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
-from aiohttp import web
+from aiohttp import StreamReader
 
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.server.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
 
 _WRITE_BYTES = 2 << 20
-# Whatever is buffered when a member has sent its last byte still delays its receipt.
-_RECEIVE_WINDOW_BYTES = 2 << 20
 _MAX_WRITE_PIECES = 512
 _PARTIAL_UPLOADS_PER_MEMBER = 2
 _EXPIRY_SECONDS = 3600
@@ -35,7 +32,7 @@ _EXPIRY_SECONDS = 3600
 @dataclass
 class Spool:
     descriptor: int
-    request: web.BaseRequest
+    body: StreamReader
     received_size: int
     total_size: int
     reserved_bytes: int = 0
@@ -45,7 +42,6 @@ class Spool:
         while self.received_size < min(size, self.total_size):
             target = min(size, self.total_size, self.received_size + _WRITE_BYTES)
             pieces: list[bytes] = []
-            self._limit_receive_window()
             try:
                 await self._read_pieces(pieces, target - self.received_size)
             finally:
@@ -56,20 +52,15 @@ class Spool:
         await self.receive_until(size)
         return os.pread(self.descriptor, size, 0)
 
-    def _limit_receive_window(self) -> None:
-        """The kernel's tuning keeps raising the limit. A fixed SO_RCVBUF would drop segments."""
-        transport = self.request.transport
-        if transport and (connection := transport.get_extra_info("socket")):
-            with suppress(OSError):
-                connection.setsockopt(
-                    socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, _RECEIVE_WINDOW_BYTES
-                )
+    async def receive_buffered(self) -> None:
+        """Write what has already arrived, without waiting for more."""
+        await asyncio.to_thread(self._write_pieces, [self.body.read_nowait()])
 
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
         while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:
             try:
-                piece = self.request.content.read_nowait() or await asyncio.wait_for(
-                    self.request.content.readany(), BODY_TIMEOUT_SECONDS
+                piece = self.body.read_nowait() or await asyncio.wait_for(
+                    self.body.readany(), BODY_TIMEOUT_SECONDS
                 )
             except TimeoutError:
                 raise RequestError("request_timeout", "the body stopped arriving") from None
@@ -107,7 +98,7 @@ def get_upload_size(path: Path) -> int:
 
 @contextmanager
 def open_spool(
-    directory: Path, path: Path | None, request: web.BaseRequest, offset: int, total_size: int
+    directory: Path, path: Path | None, body: StreamReader, offset: int, total_size: int
 ) -> Iterator[Spool]:
     """A named file is kept after any failure that a retry could overcome."""
     with tempfile.TemporaryFile(dir=directory) if path is None else _open_named(path) as file:
@@ -117,7 +108,7 @@ def open_spool(
             )
         is_finished = False
         try:
-            yield Spool(file.fileno(), request, offset, total_size)
+            yield Spool(file.fileno(), body, offset, total_size)
             is_finished = True
         except (InvalidUpdateError, SafetensorsError, RequestError) as error:
             is_finished = getattr(error, "code", None) != "request_timeout"

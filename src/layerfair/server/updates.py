@@ -68,7 +68,7 @@ async def put_update(request: web.Request) -> web.Response:
                 "insufficient_storage", f"{node.config.address.name} is out of disk space"
             )
 
-    with open_spool(node.scratch.uploads, path, request, offset, size) as spool:
+    with open_spool(node.scratch.uploads, path, request.content, offset, size) as spool:
         file = await open_update_file(node, spool)
         stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
         if fate is None:

@@ -2,18 +2,19 @@
 
 import errno
 import logging
-import random
 import uuid
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import dataclass, field
 
 from layerfair.concurrency import gather_or_cancel
 from layerfair.errors import UnavailableError
-from layerfair.peers import PeerError, gather_with_hedge
+from layerfair.peers import gather_with_hedge
 from layerfair.storage.codec import Buffer, encode_stripes
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
-from layerfair.storage.placement import Placement, is_durable, plan_placement
+from layerfair.storage.placement import is_durable, plan_placement
 from layerfair.storage.shards import ShardWrite
 
 logger = logging.getLogger(__name__)
@@ -35,74 +36,87 @@ def create_memory_source(content: Buffer) -> ByteSource:
 async def write_object(
     network: ShardNetwork, reference: ObjectReference, source: ByteSource, reserved_bytes: int = 0
 ) -> None:
-    """Return once the object survives the loss of any f servers, or raise UnavailableError."""
-    table = network.table
-    stored: dict[int, frozenset[int]] = {}
-    errors: dict[int, Exception] = {}
-    rotation = random.randrange(table.server_count)
-    while not is_durable(stored, table.server_count):
-        server_indexes = table.select_servers(excluded=frozenset(errors))
-        if len(server_indexes) < table.majority_count:
-            raise _describe_failure(len(server_indexes), table.majority_count, errors.values())
-        placement = plan_placement(server_indexes, table.server_count, stored, rotation)
-        unwritten = {
-            index: missing
-            for index, shards in placement.items()
-            if (missing := shards - stored.get(index, frozenset()))
-        }
-        if not unwritten:
-            raise UnavailableError(f"placement {placement} of {reference.object_id} is not durable")
-        spare_count = len(server_indexes) - table.majority_count
-        errors |= await _write_shards(
-            network, reference, source, unwritten, spare_count, reserved_bytes
-        )
-        stored = {i: shards for i, shards in (stored | placement).items() if i not in errors}
+    """Return once the object survives the loss of any f servers, or raise UnavailableError.
 
-
-async def _write_shards(
-    network: ShardNetwork,
-    reference: ObjectReference,
-    source: ByteSource,
-    placement: Placement,
-    spare_count: int,
-    reserved_bytes: int,
-) -> dict[int, Exception]:
-    """Write the shards in one pass over the source, and return the errors by server.
-
-    Up to `spare_count` servers may be dropped for being slow.
+    When a server fails, the others are assigned extra shards, which catch up before the rest go on.
     """
+    write = _ObjectWrite(network, reference, reserved_bytes)
     layout = network.get_layout(reference)
-    writer_id = uuid.uuid4().hex
-    errors: dict[int, Exception] = {}
-
-    async def append_batch(index: int, stripes: range, records: dict[int, bytes]) -> None:
-        await gather_or_cancel(
-            network.append(
-                index,
-                ShardWrite(reference, shard, writer_id, stripes.start, reserved_bytes),
-                records[shard],
-            )
-            for shard in placement[index]
+    batches = layout.list_batches()
+    while (batch_index := write.get_next_batch()) < len(batches):
+        async with source(*layout.get_byte_range(batches[batch_index])) as content:
+            # Servers are chosen as late as possible, since the source may have waited long.
+            write.update_placement()
+            if write.get_next_batch() == batch_index:
+                await write.send_batch(batch_index, batches[batch_index], content)
+            del content
+    if not is_durable(write.placement, network.table.server_count):
+        raise UnavailableError(
+            f"placement {write.placement} of {reference.object_id} is not durable"
         )
 
-    for stripes in layout.list_batches():
-        targets = [index for index in placement if index not in errors]
-        if not targets or len(errors) > spare_count:
-            return dict.fromkeys(targets, PeerError("the write was abandoned")) | errors
-        async with source(*layout.get_byte_range(stripes)) as content:
-            shard_indexes = {shard for index in targets for shard in placement[index]}
-            records = encode_stripes(reference.object_id, layout, stripes, content, shard_indexes)
-            _, batch_errors = await gather_with_hedge(
-                network.table,
-                {index: append_batch(index, stripes, records) for index in targets},
-                required_count=max(len(placement) - spare_count, len(targets) // 2 + 1),
-                min_hedge_seconds=_MIN_HEDGE_SECONDS,
+
+@dataclass
+class _ObjectWrite:
+    network: ShardNetwork
+    reference: ObjectReference
+    reserved_bytes: int
+    placement: dict[int, frozenset[int]] = field(default_factory=dict)
+    _batch_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
+    """The batches that have been stored, by (server index, shard index)."""
+    _errors: dict[int, Exception] = field(default_factory=dict)
+    _writer_id: str = field(default_factory=lambda: uuid.uuid4().hex)
+
+    def get_next_batch(self) -> int:
+        targets = ((index, shard) for index, shards in self.placement.items() for shard in shards)
+        return min((self._batch_counts[target] for target in targets), default=0)
+
+    def update_placement(self) -> None:
+        """Drop failed servers. Others are added only if no majority remains without them."""
+        table = self.network.table
+        for index in self.placement.keys() - table.list_up():
+            self._errors.setdefault(index, UnavailableError(f"server-{index + 1} went down"))
+        servers = [index for index in self.placement if index not in self._errors]
+        if len(servers) < table.majority_count:
+            servers = table.select_servers(excluded=frozenset(self._errors))
+            self.placement = {}
+        if len(servers) < table.majority_count:
+            raise _describe_failure(len(servers), table.majority_count, self._errors.values())
+        if servers != list(self.placement):
+            rotation = hash(self._writer_id)
+            self.placement = plan_placement(servers, table.server_count, self.placement, rotation)
+
+    async def send_batch(self, batch_index: int, stripes: range, content: Buffer) -> None:
+        reference, table = self.reference, self.network.table
+        targets = {
+            index: due
+            for index, shards in self.placement.items()
+            if (due := [s for s in shards if self._batch_counts[index, s] == batch_index])
+        }
+        layout, shard_indexes = self.network.get_layout(reference), set().union(*targets.values())
+        records = encode_stripes(reference.object_id, layout, stripes, content, shard_indexes)
+
+        async def append_shard(index: int, shard: int) -> None:
+            write = ShardWrite(
+                reference, shard, self._writer_id, stripes.start, self.reserved_bytes
             )
-            del content, records
-        for error in batch_errors.values():
+            await self.network.append(index, write, records[shard])
+            self._batch_counts[index, shard] += 1
+
+        async def append_shards(index: int) -> None:
+            await gather_or_cancel(append_shard(index, shard) for shard in targets[index])
+
+        # Slow servers may be dropped only while a majority remains.
+        spare_count = len(self.placement) - table.majority_count
+        _, errors = await gather_with_hedge(
+            table,
+            {index: append_shards(index) for index in targets},
+            required_count=max(len(targets) - spare_count, len(targets) // 2 + 1),
+            min_hedge_seconds=_MIN_HEDGE_SECONDS,
+        )
+        for error in errors.values():
             logger.warning("a server is left out of %s: %s", reference.object_id, error)
-        errors |= batch_errors
-    return errors
+        self._errors |= errors
 
 
 def _describe_failure(
