@@ -19,13 +19,13 @@ from urllib.parse import unquote, urlsplit
 
 from layerfair.client.errors import PersistentFailureError, RetryableError
 from layerfair.errors import ConfigurationError
+from layerfair.sockets import limit_retransmission_timeout, limit_unsent_bytes
 
 Buffer = bytes | memoryview
 # Called before each wait with the monotonic time of the last transferred byte. Raises to abort.
 StallCallback = Callable[[float], None]
 
 _POLL_MILLISECONDS = 200
-_MAX_UNSENT_BYTES = 512 * 1024
 
 
 @contextmanager
@@ -156,8 +156,8 @@ class Connection:
         self._socket: ssl.SSLSocket = self._http.sock
         self._socket.setblocking(False)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        # Otherwise megabytes wait in the send buffer, and upload progress runs ahead of the link.
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        limit_unsent_bytes(self._socket)
+        limit_retransmission_timeout(self._socket)
         self._is_request_complete = False
         self.response: http.client.HTTPResponse
 

@@ -11,6 +11,7 @@ import numpy as np
 import safetensors.numpy
 
 from layerfair.aggregation import (
+    Assessment,
     LayerSolution,
     RoundOutcome,
     RoundPlan,
@@ -18,6 +19,7 @@ from layerfair.aggregation import (
     finish_round,
 )
 from layerfair.compute import messages
+from layerfair.compute.triangles import get_triangle_size, unpack_triangle
 from layerfair.errors import UnavailableError
 from layerfair.peers import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
 from layerfair.serialization import decode_json, encode_json
@@ -96,8 +98,7 @@ class RoundJob:
     ) -> tuple[RoundOutcome, list[LayerSolution]]:
         session, responses = await self.update_grams(row_ids, is_final=True)
         started_at = time.monotonic()
-        summary = sum(safetensors.numpy.load(response).get("summary", 0) for response in responses)
-        assessment = await asyncio.to_thread(assess_round, plan, np.asarray(summary))
+        assessment = await asyncio.to_thread(_assess_summaries, plan, responses)
         self.timings["assess"] = time.monotonic() - started_at
         solution_by_layer: dict[int, LayerSolution] = {}
         request = messages.SolveRequest(session, plan, assessment)
@@ -163,6 +164,13 @@ class RoundJob:
             raise StageError(path, errors)
         self.timings[path.rpartition("/")[2]] = time.monotonic() - started_at
         return [responses[index] for index in self.server_indexes]
+
+
+def _assess_summaries(plan: RoundPlan, responses: Sequence[bytes]) -> Assessment:
+    total = np.zeros(get_triangle_size(len(plan.rows)))
+    for response in responses:
+        total += safetensors.numpy.load(response).get("summary", 0)
+    return assess_round(plan, unpack_triangle(total, len(plan.rows)))
 
 
 def create_job(control: PeerClient, grams: GramMemory, excluded: frozenset[int]) -> RoundJob:

@@ -23,7 +23,13 @@ from layerfair.compute.messages import (
     Session,
     SolveRequest,
 )
-from layerfair.compute.triangles import Triangle, get_triangle_size, select_rows, unpack_triangle
+from layerfair.compute.triangles import (
+    Triangle,
+    get_triangle_size,
+    pack_rows,
+    select_rows,
+    unpack_triangle,
+)
 from layerfair.compute.worker import WorkerPool
 from layerfair.concurrency import gather_or_cancel
 from layerfair.errors import UnavailableError
@@ -131,7 +137,7 @@ class GramService:
             )
             for partition in current.partitions
         )
-        return safetensors.numpy.save({"summary": np.asarray(summary)})
+        return safetensors.numpy.save({"summary": pack_rows(np.asarray(summary))})
 
     def _get_pass(self, session: Session) -> _Pass:
         if self._pass is None or self._pass.request.session != session:

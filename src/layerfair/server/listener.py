@@ -7,6 +7,7 @@ from typing import Any
 from aiohttp import web
 
 from layerfair.errors import ConfigurationError
+from layerfair.sockets import limit_receive_buffer, limit_retransmission_timeout
 
 _BACKLOG = 4096
 # Longer than the clients' own limit, so that they never reuse a connection as it is closed.
@@ -36,13 +37,7 @@ async def start_listener(
         listener = socket.create_server((host, port), family=family, reuse_port=is_shared)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error
-    if receive_buffer_bytes and _is_receive_buffer_granted(receive_buffer_bytes):
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
+    limit_retransmission_timeout(listener)  # Accepted connections inherit the options.
+    if receive_buffer_bytes:
+        limit_receive_buffer(listener, receive_buffer_bytes)
     await web.SockSite(runner, listener, ssl_context=tls, backlog=_BACKLOG).start()
-
-
-def _is_receive_buffer_granted(size: int) -> bool:
-    """Setting a size ends the kernel's tuning, even when net.core.rmem_max grants far less."""
-    with socket.socket() as probe:
-        probe.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
-        return probe.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= size

@@ -23,7 +23,7 @@ _ABANDONED_SECONDS = 3600
 class ShardWrite:
     """The records of consecutive stripes. The last ones make the shard durable and visible.
 
-    A writer sends the stripes in order, and stops at the first failure. A duplicate is harmless.
+    A writer sends the stripes in order, and stops at the first failure. A request may be duplicated.
     """
 
     reference: ObjectReference
@@ -88,9 +88,18 @@ class ShardStore:
                 parity_offset = layout.get_parity_offset(shard_index)
                 os.posix_fadvise(file.fileno(), parity_offset, 0, os.POSIX_FADV_DONTNEED)
         if is_last:
+            self._seal_shard(path, name)
+
+    def _seal_shard(self, path: Path, name: str) -> None:
+        """Replace only a damaged shard: late duplicates can rebuild a sealed one with holes."""
+        if (self._damaged / name).exists():
             path.rename(self._sealed / name)
-            _sync_directory(self._sealed)
-            (self._damaged / name).unlink(missing_ok=True)
+        else:
+            with suppress(FileExistsError):
+                os.link(path, self._sealed / name)
+            path.unlink(missing_ok=True)
+        _sync_directory(self._sealed)
+        (self._damaged / name).unlink(missing_ok=True)
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
         """Concatenate the records. One that is missing or corrupt fails its checksum."""
