@@ -168,6 +168,14 @@ def partition_minority(trial):
         trial.expect_isolation(minority, trial.hold_fault)
 
 
+def cut_link_bypassing_coordinator(trial):
+    """The coordinator reaches every server, but two of the others cannot reach each other."""
+    _, *endpoints = trial.choose_servers(3, includes_coordinator=True)
+    trial.failed_servers = endpoints
+    with injectors.cut_off_server(trial.testbed, endpoints[0], endpoints[1:]):
+        trial.expect_progress()
+
+
 def fail_majority(injector, trial):
     servers = trial.testbed.servers
     count = trial.generator.randint(trial.testbed.minority_size + 1, len(servers) - 1)
@@ -271,6 +279,7 @@ def list_scenarios(use_namespaces):
         scenarios |= {
             "partition": partition_minority,
             "partial_partition": partial(fail_one_server, injectors.inject_partial_partition),
+            "link_bypassing_coordinator": cut_link_bypassing_coordinator,
             "mixed_minority": fail_minority_differently,
             "majority_partitioned": partial(fail_majority, injectors.inject_isolation),
             "cluster_power_loss": partial(fail_all_servers, injectors.inject_power_loss),

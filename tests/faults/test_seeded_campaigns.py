@@ -22,6 +22,7 @@ from faults.summary import RESULT_FILE_NAME
             id="processes",
         ),
         pytest.param(3, 2, ["partition", "one_way_partition", "lost_replies"], id="network"),
+        pytest.param(3, 6, ["link_bypassing_coordinator"], id="link"),
         pytest.param(3, 3, ["cluster_power_loss", "full_disk", "slow_disk"], id="disks"),
         pytest.param(3, 4, ["clock_skew"], id="clock"),
         pytest.param(5, 5, ["lost_write_empty_disk", "lost_write_old_disk"], id="lost_write"),
