@@ -44,7 +44,7 @@ report, 150 kB uncompressed, of which the members page loads two.
 - The first members table was mostly dashes, since 63% of the rows were absent members. Those cells
   are now empty, and the row links to the report that the member last evaluated.
 - The first outage notice marked the whole page as stale when only the reports failed, while a server
-  was indexing its archive. The two cases now have separate messages.
+  could not index its archive. The two cases now have separate messages.
 
 Generating that history by training takes about 7 minutes, and with random learning curves 50 s
 (`tests/support/history.py`). Tests and the benchmark use the curves, and the screenshot the training.
