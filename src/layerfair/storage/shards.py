@@ -21,9 +21,9 @@ _ABANDONED_SECONDS = 3600
 
 @dataclass(frozen=True)
 class ShardWrite:
-    """The records of consecutive stripes. The last ones make the shard durable and visible.
+    """The records of consecutive stripes. The last ones make the shard durable.
 
-    A writer sends the stripes in order, and stops at the first failure. A request may be duplicated.
+    A writer sends the stripes in order and stops at the first failure. It may send duplicates.
     """
 
     reference: ObjectReference
