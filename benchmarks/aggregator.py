@@ -16,7 +16,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from layerfair import FairAggregator, MemberUpdate
-from layerfair.aggregator.threads import get_core_count
+from layerfair.cpus import count_usable_cpus
 
 WINDOWS_PER_UPDATE = 8
 
@@ -95,7 +95,7 @@ def main():
         seconds = time.perf_counter() - start_time
         cpu_seconds = time.process_time() - start_cpu_time
         min_cosine = compute_min_cosine(
-            result, weights, updates, arguments.threads or get_core_count()
+            result, weights, updates, arguments.threads or count_usable_cpus()
         )
         if result.rejections or not min_cosine >= -1e-6:
             raise SystemExit(f"min_cosine={min_cosine}, rejections={result.rejections}")

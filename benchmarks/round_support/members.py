@@ -22,6 +22,7 @@ from threadpoolctl import threadpool_limits
 
 from layerfair import Client, Model
 from layerfair.client import TransferProgress, Transport
+from layerfair.cpus import count_usable_cpus
 from layerfair.tensors.model_file import write_model
 from round_support.checksums import compute_checksums, encode_checksums
 from round_support.errors import BenchmarkError
@@ -199,7 +200,7 @@ def run_members(workload: Workload, options: LoadOptions) -> None:
     create_output(options.output_path, workload)
     indices = range(options.shard_index, workload.member_count, options.shard_count)
     is_small = len(indices) <= _MAX_SINGLE_MEMBER_PROCESSES
-    default_count = len(indices) if is_small else 2 * len(os.sched_getaffinity(0))
+    default_count = len(indices) if is_small else 2 * count_usable_cpus()
     process_count = min(len(indices), options.process_count or default_count)
     workload.build_update(0, 1)  # Builds the pools, which the forked processes then share.
     context = multiprocessing.get_context("fork")

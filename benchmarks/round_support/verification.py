@@ -2,7 +2,6 @@
 
 import mmap
 import multiprocessing
-import os
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -17,6 +16,7 @@ from safetensors.numpy import load_file
 from threadpoolctl import threadpool_limits
 
 from layerfair import aggregation
+from layerfair.cpus import count_usable_cpus
 from layerfair.tensors import Weights
 from round_support.checksums import compute_checksums, decode_checksums, list_chunks
 from round_support.errors import BenchmarkError
@@ -62,7 +62,7 @@ def _map_blocks(workload: Workload, function: Callable[[Block], Any]) -> Iterato
     for _, group in groupby(workload.blocks, lambda block: block.layer_index):
         blocks = list(group)
         tasks += [blocks[i : i + _BLOCKS_PER_TASK] for i in range(0, len(blocks), _BLOCKS_PER_TASK)]
-    process_count = min(len(tasks), len(os.sched_getaffinity(0)))
+    process_count = min(len(tasks), count_usable_cpus())
     context = multiprocessing.get_context("fork")
     with context.Pool(process_count, _worker_functions.append, (function,)) as pool:
         yield from pool.imap(_run_task, tasks)

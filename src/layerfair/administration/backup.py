@@ -11,8 +11,8 @@ from typing import TypeVar
 from layerfair.administration.downloads import download_file
 from layerfair.administration.session import Session
 from layerfair.client.call import Call
-from layerfair.cluster.files import create_directory, sync_directory
 from layerfair.errors import ConfigurationError, LayerfairError
+from layerfair.files import create_directory, sync_path
 from layerfair.rounds.backup_format import (
     CHECKSUMS_NAME,
     OBJECTS_NAME,
@@ -98,7 +98,7 @@ def create_backup(session: Session, directory: Path, on_progress: ProgressCallba
     finally:
         with suppress(LayerfairError):  # The hold also expires by itself.
             session.transport.request_bytes("DELETE", target, timeout=_RELEASE_TIMEOUT_SECONDS)
-    sync_directory(directory / OBJECTS_NAME)
+    sync_path(directory / OBJECTS_NAME)
     complete_backup(directory, content, digests)
     (directory / _INCOMPLETE_NAME).unlink()
     return manifest

@@ -16,8 +16,8 @@ from typing import Any
 from layerfair.administration.session import Session
 from layerfair.client.call import Call
 from layerfair.client.errors import AuthenticationError
-from layerfair.cluster.files import replace_file, sync_directory
 from layerfair.errors import ConfigurationError
+from layerfair.files import replace_file, sync_path
 from layerfair.kit import (
     derive_directory_name,
     generate_credential,
@@ -62,7 +62,7 @@ def rotate_administrator_credential(session: Session) -> None:
     if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
         raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
     pending_path.replace(directory / "credential")
-    sync_directory(directory)
+    sync_path(directory)
 
 
 @dataclass(frozen=True)
@@ -145,4 +145,4 @@ class KitIssuer:
             write_kit(directory, member_id, urls, authority, credential, index)
             # The pending file is already durable, unlike the one that write_kit has written.
             self._get_pending_path(member_id).replace(directory / "credential")
-            sync_directory(directory)
+            sync_path(directory)

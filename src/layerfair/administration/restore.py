@@ -13,7 +13,6 @@ from typing import Any, Literal
 
 from layerfair.administration.kits import ROSTER_FILE_NAME
 from layerfair.cluster.certificates import load_authority
-from layerfair.cluster.files import replace_file
 from layerfair.cluster.provisioning import (
     Deployment,
     DeploymentPlan,
@@ -22,6 +21,7 @@ from layerfair.cluster.provisioning import (
 )
 from layerfair.config import RoundSettings, ServerAddress, ServerConfig
 from layerfair.errors import ConfigurationError
+from layerfair.files import replace_file
 from layerfair.kit import hash_credential, load_kit, write_kit
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys

@@ -1,6 +1,5 @@
 """The state of a `FairAggregator` as one safetensors file."""
 
-import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -10,6 +9,7 @@ from pydantic import TypeAdapter
 
 from layerfair.aggregation import AggregationSettings, AggregatorState
 from layerfair.errors import InvalidModelError
+from layerfair.files import stage_file
 from layerfair.tensors import ModelSchema, Weights
 from layerfair.tensors.model_file import view_weights, write_model
 
@@ -29,15 +29,9 @@ class CheckpointHeader:
 
 def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:
     """Replace `path` atomically, so that a crash leaves the previous checkpoint intact."""
-    temporary_path = path.with_name(f"{path.name}.partial")
     metadata = {_METADATA_KEY: TypeAdapter(CheckpointHeader).dump_json(header).decode()}
-    try:
+    with stage_file(path) as temporary_path:
         write_model(arrays, temporary_path, metadata)
-        with temporary_path.open("r+b") as file:
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
 
 
 def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:

@@ -31,7 +31,8 @@ from layerfair.aggregator.rows import (
     Vector,
     copy_row,
 )
-from layerfair.aggregator.threads import MapFunction, get_core_count, open_thread_pool
+from layerfair.aggregator.threads import MapFunction, open_thread_pool
+from layerfair.cpus import count_usable_cpus
 from layerfair.errors import ConfigurationError
 from layerfair.evaluation import Evaluation
 from layerfair.tensors import Weights, apply_step, build_schema
@@ -100,7 +101,7 @@ class FairAggregator:
             retained_version_count = min(_MAX_RETAINED_VERSIONS, _RETAINED_BYTES // model_bytes + 1)
         if thread_count is None:
             is_large = self.schema.coordinate_count >= _MIN_THREADED_COORDINATES
-            thread_count = get_core_count() if is_large else 1
+            thread_count = count_usable_cpus() if is_large else 1
         self._max_staleness = _validate_count("max_staleness", max_staleness, 0)
         self._retained_count = _validate_count("retained_version_count", retained_version_count, 1)
         self._thread_count = _validate_count("thread_count", thread_count, 1)

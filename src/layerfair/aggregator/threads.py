@@ -1,6 +1,5 @@
 """A thread pool for NumPy work that releases the GIL."""
 
-import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -15,12 +14,6 @@ MapFunction = Callable[..., Iterator[Any]]
 @cache
 def _get_thread_controller() -> Any:
     return ThreadpoolController()
-
-
-def get_core_count() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
 
 
 @contextmanager

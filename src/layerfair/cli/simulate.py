@@ -56,7 +56,7 @@ def simulate(
     from rich.console import Console
     from rich.progress import Progress
 
-    from layerfair.aggregator.threads import get_core_count
+    from layerfair.cpus import count_usable_cpus
     from layerfair.simulation.comparison import compare_strategies
     from layerfair.simulation.scenarios import SCENARIOS, get_scenario
 
@@ -78,7 +78,7 @@ def simulate(
             scenario,
             labels,
             seed_list,
-            processes or get_core_count(),
+            processes or count_usable_cpus(),
             lambda round_count: progress.update(task, completed=round_count),
         )
     seed_text = f"seed {seed}" if seeds == 1 else f"mean of seeds {seed}-{seed_list[-1]}"

@@ -9,10 +9,10 @@ from typing import Any
 import numpy as np
 
 from layerfair.client.download import Model
-from layerfair.client.state import replace_file
 from layerfair.client.upload import DeltaFile
 from layerfair.errors import ConfigurationError
 from layerfair.evaluation import Evaluation, validate_evaluation
+from layerfair.files import stage_file
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import view_weights
 
@@ -39,13 +39,8 @@ def save_update(
         "evaluation": json.dumps(asdict(validate_evaluation(evaluation))),
     }
     blocks = DeltaFile(trained, base.published_weights, metadata).iterate_blocks()
-    temporary_path = path.with_suffix(".tmp")
-    try:
-        with temporary_path.open("wb") as file:
-            file.writelines(blocks)
-        replace_file(temporary_path, path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
+    with stage_file(path) as temporary_path, temporary_path.open("wb") as file:
+        file.writelines(blocks)
 
 
 def load_update(path: Path) -> SavedUpdate:

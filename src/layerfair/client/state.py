@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from layerfair.errors import ConfigurationError
+from layerfair.files import stage_file
 from layerfair.kit import Kit
 
 FORMAT_VERSION = 1
@@ -29,13 +30,6 @@ def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
     first_certificate = b"".join(kit.ca_path.read_bytes().partition(b"-----END")[0].split())
     key = hashlib.sha256(first_certificate + str(kit.member_id).encode()).hexdigest()[:16]
     return parent_directory.absolute() / key
-
-
-def replace_file(temporary_path: Path, path: Path) -> None:
-    """Rename atomically. After a power loss, `path` has either its old or its new content."""
-    with temporary_path.open("rb") as file:
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
 
 
 @contextmanager
@@ -82,9 +76,8 @@ class StateFile:
                 state = dict(original)
                 yield state
                 if state != original:
-                    temporary_path = self.path.with_suffix(".tmp")
-                    temporary_path.write_text(json.dumps(state))
-                    replace_file(temporary_path, self.path)
+                    with stage_file(self.path) as temporary_path:
+                        temporary_path.write_text(json.dumps(state))
         except OSError as error:
             raise ConfigurationError(
                 f"cannot write client state {self.path}: {error}; pass a writable state_directory"

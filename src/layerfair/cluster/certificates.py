@@ -15,8 +15,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from layerfair.cluster.files import replace_file
 from layerfair.errors import ConfigurationError
+from layerfair.files import replace_file
 
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 SERVER_VALIDITY_DAYS = 825  # The longest that macOS and iOS accept from a private CA.

@@ -12,9 +12,9 @@ from typing import Literal, NamedTuple
 from pydantic import BaseModel, ConfigDict, ValidationError
 
 from layerfair.cluster.etcd_process import has_raft_log
-from layerfair.cluster.files import delete_file, replace_file, sync_directory
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
+from layerfair.files import delete_file, replace_file, sync_path
 
 
 class Position(NamedTuple):
@@ -93,7 +93,7 @@ def discard_disk(config: ServerConfig) -> None:
         shutil.rmtree(config.metadata_directory)
     else:
         config.metadata_directory.rename(_get_discarded_directory(config))
-    sync_directory(config.data_directory)
+    sync_path(config.data_directory)
 
 
 def delete_discarded_disk(config: ServerConfig) -> None:

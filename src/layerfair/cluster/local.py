@@ -24,16 +24,13 @@ from layerfair.cluster.provisioning import (
     provision_deployment,
 )
 from layerfair.config import MAX_SERVER_COUNT, Limits, RoundSettings, ServerConfig
+from layerfair.cpus import count_usable_cpus
 from layerfair.errors import ConfigurationError, UnavailableError
 
 READY_TIMEOUT_SECONDS = 180.0
 STOP_TIMEOUT_SECONDS = 8.0
 POLL_INTERVAL_SECONDS = 0.05
 LOG_TAIL_CHARACTERS = 2000
-
-
-def count_usable_cpus() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def _has_live_process(group_id: int) -> bool:

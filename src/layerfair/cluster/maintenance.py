@@ -5,7 +5,6 @@ from collections.abc import Sequence
 import tomlkit
 
 from layerfair.cluster.certificates import Authority, load_authority
-from layerfair.cluster.files import delete_file, replace_file
 from layerfair.cluster.provisioning import Deployment, parse_address, write_identity
 from layerfair.config import (
     CONFIG_FILE_NAME,
@@ -16,6 +15,7 @@ from layerfair.config import (
     parse_settings,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.files import delete_file, replace_file
 from layerfair.kit import load_kit, write_kit
 
 

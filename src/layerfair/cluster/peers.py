@@ -11,10 +11,10 @@ from aiohttp import web
 from pydantic import BaseModel, ValidationError
 
 from layerfair.cluster.disk import DiskRecord
-from layerfair.cluster.files import replace_file
 from layerfair.cluster.tls import create_peer_client_context, create_peer_server_context
 from layerfair.config import AddressFile, ServerAddress, ServerConfig, format_url, merge_addresses
 from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.files import replace_file
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 

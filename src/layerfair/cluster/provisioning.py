@@ -14,7 +14,6 @@ from pydantic import TypeAdapter
 
 from layerfair.cluster.certificates import Authority, create_authority, issue_identity
 from layerfair.cluster.config_template import render_config
-from layerfair.cluster.files import replace_file
 from layerfair.config import (
     CONFIG_FILE_NAME,
     DEFAULT_BASE_PORT,
@@ -25,6 +24,7 @@ from layerfair.config import (
     parse_settings,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.files import replace_file
 from layerfair.kit import (
     Kit,
     derive_directory_name,

@@ -1,9 +1,9 @@
 """The SQLite database of a single server, which has no peer to recover from."""
 
-from layerfair.cluster.files import create_directory, delete_file, sync_directory
 from layerfair.cluster.stores import get_sqlite_path
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
+from layerfair.files import create_directory, delete_file, sync_path
 from layerfair.metadata.sqlite import create_database
 
 
@@ -22,5 +22,5 @@ def prepare_database(config: ServerConfig) -> None:
     if not path.exists():
         create_directory(path.parent)
         create_database(path)
-        sync_directory(path.parent)
+        sync_path(path.parent)
     delete_file(config.bootstrap_marker_path)

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
-from layerfair.cluster.files import replace_file
 from layerfair.errors import ConfigurationError
+from layerfair.files import replace_file
 from layerfair.metadata import Entry, Range, Snapshot
 from layerfair.serialization import decode_json
 from layerfair.storage.layout import ObjectReference

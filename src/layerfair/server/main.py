@@ -11,12 +11,12 @@ from contextlib import suppress
 import uvloop
 
 from layerfair.cluster import supervise_metadata
-from layerfair.cluster.local import count_usable_cpus
 from layerfair.cluster.tls import reload_certificates
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.worker import WorkerPool
 from layerfair.concurrency import gather_or_cancel
 from layerfair.config import ServerConfig
+from layerfair.cpus import count_usable_cpus
 from layerfair.errors import ConfigurationError
 from layerfair.peers import PeerTable
 from layerfair.processes import get_process_context, initialize_process

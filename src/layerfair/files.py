@@ -1,0 +1,53 @@
+"""File operations that survive a power loss."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+
+def sync_path(path: Path) -> None:
+    """Make a file's content, or a directory's entries, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_path(directory.parent)
+
+
+@contextmanager
+def stage_file(path: Path) -> Iterator[Path]:
+    """Yield a temporary path to write, which replaces `path` unless the block raises.
+
+    After a power loss, `path` has either its old or its new content. The temporary name is fixed,
+    so that crashes do not accumulate files; concurrent writers of `path` need a lock.
+    """
+    temporary_path = path.with_name(f".{path.name}.new")
+    try:
+        yield temporary_path
+        sync_path(temporary_path)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def replace_file(path: Path, content: bytes, mode: int = 0o600) -> None:
+    """Write `path` atomically and durably."""
+    create_directory(path.parent)
+    with stage_file(path) as temporary_path:
+        temporary_path.touch(mode)
+        temporary_path.write_bytes(content)
+    sync_path(path.parent)
+
+
+def delete_file(path: Path) -> None:
+    if path.exists():
+        path.unlink()
+        sync_path(path.parent)
