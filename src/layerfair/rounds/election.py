@@ -39,12 +39,16 @@ class Election:
     _heartbeat_revision: int = -1
     _heartbeat_seen_at: float = 0.0
 
-    async def take_part(self) -> None:
+    async def renew_or_acquire_lease(self) -> None:
         snapshot = await self.metadata.read(keys.TERM, keys.HEARTBEAT, keys.PUBLISHED)
         if snapshot.get(keys.PUBLISHED):
             self.last_contact_at = time.monotonic()
         if self._task and get_revision(snapshot, keys.TERM) != self._term_revision:
             logger.info("another server has become the coordinator")
+            self.resign()
+        if self._task and self._task.done():
+            # Renewing the lease of a term that has ended would stop the rounds for ever.
+            logger.error("the coordinator task has ended, so a new term starts: %r", self._task)
             self.resign()
         if (revision := get_revision(snapshot, keys.HEARTBEAT)) != self._heartbeat_revision:
             self._heartbeat_revision, self._heartbeat_seen_at = revision, time.monotonic()

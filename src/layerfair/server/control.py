@@ -1,4 +1,4 @@
-"""The duties of a server's control process, other than supervising its children."""
+"""The background tasks of a server's control process, other than process supervision."""
 
 import asyncio
 import time
@@ -68,26 +68,27 @@ class ControlPlane:
     async def run(self) -> None:
         config, maintainer = self._node.config, self._maintainer
         heartbeats = PeerClient(config, self._node.table, "control_port")
-        duties: list[Awaitable[None]] = [
+        loops: list[Awaitable[None]] = [
             repeat_forever(
                 PeerMonitor(heartbeats, index, server.name).check_health, HEARTBEAT_INTERVAL_SECONDS
             )
             for index, server in enumerate(config.servers)
             if index != config.server_index
         ]
-        duties += [
+        loops += [
             repeat_forever(self._update_health, _HEALTH_SECONDS),
-            repeat_forever(self._election.take_part, ELECTION_INTERVAL_SECONDS),
+            repeat_forever(self._election.renew_or_acquire_lease, ELECTION_INTERVAL_SECONDS),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
             repeat_forever(self._reclaim_space, _MAINTENANCE_SECONDS),
+            repeat_forever(self._measure_metadata, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
             self._scrub_periodically(),
         ]
         try:
-            await gather_or_cancel(duties)
+            await gather_or_cancel(loops)
         finally:
             self._election.resign()
             for client in (heartbeats, self._control):
@@ -135,14 +136,18 @@ class ControlPlane:
         await maintainer.collect_garbage()
         # Decoded chunks stand in for absent servers' shards, and for this server's missing ones.
         table = self._node.table
-        is_whole = all(
+        are_all_complete = all(
             table.is_up(index) and table.get_health(index).is_complete
             for index in range(table.server_count)
         )
         needed_ids = (
-            {r.object_id for r in maintainer.missing or ()} if is_whole else maintainer.objects
+            {r.object_id for r in maintainer.missing or ()}
+            if are_all_complete
+            else maintainer.objects
         )
         await asyncio.to_thread(self._node.scratch.delete_decoded_except, needed_ids)
+
+    async def _measure_metadata(self) -> None:
         with suppress(UnavailableError):
             self._metadata_bytes = await self._node.metadata.get_size_bytes()
 

@@ -35,6 +35,7 @@ _MAX_HTTP_WORKERS = 8
 _MAX_COMPUTE_WORKERS = 32
 _RESTART_SECONDS = 0.5
 _LOCK_WAIT_SECONDS = 3.0
+_LOCK_POLL_SECONDS = 0.1
 
 
 def run_server(config: ServerConfig) -> None:
@@ -44,19 +45,30 @@ def run_server(config: ServerConfig) -> None:
 
 
 async def _lock_data_directory(config: ServerConfig) -> None:
-    """The lock lasts until the process exits. A predecessor that was just killed gets a moment."""
+    """Lock until the process exits. A predecessor that was just killed may still hold it."""
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor = os.open(config.data_directory, os.O_RDONLY)
-    for _ in range(round(_LOCK_WAIT_SECONDS / 0.1)):
+    for _ in range(round(_LOCK_WAIT_SECONDS / _LOCK_POLL_SECONDS)):
         with suppress(BlockingIOError):
             return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(_LOCK_POLL_SECONDS)
     raise ConfigurationError(f"another server is using {config.data_directory}")
+
+
+def _choose_worker_counts(config: ServerConfig, schema: ModelSchema) -> tuple[int, int]:
+    """Return the numbers of HTTP workers and of compute workers."""
+    cpu_count = min(config.cpu_count or count_usable_cpus(), count_usable_cpus())
+    # A task never divides a stripe, so further workers would be idle.
+    useful_count = max(2, get_vector_layout(schema, len(config.servers)).stripe_count)
+    return (
+        config.http_worker_count or min(_MAX_HTTP_WORKERS, max(1, cpu_count // 2)),
+        config.compute_worker_count or min(_MAX_COMPUTE_WORKERS, cpu_count, useful_count),
+    )
 
 
 async def _serve(config: ServerConfig) -> None:
     loop, main_task = asyncio.get_running_loop(), asyncio.current_task()
-    assert main_task is not None
+    assert main_task is not None  # For the type checker: a coroutine always runs in a task.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         loop.add_signal_handler(signal_number, main_task.cancel)
     await _lock_data_directory(config)
@@ -66,12 +78,7 @@ async def _serve(config: ServerConfig) -> None:
     ShardStore(config.data_directory, table.server_count).prepare()
     prepare_index(config.data_directory)
 
-    cpu_count = min(config.cpu_count or count_usable_cpus(), count_usable_cpus())
-    http_count = config.http_worker_count or min(_MAX_HTTP_WORKERS, max(1, cpu_count // 2))
-    useful_count = max(2, get_vector_layout(schema, table.server_count).stripe_count)
-    compute_count = config.compute_worker_count or min(
-        _MAX_COMPUTE_WORKERS, cpu_count, useful_count
-    )
+    http_count, compute_count = _choose_worker_counts(config, schema)
     node, pool = open_node(config, schema, table), WorkerPool(config, schema, table, compute_count)
     control = ControlPlane(node, pool)
     # This port is not shared, so it also stops a second server from sharing the workers' ports.
@@ -84,8 +91,8 @@ async def _serve(config: ServerConfig) -> None:
         await control.run()
 
     tasks = [
-        asyncio.create_task(duty)
-        for duty in (
+        asyncio.create_task(coroutine)
+        for coroutine in (
             supervise_metadata(config),
             reload_certificates(config),
             run_control_plane(),
