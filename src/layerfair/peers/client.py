@@ -56,7 +56,9 @@ class PeerClient:
         timeout: float = 60,
     ) -> bytes:
         """POST `body`. Raise PeerError on failure, or as soon as the server is seen to be down."""
-        task = asyncio.ensure_future(self.send(server_index, path, body, query, timeout))
+        task = asyncio.ensure_future(
+            self.request_unconditionally(server_index, path, body, query, timeout)
+        )
         try:
             while not (await asyncio.wait([task], timeout=_DOWN_CHECK_SECONDS))[0]:
                 if not self.table.is_up(server_index):
@@ -66,7 +68,7 @@ class PeerClient:
         finally:
             task.cancel()
 
-    async def send(
+    async def request_unconditionally(
         self,
         server_index: int,
         path: str,
@@ -74,7 +76,7 @@ class PeerClient:
         query: Mapping[str, str | int] | None,
         timeout: float,
     ) -> bytes:
-        """Like `request`, but regardless of the table."""
+        """Like `request`, but also to a server that the table lists as down."""
         server = self._config.servers[server_index]
         url = format_url(server.host, getattr(server, self._port_name)) + path
         try:

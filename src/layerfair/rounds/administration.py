@@ -14,15 +14,12 @@ from layerfair.rounds.records import (
     Published,
     RetainedVersion,
     find_record,
+    get_overrides,
     get_record,
     get_revisions,
     get_settings,
 )
 from layerfair.serialization import encode_json
-
-
-def get_overrides(snapshot: Snapshot) -> dict[str, Any]:
-    return find_record(snapshot, keys.SETTINGS, dict[str, Any]) or {}
 
 
 def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
@@ -34,7 +31,7 @@ def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
             f"expected one of {', '.join(LiveSettings.model_fields)}",
         )
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         previous = get_overrides(snapshot)
         values = {name: value for name, value in (previous | patch).items() if value is not None}
         settings = parse_settings(LiveSettings, configured.model_dump() | values, "invalid setting")
@@ -48,7 +45,7 @@ def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
         puts = {keys.SETTINGS: encode_json(overrides)}
         return Change(Transaction(get_revisions(snapshot, keys.SETTINGS), puts), details)
 
-    return Action("settings.change", patch, [keys.SETTINGS], plan)
+    return Action("settings.change", patch, [keys.SETTINGS], plan_change)
 
 
 def list_version_keys(version: int) -> list[str]:
@@ -68,7 +65,7 @@ def set_pinned(version: int, is_pinned: bool) -> Action:
     """Retention compares the same key, so a version is either pinned or reported as expired."""
     version_key = keys.build_key(keys.VERSIONS, version)
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         retained = get_retained_version(snapshot, version)
         if retained.is_pinned == is_pinned:
             return None
@@ -76,7 +73,7 @@ def set_pinned(version: int, is_pinned: bool) -> Action:
         return Change(Transaction(get_revisions(snapshot, version_key), puts), {"version": version})
 
     name = "model.pin" if is_pinned else "model.unpin"
-    return Action(name, version, list_version_keys(version), plan)
+    return Action(name, version, list_version_keys(version), plan_change)
 
 
 def request_rollback(version: int) -> Action:
@@ -87,7 +84,7 @@ def request_rollback(version: int) -> Action:
     """
     guards = (keys.build_key(keys.VERSIONS, version), keys.ROLLBACK, keys.OPEN_ROUND)
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         get_retained_version(snapshot, version)
         details = {
             "version": version,
@@ -96,4 +93,4 @@ def request_rollback(version: int) -> Action:
         puts = {keys.ROLLBACK: encode_json(version)}
         return Change(Transaction(get_revisions(snapshot, *guards), puts), details)
 
-    return Action("model.rollback", version, [*guards, keys.PUBLISHED], plan)
+    return Action("model.rollback", version, [*guards, keys.PUBLISHED], plan_change)

@@ -8,15 +8,15 @@ from layerfair.metadata import MetadataStore, Range, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.audit import Action, Change, Origin, apply_action
 from layerfair.rounds.backup_format import FORMAT_VERSION, Manifest
+from layerfair.rounds.context import read_checkpoint
 from layerfair.rounds.holds import ALL_REVISIONS, encode_hold
-from layerfair.rounds.records import Checkpoint, Published, get_record, get_revisions
+from layerfair.rounds.records import Published, get_record, get_revisions
 from layerfair.rounds.retention import list_reachable_objects
-from layerfair.serialization import decode_json
 from layerfair.storage.catalog import OBJECT_PREFIX
 from layerfair.storage.network import ShardNetwork
-from layerfair.storage.reader import read_object
 
-# These describe the machines and the writes in progress, not the training.
+# These describe the machines and the writes in progress, not the training. "intent" covers
+# the intents and the mark by which they time out.
 _EXCLUDED_PREFIXES = ("cluster/", "intent", OBJECT_PREFIX, keys.HOLDS, keys.TERM, keys.HEARTBEAT)
 
 
@@ -38,9 +38,8 @@ async def start_backup(
     if guards[hold_key] != hold_revision or not await metadata.commit(narrowing):
         raise UnavailableError(f"another attempt is starting backup {origin.request_id}")
 
-    published, checkpoint = get_record(snapshot, keys.PUBLISHED, Published), Checkpoint()
-    if published.checkpoint:
-        checkpoint = decode_json(Checkpoint, await read_object(network, published.checkpoint))
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    checkpoint = await read_checkpoint(network, published)
     return Manifest(
         format_version=FORMAT_VERSION,
         created_at=time.time(),

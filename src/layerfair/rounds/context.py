@@ -1,4 +1,4 @@
-"""What the duties of one coordinator term share."""
+"""The state that the tasks of one coordinator term share."""
 
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -15,6 +15,12 @@ from layerfair.storage.reader import read_object
 from layerfair.tensors import ModelSchema
 
 
+async def read_checkpoint(network: ShardNetwork, published: Published) -> Checkpoint:
+    if published.checkpoint is None:
+        return Checkpoint()
+    return decode_json(Checkpoint, await read_object(network, published.checkpoint))
+
+
 @dataclass
 class Term:
     config: ServerConfig
@@ -26,7 +32,7 @@ class Term:
     is_publishing: bool = False
     loss_counts: Counter[str] = field(default_factory=Counter)
     """By object ID, the attempts to publish the closed round that found the object lost."""
-    _checkpoints: dict[ObjectReference, Checkpoint] = field(default_factory=dict)
+    _checkpoints: dict[ObjectReference | None, Checkpoint] = field(default_factory=dict)
 
     def fence(self, transaction: Transaction) -> Transaction:
         """Make the transaction fail once another server has taken over."""
@@ -37,14 +43,11 @@ class Term:
         return await self.metadata.commit(self.fence(transaction)) is not None
 
     async def load_checkpoint(self, published: Published) -> Checkpoint:
-        if published.checkpoint is None:
-            return Checkpoint()
         if (checkpoint := self._checkpoints.get(published.checkpoint)) is None:
-            checkpoint = decode_json(
-                Checkpoint, await read_object(self.network, published.checkpoint)
-            )
+            checkpoint = await read_checkpoint(self.network, published)
             self.cache_checkpoint(published.checkpoint, checkpoint)
         return checkpoint
 
-    def cache_checkpoint(self, reference: ObjectReference, checkpoint: Checkpoint) -> None:
+    def cache_checkpoint(self, reference: ObjectReference | None, checkpoint: Checkpoint) -> None:
+        """Keep only the latest checkpoint."""
         self._checkpoints = {reference: checkpoint}

@@ -23,6 +23,7 @@ ADMISSIONS = "admission/"  # Update, by round and member, until the round is pub
 AUDIT_ENTRIES = "audit/"  # audit.AuditEntry, by number
 AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request ID
 HOLDS = "hold/"  # holds.Hold, by backup ID
+LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a backup is being restored
 
 # These are deleted when their round is archived.
 UPDATES = "update/"  # Update, by member and update ID

@@ -213,6 +213,9 @@ def get_archive(snapshot: Snapshot) -> Archive:
     return find_record(snapshot, keys.ARCHIVE, Archive) or Archive()
 
 
+def get_overrides(snapshot: Snapshot) -> dict[str, object]:
+    return find_record(snapshot, keys.SETTINGS, dict[str, object]) or {}
+
+
 def get_settings(snapshot: Snapshot, configured: RoundSettings) -> LiveSettings:
-    overrides = find_record(snapshot, keys.SETTINGS, dict[str, object]) or {}
-    return LiveSettings.model_validate(configured.model_dump() | overrides)
+    return LiveSettings.model_validate(configured.model_dump() | get_overrides(snapshot))

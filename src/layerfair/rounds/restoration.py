@@ -8,7 +8,7 @@ import asyncio
 import logging
 import os
 import shutil
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 from layerfair.concurrency import gather_or_cancel
@@ -18,7 +18,7 @@ from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.backup_format import Backup, open_backup
 from layerfair.rounds.bootstrap import wait_for_peers
-from layerfair.storage.catalog import OBJECT_PREFIX
+from layerfair.storage.catalog import encode_object_records
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.writer import write_object
@@ -26,7 +26,6 @@ from layerfair.storage.writer import write_object
 logger = logging.getLogger(__name__)
 
 RESTORE_DIRECTORY_NAME = "restore"
-_LOADED_PREFIX = "loaded-object/"
 _CONCURRENCY = 4
 _BATCH_KEY_COUNT = 2000
 _BATCH_BYTES = 1 << 20
@@ -50,17 +49,19 @@ async def load_backup(config: ServerConfig, metadata: MetadataStore, network: Sh
     await asyncio.to_thread(shutil.rmtree, directory)
 
 
-async def _put_values(
-    metadata: MetadataStore, puts: dict[str, bytes], is_last: bool = False
+async def _commit_while_unpublished(
+    metadata: MetadataStore, puts: dict[str, bytes], delete_prefixes: Sequence[str] = ()
 ) -> None:
-    transaction = Transaction({keys.PUBLISHED: 0}, puts, (), [_LOADED_PREFIX] if is_last else ())
+    transaction = Transaction({keys.PUBLISHED: 0}, puts, delete_prefixes=delete_prefixes)
     if not await metadata.commit(transaction):
         raise UnavailableError("a version was published while the backup was being loaded")
 
 
 async def _load_objects(backup: Backup, metadata: MetadataStore, network: ShardNetwork) -> None:
-    loaded = await metadata.read(keys.build_range(_LOADED_PREFIX))
-    remaining = [r for r in backup.manifest.objects if not loaded.get(_LOADED_PREFIX + r.object_id)]
+    loaded = await metadata.read(keys.build_range(keys.LOADED_OBJECTS))
+    remaining = [
+        r for r in backup.manifest.objects if not loaded.get(keys.LOADED_OBJECTS + r.object_id)
+    ]
 
     async def load_next() -> None:
         while remaining:
@@ -77,7 +78,7 @@ async def _load_object(
     path = await asyncio.to_thread(backup.get_verified_path, reference)
     # The object keeps its ID across attempts. The collection of an aborted intent could therefore
     # delete a later attempt's shards, so the object is recorded first and has no intent.
-    await _put_values(metadata, {OBJECT_PREFIX + reference.object_id: str(reference.size).encode()})
+    await _commit_while_unpublished(metadata, encode_object_records(reference))
     with path.open("rb") as file:
 
         @asynccontextmanager
@@ -85,7 +86,7 @@ async def _load_object(
             yield await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
 
         await write_object(network, reference, read_range)
-    await _put_values(metadata, {_LOADED_PREFIX + reference.object_id: b""})
+    await _commit_while_unpublished(metadata, {keys.LOADED_OBJECTS + reference.object_id: b""})
 
 
 async def _load_metadata(backup: Backup, metadata: MetadataStore) -> None:
@@ -100,6 +101,6 @@ async def _load_metadata(backup: Backup, metadata: MetadataStore) -> None:
         batch[key] = value.encode()
         batch_bytes += len(value)
         if len(batch) >= _BATCH_KEY_COUNT or batch_bytes >= _BATCH_BYTES:
-            await _put_values(metadata, batch)
+            await _commit_while_unpublished(metadata, batch)
             batch, batch_bytes = {}, 0
-    await _put_values(metadata, batch | last, is_last=True)
+    await _commit_while_unpublished(metadata, batch | last, [keys.LOADED_OBJECTS])

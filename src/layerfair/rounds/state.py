@@ -27,6 +27,12 @@ async def read_round_state(
     evaluations = keys.build_range(keys.EVALUATIONS, published.version, count_only=True)
     counts = await metadata.read(admissions, evaluations)
     evaluation_count = counts.count(evaluations.key)
+    # The counts are compared first, because they are far cheaper to read than the member IDs.
+    have_participants_evaluated = (
+        committed_version < published.version
+        and evaluation_count >= published.participant_count
+        and await _have_participants_evaluated(metadata, published.version)
+    )
     state = RoundState(
         settings=get_settings(basis, configured),
         open_round=open_round,
@@ -34,15 +40,13 @@ async def read_round_state(
         committed_version=committed_version,
         update_count=counts.count(admissions.key),
         evaluation_count=evaluation_count,
-        have_participants_evaluated=committed_version < published.version
-        and evaluation_count >= published.participant_count
-        and await _check_participants_evaluated(metadata, published.version),
+        have_participants_evaluated=have_participants_evaluated,
         rollback_version=find_record(basis, keys.ROLLBACK, int),
     )
     return state, basis
 
 
-async def _check_participants_evaluated(metadata: MetadataStore, version: int) -> bool:
+async def _have_participants_evaluated(metadata: MetadataStore, version: int) -> bool:
     round_key = keys.build_key(keys.ROUNDS, version)
     evaluations = keys.build_range(keys.EVALUATIONS, version, keys_only=True)
     snapshot = await metadata.read(round_key, evaluations)

@@ -23,6 +23,7 @@ from layerfair.rounds.records import (
     Published,
     RetainedVersion,
     StoredEvaluation,
+    get_overrides,
     get_record,
     get_settings,
     list_records,
@@ -95,9 +96,7 @@ async def get_live_settings(request: web.Request) -> web.Response:
     node = request.app[NODE]
     snapshot = await node.metadata.read(keys.SETTINGS)
     settings = get_settings(snapshot, node.config.rounds).model_dump()
-    return web.json_response(
-        {"settings": settings, "overrides": administration.get_overrides(snapshot)}
-    )
+    return web.json_response({"settings": settings, "overrides": get_overrides(snapshot)})
 
 
 @routes.patch("/v1/admin/settings")

@@ -36,7 +36,7 @@ class PeerMonitor:
         table, index = self.client.table, self.server_index
         was_up = table.is_up(index)
         try:
-            response = await self.client.send(
+            response = await self.client.request_unconditionally(
                 index, _HEARTBEAT_PATH, b"", None, _HEARTBEAT_TIMEOUT_SECONDS
             )
         except PeerError as error:

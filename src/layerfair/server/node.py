@@ -1,4 +1,4 @@
-"""What the request handlers of one process share."""
+"""The configuration and connections that the request handlers of one process share."""
 
 from dataclasses import dataclass
 

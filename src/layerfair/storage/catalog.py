@@ -18,7 +18,7 @@ OBJECT_PREFIX = "object/"
 
 
 async def commit_with_retry(store: MetadataStore, transaction: Transaction) -> int | None:
-    """Outlast a change of etcd's leader, which would otherwise cost a whole upload.
+    """Retry once after a change of etcd's leader, which would otherwise fail a whole upload.
 
     The transaction must invalidate its own comparisons, so that it is applied at most once.
     """
@@ -27,6 +27,10 @@ async def commit_with_retry(store: MetadataStore, transaction: Transaction) -> i
     except UnavailableError:
         await store.read(INTENT_PREFIX)  # Returns once there is a leader, or raises.
         return await store.commit(transaction)
+
+
+def encode_object_records(*references: ObjectReference) -> dict[str, bytes]:
+    return {OBJECT_PREFIX + one.object_id: str(one.size).encode() for one in references}
 
 
 @dataclass
@@ -44,7 +48,6 @@ class Intent:
 
         False means that a comparison failed, possibly because a first attempt was applied.
         """
-        records = {OBJECT_PREFIX + r.object_id: str(r.size).encode() for r in self.references}
         revision = await commit_with_retry(
             store,
             replace(
@@ -53,7 +56,7 @@ class Intent:
                     **transaction.expected_revisions,
                     **dict.fromkeys(self.keys, self.revision),
                 },
-                puts={**transaction.puts, **records},
+                puts={**transaction.puts, **encode_object_records(*self.references)},
                 deletes=[*transaction.deletes, *self.keys],
             ),
         )

@@ -11,11 +11,13 @@ Placement = Mapping[int, frozenset[int]]
 
 def is_durable(placement: Placement, server_count: int) -> bool:
     """Check the durability invariant by enumeration, independently of `plan_placement`."""
-    return _check_survivors(frozenset(placement.items()), server_count)
+    return _survives_any_minority(frozenset(placement.items()), server_count)
 
 
 @lru_cache(maxsize=1024)
-def _check_survivors(holdings: frozenset[tuple[int, frozenset[int]]], server_count: int) -> bool:
+def _survives_any_minority(
+    holdings: frozenset[tuple[int, frozenset[int]]], server_count: int
+) -> bool:
     data_count = get_data_count(server_count)
     survivor_count = len(holdings) - (server_count - data_count)
     return survivor_count > 0 and all(

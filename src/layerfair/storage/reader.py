@@ -40,14 +40,14 @@ class ObjectReader:
 
     network: ShardNetwork
     holders: dict[str, list[tuple[int, int]]]
-    silent_servers: set[int]
+    unresponsive_servers: set[int]
     """The servers that have failed to answer a listing or a read."""
 
     async def read_fragments(self, requests: Sequence[FragmentRequest]) -> list[list[Buffer]]:
         """Return the verified fragments of each request, or raise UnavailableError."""
         fragments: list[dict[int, Buffer]] = [{} for _ in requests]
         table = self.network.table
-        self.silent_servers.update(set(range(table.server_count)).difference(table.list_up()))
+        self.unresponsive_servers.update(set(range(table.server_count)).difference(table.list_up()))
         candidates = [self._rank_holders(request) for request in requests]
         while True:
             reads: dict[int, list[tuple[int, RecordAddress]]] = defaultdict(list)
@@ -66,7 +66,7 @@ class ObjectReader:
                 required_count=len(reads),
                 min_hedge_seconds=_MIN_HEDGE_SECONDS,
             )
-            self.silent_servers.update(errors)
+            self.unresponsive_servers.update(errors)
             candidates = [[h for h in holders if h[0] not in errors] for holders in candidates]
             for server_index, records in responses.items():
                 self._unwrap_records(reads[server_index], memoryview(records), fragments)
@@ -115,7 +115,8 @@ class ObjectReader:
     ) -> list[tuple[int, int]]:
         """Choose between the requested shards and any k shards, by the cost of reading them."""
         missing = [index for index in request.shard_indexes if index not in available]
-        required_count = self.network.table.majority_count - len(available)
+        data_count = self.network.get_layout(request.reference).data_count
+        required_count = data_count - len(available)
         if not missing or required_count <= 0:
             return []
         best_holders: dict[int, tuple[int, int]] = {}
@@ -127,13 +128,13 @@ class ObjectReader:
             options.append([best_holders[index] for index in missing])
         if len(best_holders) >= required_count:
             options.append(list(best_holders.values())[:required_count])
-        if not options and not self.silent_servers:
+        if not options and not self.unresponsive_servers:
             raise ObjectLostError(request.reference.object_id)
         if not options:
             raise UnavailableError(
                 f"stripe {request.stripe_index} of object {request.reference.object_id} has "
                 f"{len(available) + len(best_holders)} readable fragment(s), "
-                f"{self.network.table.majority_count} are required"
+                f"{data_count} are required"
             )
         return min(
             options,
