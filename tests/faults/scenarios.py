@@ -57,7 +57,7 @@ class Trial:
         return servers[:count]
 
     def choose_minority(self):
-        largest = self.testbed.minority_size
+        largest = self.testbed.minority_count
         return self.choose_servers(
             self.generator.choice([largest, self.generator.randint(1, largest)])
         )
@@ -110,7 +110,7 @@ def rely_on_repaired_servers(injector, trial):
     fail_minority(injector, trial)
     trial.testbed.wait_until_healthy()
     repaired = trial.failed_servers
-    others = trial.list_other_servers(repaired)[: trial.testbed.minority_size]
+    others = trial.list_other_servers(repaired)[: trial.testbed.minority_count]
     trial.failed_servers = repaired + others
     with trial.inject_faults(injectors.inject_kill, others):
         trial.expect_progress()
@@ -125,7 +125,7 @@ def fail_one_server(injector, trial):
 def fail_minority_differently(trial):
     choices = PORTABLE_INJECTORS | NAMESPACE_INJECTORS | {"isolation": injectors.inject_isolation}
     with ExitStack() as stack:
-        for server in trial.choose_servers(trial.testbed.minority_size):
+        for server in trial.choose_servers(trial.testbed.minority_count):
             trial.notes.append(name := trial.generator.choice(sorted(choices)))
             stack.enter_context(trial.inject_faults(choices[name], [server]))
         trial.hold_fault()
@@ -178,7 +178,7 @@ def cut_link_bypassing_coordinator(trial):
 
 def fail_majority(injector, trial):
     servers = trial.testbed.servers
-    count = trial.generator.randint(trial.testbed.minority_size + 1, len(servers) - 1)
+    count = trial.generator.randint(trial.testbed.minority_count + 1, len(servers) - 1)
     with trial.inject_faults(injector, trial.choose_servers(count)):
         trial.expect_outage()
 
@@ -206,7 +206,7 @@ def exhaust_all_disks(trial):
 
 def destroy_after_degraded_writes(trial):
     """Write while f servers are down. They return only after f others are destroyed."""
-    size = trial.testbed.minority_size
+    size = trial.testbed.minority_count
     servers = trial.choose_servers(2 * size)
     injector = trial.generator.choice([injectors.inject_kill, injectors.inject_pause])
     with trial.inject_faults(injector, servers[:size]):
@@ -226,7 +226,7 @@ def replay_lost_write(is_disk_empty, trial):
     One of them returns with an empty or old disk, together with the f that were down. That is a
     majority of machines that holds none of those rounds, so it must not answer.
     """
-    size = trial.testbed.minority_size
+    size = trial.testbed.minority_count
     forgetful, *others = trial.choose_servers(len(trial.testbed.servers))
     lagging, informed = others[:size], others[size:]
     if not is_disk_empty:

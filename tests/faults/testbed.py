@@ -1,4 +1,7 @@
-"""A real cluster with the handles that faults need."""
+"""A real cluster with the handles that faults need.
+
+It sends its own HTTP requests, so that verification shares no helper with the server's tests.
+"""
 
 import hashlib
 import json
@@ -58,7 +61,7 @@ class Testbed:
         return self.cluster.servers
 
     @property
-    def minority_size(self):
+    def minority_count(self):
         return (len(self.servers) - 1) // 2
 
     def send_admin_request(self, server, path):

@@ -43,14 +43,14 @@ class Member:
     def latest_version(self) -> int:
         return self._models[-1].version if self._models else 0
 
-    def run_steadily(self, interval: float) -> None:
+    def run_steady_uploads(self, interval: float) -> None:
         """Upload without a pause, so that a gap in acknowledgements is due to the servers."""
         while not self._stop_event.wait(interval):
             self.refresh_model()
             if self._models:
                 self.submit_new_update()
 
-    def run_randomly(self, interval: float) -> None:
+    def run_random_actions(self, interval: float) -> None:
         choose = self._generator.choice
         weight_by_action: dict[Callable[[], object], float] = {
             self.submit_new_update: 10,

@@ -39,6 +39,8 @@ class _ReplayError(Exception):
 
 def replay_rounds(history: History) -> ReplayResult:
     """Stop at the first violation, because every later round depends on that round's state."""
+    if 1 not in history.final_reports:
+        return ReplayResult(0, 0.0, None)
     digests = {version: digest for _, version, digest in iterate_published_versions(history)}
     traces = build_update_traces(history)
 
@@ -50,9 +52,8 @@ def replay_rounds(history: History) -> ReplayResult:
 
     round_count, max_error = 0, 0.0
     try:
-        if 1 in history.final_reports:
-            aggregator = _create_aggregator(load_published(0), history)
-            replayed = {0: load_published(0)}
+        aggregator = _create_aggregator(load_published(0), history)
+        replayed = {0: load_published(0)}
         while report := history.final_reports.get(round_count + 1):
             entries = report["updates"] + report["rejected_updates"]
             updates = [
@@ -80,6 +81,7 @@ def _create_aggregator(initial_weights: Weights, history: History) -> FairAggreg
         buffers=[glob.escape(name) for name in initial_weights if name not in trainable_names],
         # Staleness is checked at admission, when the latest version may have been one lower.
         max_staleness=history.header["settings"]["max_staleness"] + 1,
+        retained_version_count=history.header["settings"]["retained_versions"] + 1,
         thread_count=1,
     )
 

@@ -81,7 +81,11 @@ class Workload:
 
     def __enter__(self) -> Self:
         for index, member in enumerate(self._members):
-            run = member.run_steadily if index < self._pinned_count else member.run_randomly
+            run = (
+                member.run_steady_uploads
+                if index < self._pinned_count
+                else member.run_random_actions
+            )
             self._futures.append(self._pool.submit(run, self._interval))
         return self
 
