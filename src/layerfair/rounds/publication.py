@@ -8,6 +8,7 @@ from dataclasses import replace
 from layerfair.aggregation import (
     AggregationSettings,
     RoundInputs,
+    RoundOutcome,
     RoundPlan,
     UpdateSummary,
     plan_round,
@@ -65,6 +66,58 @@ def _list_row_ids(
     return [references[row.kind, row.member_id].object_id for row in plan.rows]
 
 
+def _list_members_with_lost_rows(
+    term: Term, updates: Sequence[Update], checkpoint: Checkpoint
+) -> set[str]:
+    rows = [*((u.member_id, u.reference) for u in updates), *checkpoint.history.items()]
+    return {member_id for member_id, reference in rows if _is_lost(term, reference)}
+
+
+async def _read_base_model(term: Term, published: Published, base_version: int) -> StoredModel:
+    if base_version == published.version:
+        return published.model
+    version_key = keys.build_key(keys.VERSIONS, base_version)
+    return get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
+
+
+def _advance_checkpoint(
+    checkpoint: Checkpoint, updates: Sequence[Update], plan: RoundPlan, outcome: RoundOutcome
+) -> Checkpoint:
+    latest = checkpoint.history | {
+        update.member_id: update.reference
+        for update in updates
+        if update.member_id not in plan.rejections
+    }
+    history = {member_id: latest[member_id] for member_id in outcome.state.stored_member_ids}
+    return Checkpoint(outcome.state, history)
+
+
+def _build_publication(
+    job: RoundJob,
+    digest: str,
+    updates: Sequence[Update],
+    plan: RoundPlan,
+    outcome: RoundOutcome,
+    lost_member_ids: set[str],
+) -> Publication:
+    return Publication(
+        digest=digest,
+        published_at=time.time(),
+        updates=tuple(
+            UpdateInput(u.member_id, u.update_id, u.base_version, u.loss, u.sample_count)
+            for u in updates
+        ),
+        rejections=plan.rejections
+        | dict.fromkeys(lost_member_ids & plan.rejections.keys(), _LOSS_REASON),
+        layers=outcome.layers,
+        step_size=outcome.step_size,
+        outlier_member_ids=outcome.outlier_member_ids,
+        restored_version=plan.base_version if plan.restore_reason else None,
+        restore_reason=plan.restore_reason,
+        timings={stage: round(seconds, 4) for stage, seconds in job.timings.items()},
+    )
+
+
 async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
     """Have the servers cache the Gram entries that the open round would need if it closed now."""
     admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
@@ -88,9 +141,7 @@ async def publish_closed_round(
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(previous)
     # Training continues without lost rows. Removing their members keeps the round replayable.
-    lost_member_ids = {u.member_id for u in updates if _is_lost(term, u.reference)} | {
-        member_id for member_id, stored in checkpoint.history.items() if _is_lost(term, stored)
-    }
+    lost_member_ids = _list_members_with_lost_rows(term, updates, checkpoint)
     removed_ids = tuple(sorted({*record.removed_member_ids, *lost_member_ids}))
     record = replace(record, removed_member_ids=removed_ids)
     if previous.direction and _is_lost(term, previous.direction):
@@ -102,20 +153,11 @@ async def publish_closed_round(
         record.removed_member_ids,
     )
     plan = plan_round(AggregationSettings(strategy=record.strategy), checkpoint.state, inputs)
-    base = previous.model
-    if plan.base_version != previous.version:
-        version_key = keys.build_key(keys.VERSIONS, plan.base_version)
-        base = get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
+    base = await _read_base_model(term, previous, plan.base_version)
     row_ids = _list_row_ids(plan, updates, checkpoint, previous)
     outcome, solutions = await job.solve(plan, row_ids)
 
-    latest = checkpoint.history | {
-        update.member_id: update.reference
-        for update in updates
-        if update.member_id not in plan.rejections
-    }
-    history = {member_id: latest[member_id] for member_id in outcome.state.stored_member_ids}
-    next_checkpoint = Checkpoint(outcome.state, history)
+    next_checkpoint = _advance_checkpoint(checkpoint, updates, plan, outcome)
     encoded = encode_json(next_checkpoint)
     checkpoint_reference = create_reference("checkpoint", len(encoded))
     model = create_reference("model", base.reference.size)
@@ -127,22 +169,7 @@ async def publish_closed_round(
                 write_object(term.network, checkpoint_reference, create_memory_source(encoded)),
             ]
         )
-        publication = Publication(
-            digest=str(digest),
-            published_at=time.time(),
-            updates=tuple(
-                UpdateInput(u.member_id, u.update_id, u.base_version, u.loss, u.sample_count)
-                for u in updates
-            ),
-            rejections=plan.rejections
-            | dict.fromkeys(lost_member_ids & plan.rejections.keys(), _LOSS_REASON),
-            layers=outcome.layers,
-            step_size=outcome.step_size,
-            outlier_member_ids=outcome.outlier_member_ids,
-            restored_version=plan.base_version if plan.restore_reason else None,
-            restore_reason=plan.restore_reason,
-            timings={stage: round(seconds, 4) for stage, seconds in job.timings.items()},
-        )
+        publication = _build_publication(job, str(digest), updates, plan, outcome, lost_member_ids)
         published = Published(
             version=number,
             model=StoredModel(model, publication.digest),
