@@ -49,7 +49,7 @@ def _add_workload_options(parser: ArgumentParser) -> None:
         _add_option(parser, flag, parse, getattr(Workload, field), text, dest=field)
     text = "updates per round; the other members are absent, in rotation (default: all)"
     _add_option(parser, "--live", parse_count, None, text, dest="live_count")
-    text = "all at once, or spread with half in the last tenth of --arrival-seconds"
+    text = "all at once, or spread with half in the last minute of --arrival-seconds"
     _add_option(parser, "--arrival", str, Workload.arrival, text, choices=("burst", "spread"))
 
 

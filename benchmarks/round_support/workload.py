@@ -156,9 +156,11 @@ class Workload:
         return Evaluation(loss=loss, accuracy=1 / (1 + 0.3 * loss), sample_count=500)
 
     def draw_arrival_delays(self, round_number: int) -> Iterator[tuple[int, float]]:
-        """Yield (member index, seconds). "spread" puts half of them in the last tenth."""
+        """Yield (member index, seconds). "spread" puts half of them in the last minute."""
         indices = self.list_live_indices(round_number)
         ranks = self._create_generator(_ARRIVALS, round_number).permutation(len(indices))
-        fractions = np.interp((ranks + 1) / len(indices), (0, 0.5, 1), (0, 0.9, 1))
         duration = self.arrival_seconds if self.arrival == "spread" else 0
-        return zip(indices, (duration * fractions).tolist(), strict=True)
+        # Under 100 s there is no room for a whole minute, so the last 60% stands for it.
+        knots = (0, duration - min(60, 0.6 * duration), duration)
+        delays = np.interp((ranks + 1) / len(indices), (0, 0.5, 1), knots)
+        return zip(indices, delays.tolist(), strict=True)

@@ -13,10 +13,10 @@ BLOCK_SIZE = 8
 BASE_PORTS = range(8_200, 16_384, BLOCK_SIZE)
 
 
-def listen_on_port(host: str, port: int) -> socket.socket:
+def listen_on_port(host: str, port: int, is_shared: bool = False) -> socket.socket:
     """Raise OSError if the port is in use. Connections in TIME_WAIT do not count."""
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    return socket.create_server((host, port), family=family)
+    return socket.create_server((host, port), family=family, reuse_port=is_shared)
 
 
 def reserve_block(base_port: int) -> socket.socket:

@@ -173,12 +173,13 @@ def _assess_summaries(plan: RoundPlan, responses: Sequence[bytes]) -> Assessment
     return assess_round(plan, unpack_triangle(total, len(plan.rows)))
 
 
-def create_job(control: PeerClient, grams: GramMemory, excluded: frozenset[int]) -> RoundJob:
-    """Use every server that is up, without those in `excluded` if a majority remains."""
+def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) -> RoundJob:
+    """Use the servers that are up, without as many of `excluded` as still leaves a majority."""
     table = control.table
-    servers = [index for index in table.list_up() if index not in excluded]
-    if len(servers) < table.majority_count:
-        servers = table.list_up()
+    servers = table.list_up()
+    for index in excluded:
+        if index in servers and len(servers) > table.majority_count:
+            servers.remove(index)
     if len(servers) < table.majority_count:
         raise UnavailableError(
             f"{len(servers)} server(s) are up, {table.majority_count} are required"

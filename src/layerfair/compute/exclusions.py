@@ -16,8 +16,10 @@ class Exclusions:
     _exclusion_counts: Counter[int] = field(default_factory=Counter)
     _excluded_until: dict[int, float] = field(default_factory=dict)
 
-    def list_excluded(self) -> frozenset[int]:
-        return frozenset(i for i, until in self._excluded_until.items() if until > time.monotonic())
+    def list_excluded(self) -> list[int]:
+        """Return the excluded servers, the most recently excluded first."""
+        now = time.monotonic()
+        return [index for index, until in reversed(self._excluded_until.items()) if until > now]
 
     def record_success(self, server_indexes: tuple[int, ...]) -> None:
         self._last_failed_servers = ()
@@ -26,9 +28,16 @@ class Exclusions:
 
     def record_failure(self, server_indexes: tuple[int, ...], error: StageError) -> None:
         """One server's death makes others fail too, so only a repeated failure excludes them."""
-        if error.is_timeout or self._last_failed_servers == server_indexes:
+        if error.is_timeout:
             for index in error.server_indexes:
-                factor = 2 ** min(self._exclusion_counts[index], _MAX_DOUBLING_COUNT)
-                self._excluded_until[index] = time.monotonic() + factor * _FIRST_EXCLUSION_SECONDS
-                self._exclusion_counts[index] += 1
+                self._exclude(index)
+        elif self._last_failed_servers == server_indexes:
+            # Both ends of a broken link fail, and leaving out either one is enough.
+            self._exclude(min(error.server_indexes, key=self._exclusion_counts.__getitem__))
         self._last_failed_servers = server_indexes
+
+    def _exclude(self, index: int) -> None:
+        factor = 2 ** min(self._exclusion_counts[index], _MAX_DOUBLING_COUNT)
+        self._excluded_until.pop(index, None)
+        self._excluded_until[index] = time.monotonic() + factor * _FIRST_EXCLUSION_SECONDS
+        self._exclusion_counts[index] += 1

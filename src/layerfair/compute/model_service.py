@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import uuid
+from pathlib import Path
 
 import numpy as np
 
@@ -10,6 +12,7 @@ from layerfair.compute.assignment import assign_chunks, get_vector_layout, split
 from layerfair.compute.messages import AssembleRequest, CombineRequest, JobRequest
 from layerfair.compute.worker import WorkerPool
 from layerfair.concurrency import gather_or_cancel
+from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
@@ -65,14 +68,33 @@ class ModelService:
         direction_path = tasks.get_direction_path(self._scratch, request.job_id)
         digest, _, _ = await asyncio.gather(
             asyncio.to_thread(models.insert, cache_path, request.model.object_id),
-            pool.run(tasks.store_local_shards, model_path, request.model, shard_indexes),
-            pool.run(tasks.store_local_shards, direction_path, request.direction, shard_indexes),
+            self._store_shards(model_path, request.model, shard_indexes),
+            self._store_shards(direction_path, request.direction, shard_indexes),
         )
         return digest.encode()
 
     async def release_job(self, request: JobRequest) -> bytes:
         await self._delete_files(f"{request.job_id}.*")
         return b""
+
+    async def _store_shards(
+        self, path: Path, reference: ObjectReference, shard_indexes: frozenset[int]
+    ) -> None:
+        """The first batch creates a shard and the last seals it. The others run in parallel."""
+        batches, writer_id = self._network.get_layout(reference).list_batches(), uuid.uuid4().hex
+        stride = max(1, self._pool.worker_count // 2)
+        for phase in (batches[:1], batches[1:-1], batches[1:][-1:]):
+            await gather_or_cancel(
+                self._pool.run(
+                    tasks.store_local_shards,
+                    path,
+                    reference,
+                    shard_indexes,
+                    writer_id,
+                    phase[start::stride],
+                )
+                for start in range(min(stride, len(phase)))
+            )
 
     async def _delete_files(self, pattern: str) -> None:
         for path in list(self._scratch.jobs.glob(pattern)):

@@ -1,7 +1,6 @@
 """The work that runs in worker processes. Memory use is one block, whatever the model's size."""
 
 import os
-import uuid
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -34,7 +33,8 @@ from layerfair.tensors.model_file import get_model_header
 
 # This many rows of one chunk stay in a core's cache between being read and being summed.
 _COMBINE_BATCH_ROWS = 8
-_ASSEMBLE_BATCH_CHUNKS = 128
+# All workers fetch from all servers at once, and larger requests overflow the network's queues.
+_ASSEMBLE_BATCH_CHUNKS = 32
 
 
 def get_direction_path(scratch: Scratch, job_id: str) -> Path:
@@ -190,17 +190,22 @@ async def _fetch_direction(
 
 
 async def store_local_shards(
-    worker: Worker, path: Path, reference: ObjectReference, shard_indexes: frozenset[int]
+    worker: Worker,
+    path: Path,
+    reference: ObjectReference,
+    shard_indexes: frozenset[int],
+    writer_id: str,
+    batches: Sequence[range],
 ) -> None:
-    """Encode and sync this server's shards of an object whose whole content is in `path`."""
+    """Encode these batches of this server's shards, from an object whose content is in `path`."""
     layout, object_id = worker.network.get_layout(reference), reference.object_id
-    writer_id = uuid.uuid4().hex
-    with path.open("rb") as file:
-        for stripes in layout.list_batches():
+    with path.open("rb", buffering=0) as file:
+        for stripes in batches:
             start, stop = layout.get_byte_range(stripes)
-            shards = encode_stripes(
-                object_id, layout, stripes, file.read(stop - start), shard_indexes
-            )
+            content = os.pread(file.fileno(), stop - start, start)
+            if len(content) != stop - start:
+                raise OSError(f"{path} ends before byte {stop}")
+            shards = encode_stripes(object_id, layout, stripes, content, shard_indexes)
             for shard_index, records in shards.items():
                 write = ShardWrite(reference, shard_index, writer_id, stripes.start)
                 worker.network.local.append(write, records)

@@ -12,6 +12,7 @@ from layerfair.cluster.tls import (
     create_peer_server_context,
     reload_certificates,
 )
+from layerfair.compute.assignment import COORDINATE_BYTES
 from layerfair.concurrency import PrioritySemaphore
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -54,7 +55,7 @@ def create_api_application(node: Node) -> web.Application:
         client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
-    batch_ratio = max(1, _MIN_SLOT_BYTES // (4 * node.schema.coordinate_count))
+    batch_ratio = max(1, _MIN_SLOT_BYTES // (COORDINATE_BYTES * node.schema.coordinate_count))
     application[NODE] = node
     application[COUNTERS] = RequestCounters(node.scratch.root)
     application[LIMITER] = RateLimiter(node.config.limits)

@@ -83,10 +83,11 @@ class UpdateStream:
                 self._hashed_size = stop
             return content
 
+        if start < self._hashed_size:  # Extra shards are catching up after a server's failure.
+            yield await asyncio.to_thread(read_and_hash)
+            return
         await self._spool.receive_until(self._file.get_required_size(first, last))
-        async with self._slots.acquire(
-            -max(stop, self._hashed_size), self._spool.receive_buffered, _TRICKLE_SECONDS
-        ):
+        async with self._slots.acquire(-stop, self._spool.receive_buffered, _TRICKLE_SECONDS):
             yield await asyncio.to_thread(read_and_hash)
 
     async def compute_digest(self, node: Node) -> str:

@@ -1,11 +1,11 @@
 """Listen on one of a server's TLS ports."""
 
-import socket
 import ssl
 from typing import Any
 
 from aiohttp import web
 
+from layerfair.cluster.ports import listen_on_port
 from layerfair.errors import ConfigurationError
 from layerfair.sockets import limit_receive_buffer, limit_retransmission_timeout
 
@@ -33,8 +33,7 @@ async def start_listener(
     )
     await runner.setup()
     try:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        listener = socket.create_server((host, port), family=family, reuse_port=is_shared)
+        listener = listen_on_port(host, port, is_shared)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error
     limit_retransmission_timeout(listener)  # Accepted connections inherit the options.

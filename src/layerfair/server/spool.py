@@ -36,6 +36,7 @@ class Spool:
     received_size: int
     total_size: int
     reserved_bytes: int = 0
+    """Stays 0 for a duplicate, which must get its receipt however full the disk is."""
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""

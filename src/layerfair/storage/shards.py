@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from layerfair.files import sync_path
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference, get_layout
 
@@ -23,7 +24,8 @@ _ABANDONED_SECONDS = 3600
 class ShardWrite:
     """The records of consecutive stripes. The last ones make the shard durable.
 
-    A writer sends the stripes in order and stops at the first failure. It may send duplicates.
+    A writer sends the first stripes first, and the last ones once all others have succeeded.
+    It may send duplicates.
     """
 
     reference: ObjectReference
@@ -55,7 +57,7 @@ class ShardStore:
         for directory in (self._sealed, self._incoming, self._damaged):
             directory.mkdir(parents=True, exist_ok=True)
         for directory in (self._root, self._root.parent):
-            _sync_directory(directory)
+            sync_path(directory)
 
     def get_path(self, object_id: str, shard_index: int) -> str:
         return f"{self._sealed}/{object_id}.{shard_index}"
@@ -98,7 +100,7 @@ class ShardStore:
             with suppress(FileExistsError):
                 os.link(path, self._sealed / name)
             path.unlink(missing_ok=True)
-        _sync_directory(self._sealed)
+        sync_path(self._sealed)
         (self._damaged / name).unlink(missing_ok=True)
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
@@ -133,7 +135,7 @@ class ShardStore:
     def list_intact_shards(self) -> dict[str, list[int]]:
         """List only shards that are durable and not known to be damaged."""
         names = set(os.listdir(self._sealed)) - set(os.listdir(self._damaged))
-        _sync_directory(self._sealed)
+        sync_path(self._sealed)
         return _group_by_object(names)
 
     def list_damaged_shards(self) -> set[tuple[str, int]]:
@@ -182,11 +184,3 @@ def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:
         if shard_index.isdecimal():
             shards[object_id].append(int(shard_index))
     return dict(shards)
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

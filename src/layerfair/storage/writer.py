@@ -19,6 +19,9 @@ from layerfair.storage.shards import ShardWrite
 
 logger = logging.getLogger(__name__)
 _MIN_HEDGE_SECONDS = 3.0
+_CATCH_UP_BATCH_COUNT = 6
+
+_Targets = dict[int, list[int]]  # Shard indexes, by server index.
 
 # Yields the object's bytes from start to stop. It is entered again for the same range when a
 # server fails, and stays entered while the range is sent, which lets a source limit concurrency.
@@ -43,12 +46,30 @@ async def write_object(
     write = _ObjectWrite(network, reference, reserved_bytes)
     layout = network.get_layout(reference)
     batches = layout.list_batches()
+
+    async def resend_batch(stripes: range, targets: _Targets) -> None:
+        async with source(*layout.get_byte_range(stripes)) as content:
+            await write.send_batch(stripes, content, targets)
+
+    sent_count = 0
     while (batch_index := write.get_next_batch()) < len(batches):
+        # A shard's first batch must precede the others, and its last must follow them.
+        stop = min(batch_index + _CATCH_UP_BATCH_COUNT, sent_count, len(batches) - 1)
+        if 0 < batch_index < stop - 1:
+            targets = write.list_targets(batch_index)
+            await gather_or_cancel(
+                resend_batch(stripes, targets) for stripes in batches[batch_index:stop]
+            )
+            write.update_placement()
+            continue
         async with source(*layout.get_byte_range(batches[batch_index])) as content:
             # Servers are chosen as late as possible, since the source may have waited long.
             write.update_placement()
             if write.get_next_batch() == batch_index:
-                await write.send_batch(batch_index, batches[batch_index], content)
+                await write.send_batch(
+                    batches[batch_index], content, write.list_targets(batch_index)
+                )
+                sent_count = max(sent_count, batch_index + 1)
             del content
     if not is_durable(write.placement, network.table.server_count):
         raise UnavailableError(
@@ -86,13 +107,15 @@ class _ObjectWrite:
             rotation = hash(self._writer_id)
             self.placement = plan_placement(servers, table.server_count, self.placement, rotation)
 
-    async def send_batch(self, batch_index: int, stripes: range, content: Buffer) -> None:
-        reference, table = self.reference, self.network.table
-        targets = {
+    def list_targets(self, batch_index: int) -> _Targets:
+        return {
             index: due
             for index, shards in self.placement.items()
             if (due := [s for s in shards if self._batch_counts[index, s] == batch_index])
         }
+
+    async def send_batch(self, stripes: range, content: Buffer, targets: _Targets) -> None:
+        reference, table = self.reference, self.network.table
         layout, shard_indexes = self.network.get_layout(reference), set().union(*targets.values())
         records = encode_stripes(reference.object_id, layout, stripes, content, shard_indexes)
 
