@@ -80,7 +80,8 @@ def measure_failover(arguments):
                 with print_duration(f"{fault} {len(servers)} of {server_count}, then upload"):
                     client.submit_update(model, model.weights, EVALUATION)
             for server in servers:
-                server.start() if fault == "kill" else server.resume()
+                server.resume()
+                server.start()  # Does nothing to a server that was only paused.
             cluster.wait_until_ready()
             time.sleep(5)  # Until the other servers have noticed the recovery.
 

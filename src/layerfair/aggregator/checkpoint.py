@@ -4,14 +4,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-import numpy as np
 from pydantic import TypeAdapter
 
 from layerfair.aggregation import AggregationSettings, AggregatorState
 from layerfair.errors import InvalidModelError
 from layerfair.files import stage_file
 from layerfair.tensors import ModelSchema, Weights
-from layerfair.tensors.model_file import view_weights, write_model
+from layerfair.tensors.model_file import map_weights, write_model
 
 _METADATA_KEY = "layerfair.aggregator"
 
@@ -37,7 +36,7 @@ def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> N
 def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
     """Return the header and read-only views of the arrays."""
     try:
-        arrays, file_header = view_weights(np.asarray(np.memmap(path, np.uint8, mode="r")))
+        arrays, file_header = map_weights(path)
         if _METADATA_KEY not in file_header.metadata:
             raise ValueError(f"it has no {_METADATA_KEY!r} metadata")
         header = TypeAdapter(CheckpointHeader).validate_json(file_header.metadata[_METADATA_KEY])

@@ -14,7 +14,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.evaluation import Evaluation, validate_evaluation
 from layerfair.files import stage_file
 from layerfair.tensors import Weights
-from layerfair.tensors.model_file import view_weights
+from layerfair.tensors.model_file import map_weights
 
 FORMAT_VERSION = "1"
 
@@ -45,7 +45,7 @@ def save_update(
 
 def load_update(path: Path) -> SavedUpdate:
     try:
-        delta, header = view_weights(np.asarray(np.memmap(path, np.uint8, mode="r")))
+        delta, header = map_weights(path)
         metadata = header.metadata
         if (format_version := metadata["format_version"]) != FORMAT_VERSION:
             raise ValueError(f"format_version is {format_version}, expected {FORMAT_VERSION}")

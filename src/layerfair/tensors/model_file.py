@@ -48,6 +48,11 @@ def view_weights(content: NDArray[np.uint8]) -> tuple[Weights, Header]:
     return weights, header
 
 
+def map_weights(path: Path) -> tuple[Weights, Header]:
+    """Return the tensors of the safetensors file at `path` as read-only memory maps."""
+    return view_weights(np.asarray(np.memmap(path, np.uint8, mode="r")))
+
+
 def write_model(
     weights: Mapping[str, NDArray[Any]], path: Path, metadata: dict[str, str] | None = None
 ) -> None:
@@ -83,7 +88,7 @@ def import_model(
 ) -> ModelSchema:
     """Validate a user's model file, write it in the published layout and return its schema."""
     try:
-        weights, header = view_weights(np.asarray(np.memmap(source_path, np.uint8, mode="r")))
+        weights, header = map_weights(source_path)
         schema = build_schema(
             weights,
             layers,
