@@ -25,9 +25,8 @@ def get_vector_layout(schema: ModelSchema, server_count: int) -> Layout:
 
 def get_coordinate_range(layout: Layout, chunk_index: int) -> tuple[int, int]:
     start = chunk_index * layout.chunk_size
-    return start // COORDINATE_BYTES, min(
-        layout.size, start + layout.chunk_size
-    ) // COORDINATE_BYTES
+    stop = min(layout.size, start + layout.chunk_size)
+    return start // COORDINATE_BYTES, stop // COORDINATE_BYTES
 
 
 @lru_cache(maxsize=4)

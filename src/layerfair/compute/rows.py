@@ -53,12 +53,14 @@ class RowLoader:
         block = np.empty((row_count, column_count + _ROW_PADDING_COLUMNS), np.float32)
         return block[:, :column_count]
 
-    async def load(self, chunk_index: int, rows: Sequence[int], block: NDArray[np.float32]) -> None:
+    async def load_chunk(
+        self, chunk_index: int, rows: Sequence[int], block: NDArray[np.float32]
+    ) -> None:
         """Fill `block[i]` with the verified chunk of row `rows[i]`."""
         absent = [
             (row, destination)
             for row, destination in zip(rows, block, strict=False)
-            if not self._read_local(chunk_index, row, destination.data)
+            if not self._try_read_local(chunk_index, row, destination.data)
         ]
         if absent:
             await self._restore_rows(chunk_index, dict(absent))
@@ -78,12 +80,11 @@ class RowLoader:
                 self._descriptors[row, shard_index] = None
         return self._descriptors[row, shard_index]
 
-    def _read_local(self, chunk_index: int, row: int, payload: memoryview) -> bool:
+    def _try_read_local(self, chunk_index: int, row: int, payload: memoryview) -> bool:
+        """Fill `payload` and return whether it is verified. Marks a corrupt shard for repair."""
         layout, prefix, object_id = self._layout, self._prefix, self._row_ids[row]
-        shard_index, stripe_index = (
-            chunk_index % layout.server_count,
-            chunk_index // layout.data_count,
-        )
+        shard_index = chunk_index % layout.server_count
+        stripe_index = chunk_index // layout.data_count
         # Chunks come first in a shard's file, in order.
         positions = ((shard_index, chunk_index // layout.server_count), (None, chunk_index))
         for source, record_index in positions:

@@ -64,7 +64,7 @@ async def compute_gram_rows(
         block, loaded_index = loader.allocate_block(row_count), None
         for position, (chunk_index, layer_index, start, stop) in enumerate(segments):
             if chunk_index != loaded_index:
-                await loader.load(chunk_index, range(row_count), block)
+                await loader.load_chunk(chunk_index, range(row_count), block)
                 loaded_index = chunk_index
             offset = get_coordinate_range(worker.layout, chunk_index)[0]
             columns = block[:, start - offset : stop - offset]
@@ -112,7 +112,7 @@ async def combine_chunks(
                 if not used_coefficients[:, rows].any():
                     continue
                 row_indexes = range(len(row_ids))[rows]
-                await loader.load(chunk_index, row_indexes, block)
+                await loader.load_chunk(chunk_index, row_indexes, block)
                 for layer_index, start, stop in segments:
                     columns = slice(start - offset, stop - offset)
                     direction[columns] += combine_rows(

@@ -11,7 +11,8 @@ from typing import Concatenate, ParamSpec, TypeVar
 import uvloop
 
 from layerfair.cluster.tls import reload_certificates
-from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
+from layerfair.compute.assignment import get_vector_layout
+from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.peers import PeerTable
@@ -36,17 +37,6 @@ class Worker:
     @cached_property
     def reserved_bytes(self) -> int:
         return get_reserved_bytes(self.config, self.schema)
-
-
-def get_reserved_bytes(config: ServerConfig, schema: ModelSchema) -> int:
-    """Return the free disk space that uploads must leave, so that a round can always finish.
-
-    A round writes a model and a direction, each as a scratch file and as up to k shards, and may
-    have to rebuild its base model.
-    """
-    model_size = sum(tensor.size * tensor.dtype.itemsize for tensor in schema.tensors)
-    vector_size = schema.coordinate_count * COORDINATE_BYTES
-    return config.limits.reserved_disk_bytes + 3 * model_size + 2 * vector_size
 
 
 _runner: asyncio.Runner

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from layerfair.cluster import open_metadata_store
-from layerfair.compute.worker import get_reserved_bytes
+from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.metadata import MetadataStore
 from layerfair.peers import PeerTable

@@ -63,7 +63,7 @@ class ObjectReader:
             responses, errors = await gather_with_hedge(
                 table,
                 {i: self.network.read_records(i, [a for _, a in reads[i]]) for i in reads},
-                required_count=len(reads),
+                required_count=len(reads),  # No read is hedged; each has its own timeout.
                 min_hedge_seconds=_MIN_HEDGE_SECONDS,
             )
             self.unresponsive_servers.update(errors)

@@ -68,10 +68,8 @@ class ShardStore:
     def append(self, write: ShardWrite, records: Buffer) -> None:
         if write.reserved_bytes and self.get_free_bytes() < write.reserved_bytes + len(records):
             raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
-        layout, shard_index = (
-            get_layout(write.reference.size, self._server_count),
-            write.shard_index,
-        )
+        layout = get_layout(write.reference.size, self._server_count)
+        shard_index = write.shard_index
         name = f"{write.reference.object_id}.{shard_index}"
         path = self._incoming / f"{name}.{write.writer_id}"
         stop_stripe = write.first_stripe + len(records) // layout.record_size
@@ -94,14 +92,15 @@ class ShardStore:
 
     def _seal_shard(self, path: Path, name: str) -> None:
         """Replace only a damaged shard: late duplicates can rebuild a sealed one with holes."""
-        if (self._damaged / name).exists():
+        if is_damaged := (self._damaged / name).exists():
             path.rename(self._sealed / name)
         else:
             with suppress(FileExistsError):
                 os.link(path, self._sealed / name)
             path.unlink(missing_ok=True)
         sync_path(self._sealed)
-        (self._damaged / name).unlink(missing_ok=True)
+        if is_damaged:  # A mark that appeared meanwhile is of the file that was kept.
+            (self._damaged / name).unlink(missing_ok=True)
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
         """Concatenate the records. One that is missing or corrupt fails its checksum."""
@@ -174,7 +173,9 @@ def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: 
         run[1].append(records[start : start + layout.record_size])
     for stop, (start, pieces) in runs.items():
         if start + os.pwritev(descriptor, pieces, start) != stop:
-            raise OSError(errno.ENOSPC, f"a shard of {write.reference.object_id} was cut short")
+            raise OSError(
+                errno.ENOSPC, f"a shard of {write.reference.object_id} was written only partially"
+            )
 
 
 def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:
