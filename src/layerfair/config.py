@@ -22,6 +22,7 @@ from pydantic import (
 )
 
 from layerfair.errors import ConfigurationError
+from layerfair.paths import describe_missing_file
 
 CONFIG_FILE_NAME = "layerfair.toml"
 MAX_SERVER_COUNT = 15
@@ -284,9 +285,8 @@ def load_server_config(directory: str | os.PathLike[str]) -> ServerConfig:
     try:
         values = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except (FileNotFoundError, NotADirectoryError):
-        raise ConfigurationError(
-            f"{directory} is not a server directory: {CONFIG_FILE_NAME} is missing"
-        ) from None
+        problem = describe_missing_file(directory, CONFIG_FILE_NAME)
+        raise ConfigurationError(f"{directory} is not a server directory: {problem}") from None
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} must be saved as UTF-8: {error}") from None
     except (OSError, tomllib.TOMLDecodeError) as error:

@@ -14,6 +14,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from layerfair.errors import ConfigurationError
+from layerfair.files import replace_file
+from layerfair.paths import describe_missing_file
 
 FORMAT_VERSION = 1
 MAX_MEMBER_ID_LENGTH = 64
@@ -42,6 +44,11 @@ def generate_credential() -> str:
 def hash_credential(credential: str) -> str:
     """Return the SHA-256 hex digest. A credential has 256 random bits, so it needs no salt."""
     return hashlib.sha256(credential.encode(errors="surrogatepass")).hexdigest()
+
+
+def is_same_certificate(first_pem: bytes, second_pem: bytes) -> bool:
+    """Ignores line endings, which a transfer in text mode changes."""
+    return first_pem.split() == second_pem.split()
 
 
 def validate_member_id(member_id: str) -> str:
@@ -80,7 +87,10 @@ def write_kit(
     credential: str,
     member_index: int | None = None,
 ) -> Kit:
-    """Create or replace the kit in `directory`. `ca_certificate` is in PEM format."""
+    """Create or replace the kit in `directory`. `ca_certificate` is in PEM format.
+
+    An existing file is replaced durably. New files are not synced, which callers do in bulk.
+    """
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     settings = {
         "format_version": FORMAT_VERSION,
@@ -94,10 +104,14 @@ def write_kit(
         ("credential", f"{credential}\n".encode(), 0o600),
         ("kit.json", settings_text.encode(), 0o644),
     ):
-        temporary_path = directory / f".{name}.{os.getpid()}"
-        temporary_path.touch(mode)
-        temporary_path.write_bytes(content)
-        temporary_path.replace(directory / name)
+        path = directory / name
+        if not path.exists():
+            temporary_path = directory / f".{name}.{os.getpid()}"
+            temporary_path.touch(mode)
+            temporary_path.write_bytes(content)
+            temporary_path.replace(path)
+        elif path.read_bytes() != content:
+            replace_file(path, content, mode)
     return load_kit(directory)
 
 
@@ -105,7 +119,8 @@ def load_kit(directory: str | os.PathLike[str]) -> Kit:
     directory = Path(directory).expanduser().absolute()
     for name in ("kit.json", "ca.pem", "credential"):
         if not (directory / name).is_file():
-            raise ConfigurationError(f"{directory} is not a kit directory: {name} is missing")
+            problem = describe_missing_file(directory, name)
+            raise ConfigurationError(f"{directory} is not a kit directory: {problem}")
     settings_path = directory / "kit.json"
     try:
         settings = json.loads(settings_path.read_bytes())

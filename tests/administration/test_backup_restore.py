@@ -184,6 +184,17 @@ def test_backup_before_the_first_round_restores_twice(cluster, tmp_path):
             assert publish_next_version(client).version == 1000 * index + 101
 
 
+def test_restore_skips_a_version_that_the_roster_has_recorded(cluster, admin, tmp_path):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    admin.request_json("PATCH", "/v1/admin/settings", body=FAST_ROUNDS)
+    with Client(cluster.member_kits["member-001"]) as client:
+        version = [publish_next_version(client) for _ in range(2)][-1].version
+    run_command(cluster.admin_kit, "member", "add", "later")
+    arguments = ("--from", cluster.directory, "--directory", tmp_path / "new", "--last-version", 0)
+    output = run_command(None, "backup", "restore", tmp_path / "backup", *arguments)
+    assert f"continues as version {version + 100}" in output
+
+
 def test_objects_are_held_while_rounds_pass_and_a_server_fails(tmp_path):
     settings = FAST_ROUNDS | {"retained_versions": 1}
     with (

@@ -1,4 +1,6 @@
 import json
+import os
+import re
 import shutil
 import subprocess
 import sys
@@ -9,7 +11,13 @@ from support.cluster import create_small_weights
 
 from layerfair.cluster.member_list import read_member_list
 from layerfair.cluster.ports import reserve_free_blocks
-from layerfair.cluster.provisioning import Deployment, parse_address
+from layerfair.cluster.provisioning import (
+    Deployment,
+    DeploymentPlan,
+    parse_address,
+    parse_addresses,
+    provision_deployment,
+)
 from layerfair.config import load_server_config
 from layerfair.errors import ConfigurationError
 from layerfair.kit import hash_credential, load_kit
@@ -23,6 +31,8 @@ MEMBER_IDS = ["007", "Crédit, Nord", "../x", "=SUM(A1)"]
     [
         'member_id\n007\n"Crédit, Nord"\n../x\n=SUM(A1)\n',
         "member_id\n007\nCrédit, Nord\n../x\n=SUM(A1)",
+        "```csv\nmember_id\n007\nCrédit, Nord\n../x\n=SUM(A1)\n```\n",
+        "| id | n |\n|:---|---|\n| 007 | 1 |\n| Crédit, Nord | 2 |\n| ../x | |\n| =SUM(A1) | |\n",
         "\ufeffCity;Member ID\r\nA;007\r\n;\r\n"
         "B; Cre\u0301dit,\xa0Nord \r\n\r\nC;../x\r\nD;=SUM(A1)\r\n",
         "sep=;\nAlliance roster;\n;\nname;id;\nA;007;\nB;Crédit, Nord;\nC;../x;\nD;=SUM(A1);\n",
@@ -42,7 +52,7 @@ def test_member_list_reads_as_spreadsheets_save_it(tmp_path, text):
         (b"charter\n1\n", "--id-column"),
         (b"id\n", "found 0 IDs"),
         (b"id\na\nb\na\n", "'a' is on both line 2 and line 4"),
-        (b"id,city\na,x\n,y\n", "line 3: member ID ''"),
+        (b"id,city\na,x\n,y\n", "line 3: .* has no ID"),
         (b"id,city\na,b,c\n", "line 2: .* has 3 cells"),
         (b'id,city\na,x\nb,"y\nc,z\n', "quote after line 2 is not closed"),
         (b"Members\ncharter,city\n1,x\n", "more columns than the header"),
@@ -120,7 +130,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
         (["--server", ",".join(f"h{index}" for index in range(16))], "16 entries"),
         (["--min-updates", "0"], "min_updates = 0"),
         (["--buffer", "missing"], "'missing' matches no tensor"),
-        (["--model", "absent.pt"], "absent.pt"),
+        (["--model", "absent.pt"], "absent.pt'. From PyTorch, write the file with"),
     ],
 )
 def test_failed_init_prints_one_line_and_leaves_nothing(tmp_path, arguments, message):
@@ -129,6 +139,44 @@ def test_failed_init_prints_one_line_and_leaves_nothing(tmp_path, arguments, mes
     (line,) = result.stderr.splitlines()
     assert message in line
     assert list(tmp_path.glob("deployment/*")) == []
+
+
+def test_init_notes_settings_that_cannot_work_as_intended(tmp_path):
+    output = run_init(tmp_path, "--members", "2", "--min-updates", "3").stdout
+    assert "min_updates = 3" in output
+    assert "--server HOST" in output
+    assert "Note" not in run_init(tmp_path, "--members=2", "--server=a", "--directory=b").stdout
+
+
+def test_wrong_directory_names_the_right_one(tmp_path):
+    run_init(tmp_path, "--members", "1")
+    root = tmp_path / "deployment"
+    for load, path, message in [
+        (load_server_config, root, f"found in {root}/servers/server-1"),
+        (load_server_config, root / "servers/server-1/layerfair.toml", f"pass {root}/servers/"),
+        (load_kit, root, f"found in {root}/admin"),
+        (load_kit, root / "members", f"found in {root}/members/member-001"),
+        (load_kit, root / "absent", "does not exist"),
+    ]:
+        with pytest.raises(ConfigurationError, match=re.escape(message)):
+            load(path)
+
+
+def test_every_file_is_synced_before_the_deployment_appears(tmp_path, monkeypatch):
+    deployment, synced_inodes, sync = Deployment(tmp_path / "deployment"), set(), os.fsync
+
+    def record_sync(descriptor):
+        sync(descriptor)
+        if not deployment.servers_directory.exists():
+            synced_inodes.add(os.fstat(descriptor).st_ino)
+
+    write_model(create_small_weights(), tmp_path / "model")
+    monkeypatch.setattr(os, "fsync", record_sync)
+    plan = DeploymentPlan(tmp_path / "model", parse_addresses(["a", "b", "c"]), MEMBER_IDS)
+    provision_deployment(deployment.directory, plan)
+    inodes = {path.stat().st_ino for path in deployment.directory.rglob("*")}
+    assert len(inodes) > 30
+    assert inodes <= synced_inodes
 
 
 def test_concurrent_reservations_never_share_a_block():

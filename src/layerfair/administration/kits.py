@@ -5,9 +5,10 @@ once the change is confirmed. An interrupted command therefore loses nothing, an
 completes it.
 """
 
+import difflib
 import json
 import os
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +23,7 @@ from layerfair.kit import (
     derive_directory_name,
     generate_credential,
     hash_credential,
+    is_same_certificate,
     load_kit,
     write_kit,
 )
@@ -33,6 +35,20 @@ _BATCH_SIZE = 250
 
 def fetch_roster(session: Session) -> dict[str, dict[str, Any]]:
     return {member["member_id"]: member for member in session.get("/v1/admin/members")["members"]}
+
+
+def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
+    """The error suggests a similar ID, or the one whose kit directory is named `member_id`."""
+    if member_id in known_ids:
+        return
+    ids_by_alias = {
+        alias: one for one in known_ids for alias in (derive_directory_name(one), one.casefold())
+    }
+    aliases = difflib.get_close_matches(member_id.casefold(), ids_by_alias, n=1)
+    suggestion = f"did you mean {ids_by_alias[aliases[0]]!r}? " if aliases else ""
+    raise ConfigurationError(
+        f"there is no member {member_id!r}; {suggestion}`layerfair member list` shows the IDs"
+    )
 
 
 def save_roster(session: Session) -> None:
@@ -103,8 +119,7 @@ class KitIssuer:
 
     def rotate_credential(self, member_id: str) -> None:
         roster = fetch_roster(self.session)
-        if member_id not in roster:
-            raise ConfigurationError(f"there is no member {member_id!r}")
+        check_member_exists(member_id, roster)
         credential = self._prepare_credential(member_id)
         body = {"member_id": member_id, "credential_hash": hash_credential(credential)}
         self.session.apply("POST", "/v1/admin/members/rotate", body)
@@ -123,7 +138,9 @@ class KitIssuer:
         if (directory / "kit.json").exists():
             kit = load_kit(directory)
             spent_hashes.add(hash_credential(kit.credential))
-            is_same_deployment = kit.ca_path.read_bytes().split() == authority.read_bytes().split()
+            is_same_deployment = is_same_certificate(
+                kit.ca_path.read_bytes(), authority.read_bytes()
+            )
             if kit.member_id != member_id or not is_same_deployment:
                 raise ConfigurationError(
                     f"{directory} holds the kit of another member or deployment; "

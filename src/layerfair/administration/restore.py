@@ -1,9 +1,7 @@
 """Provision a new deployment that starts from a backup, with the old authority and credentials."""
 
 import math
-import os
 import shutil
-import tempfile
 import time
 import uuid
 from collections.abc import Sequence
@@ -16,13 +14,15 @@ from layerfair.cluster.certificates import load_authority
 from layerfair.cluster.provisioning import (
     Deployment,
     DeploymentPlan,
-    provision_deployment,
+    link_file,
+    stage_deployment,
+    write_deployment,
     write_identity,
 )
 from layerfair.config import RoundSettings, ServerAddress, ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.files import replace_file
-from layerfair.kit import hash_credential, load_kit, write_kit
+from layerfair.kit import hash_credential, is_same_certificate, load_kit, write_kit
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.audit import Change, Origin, add_audit_entry, get_entry_count
@@ -79,7 +79,9 @@ class RestoreResult:
     """Members' kits list no server of the new deployment."""
 
 
-def _choose_first_version(backup: Backup, snapshot: Snapshot, last_version: int | None) -> int:
+def _choose_first_version(
+    backup: Backup, snapshot: Snapshot, last_version: int | None, roster: _Roster | None
+) -> int:
     """By default, allow for twice the rounds that fit into the time since the backup."""
     manifest = backup.manifest
     settings = get_settings(snapshot, RoundSettings(**manifest.configured_settings))
@@ -91,7 +93,8 @@ def _choose_first_version(backup: Backup, snapshot: Snapshot, last_version: int 
             f"--last-version is {last_version}, but the backup has version "
             f"{manifest.published_version}"
         )
-    return last_version + _VERSION_MARGIN
+    # The roster proves that its version was published, whatever the estimate or the operator says.
+    return max(last_version, roster.published_version if roster else 0) + _VERSION_MARGIN
 
 
 def _find_later_roster(source: Deployment, backup: Backup, snapshot: Snapshot) -> _Roster | None:
@@ -115,13 +118,6 @@ def _list_identities(source: Deployment, members: Sequence[Member]) -> dict[str,
         if member.revoked_at is None:
             values |= list_member_records(member)
     return values
-
-
-def _link_file(source_path: Path, path: Path) -> None:
-    try:
-        os.link(source_path, path)
-    except OSError:  # They are on different file systems.
-        shutil.copyfile(source_path, path)
 
 
 def _write_renumbered_backup(
@@ -148,7 +144,7 @@ def _write_renumbered_backup(
         replace_file(directory / (name := get_object_name(reference)), content)
         digests[name] = compute_file_digest(directory / name)
     for name in map(get_object_name, manifest.objects):
-        _link_file(backup.directory / name, directory / name)
+        link_file(backup.directory / name, directory / name)
         digests[name] = backup.digests[name]
     renumbered = replace(
         manifest,
@@ -180,8 +176,8 @@ def _adopt_identity(deployment: Deployment, source: Deployment, backup: Backup) 
 
 
 def _check_source(source: Deployment, backup: Backup) -> None:
-    certificate = load_authority(source.authority_directory).certificate_pem.decode()
-    if certificate.split() != backup.manifest.ca_certificate.split():
+    certificate = load_authority(source.authority_directory).certificate_pem
+    if not is_same_certificate(certificate, backup.manifest.ca_certificate.encode()):
         raise ConfigurationError(
             f"{backup.directory} is a backup of another deployment than {source.directory}"
         )
@@ -196,14 +192,12 @@ def _copy_settings(config: ServerConfig, backup: Backup, has_same_hosts: bool) -
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
     """`backup` must be verified. On an error nothing is left behind."""
     deployment, snapshot = Deployment(directory.absolute()), backup.manifest.build_snapshot()
-    if existing := [part for part in deployment.list_parts() if part.exists()]:
-        raise ConfigurationError(f"{existing[-1]} already exists; choose another directory")
     config = plan.source.load_server_configs()[0]
     _check_source(plan.source, backup)
     servers = plan.servers or config.servers
     has_same_hosts = {one.host for one in servers} == {one.host for one in config.servers}
-    first_version = _choose_first_version(backup, snapshot, plan.last_version)
     roster = _find_later_roster(plan.source, backup, snapshot)
+    first_version = _choose_first_version(backup, snapshot, plan.last_version, roster)
     members = roster.members if roster else list_records(snapshot, keys.MEMBERS, Member)
     identities = _list_identities(plan.source, members)
     model = get_record(snapshot, keys.PUBLISHED, Published).model
@@ -213,13 +207,10 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
         member_ids=(),
         settings=_copy_settings(config, backup, has_same_hosts),
     )
-    directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=".restore-", dir=directory) as temporary:
-        staged = provision_deployment(Path(temporary), deployment_plan)
+    with stage_deployment(deployment) as staged:
+        write_deployment(staged, deployment_plan)
         _adopt_identity(staged, plan.source, backup)
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, identities)
-        for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
-            staged_part.rename(part)
     has_new_addresses = not {one.url for one in servers} & {one.url for one in config.servers}
     return RestoreResult(deployment, first_version, roster is not None, has_new_addresses)

@@ -66,3 +66,13 @@ def initialize_deployment(
     typer.echo(f"Administrator kit:\n  {deployment.admin_kit}")
     typer.echo("Certificate authority. Keep it secret and off the servers; renewal needs it.")
     typer.echo(f"  {deployment.authority_directory}")
+    if not servers:
+        typer.echo("Note: only this machine can reach localhost. For others, pass --server HOST.")
+    if server_count % 2 == 0:
+        typer.echo(
+            f"Note: {server_count} servers tolerate no more failures than {server_count - 1}."
+        )
+    if rounds.min_updates > len(plan.member_ids):
+        typer.echo(
+            f"Note: no round closes until there are min_updates = {rounds.min_updates} members."
+        )

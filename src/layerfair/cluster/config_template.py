@@ -28,8 +28,8 @@ _COMMENTS = {
     "scrub_interval_seconds": "How often the checksum of every stored fragment is verified.",
 }
 _ROUNDS_COMMENT = """\
-# Initial values, read at the deployment's first start.
-# Afterwards, change them for all servers with `layerfair cluster set`.
+# Keep these the same on every server. `layerfair cluster set` overrides them for all servers,
+# with no restart.
 """
 _SERVERS_COMMENT = """\
 # Every server lists the same servers in the same order. Each listens on six ports from base_port.

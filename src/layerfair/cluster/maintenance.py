@@ -16,7 +16,7 @@ from layerfair.config import (
 )
 from layerfair.errors import ConfigurationError
 from layerfair.files import delete_file, replace_file
-from layerfair.kit import load_kit, write_kit
+from layerfair.kit import is_same_certificate, load_kit, write_kit
 
 
 def _find_server(configs: Sequence[ServerConfig], server_name: str) -> ServerConfig:
@@ -29,7 +29,7 @@ def _find_server(configs: Sequence[ServerConfig], server_name: str) -> ServerCon
 
 def _load_authority(deployment: Deployment, config: ServerConfig) -> Authority:
     authority = load_authority(deployment.authority_directory)
-    if authority.certificate_pem.split() != config.ca_path.read_bytes().split():
+    if not is_same_certificate(authority.certificate_pem, config.ca_path.read_bytes()):
         raise ConfigurationError(
             f"{deployment.authority_directory} is not the authority that {config.ca_path} trusts"
         )

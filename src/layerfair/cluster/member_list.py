@@ -16,6 +16,7 @@ MAX_MEMBER_COUNT = 5_000  # The first start enrolls all members in one metadata 
 _ID_HEADERS = ("memberid", "memberids", "id", "member", "members", "membername", "name")
 _LAST_ROW = "end of file"
 _SUMMARY_LABELS = ("total", "totals", "subtotal", "grandtotal")
+_DECORATION = re.compile(r"(```|~~~)\S*|[-=_*:|+ ]{3,}")  # A Markdown fence, or a horizontal rule.
 _DELIMITERS = "\0,;\t|"  # The first reads whole lines, and wins if the header has one column.
 
 Rows = list[tuple[int, list[str]]]
@@ -37,7 +38,11 @@ def _normalize_header(cell: str) -> str:
 def _parse_rows(text: str, delimiter: str) -> Rows:
     reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
     rows = ((reader.line_num, [cell.strip() for cell in row]) for row in reader)
-    return [(line_number, row) for line_number, row in rows if any(row)]
+    return [
+        (line_number, row)
+        for line_number, row in rows
+        if any(row) and not _DECORATION.fullmatch("".join(row))
+    ]
 
 
 def _find_headers(text: str, header: str) -> Iterator[tuple[int, int, Rows]]:
@@ -86,6 +91,8 @@ def _parse_member_ids(text: str, column: str | None) -> list[str]:
             cell = row[column_index] if column_index < len(row) else ""
             if "\n" in cell or "\r" in cell:
                 raise ConfigurationError(f"ID {cell[:100]!r} contains a line break")
+            if not cell:
+                raise ConfigurationError(f"{row!s:.200} has no ID; fill it in, or delete that row")
             if _normalize_header(cell) in _SUMMARY_LABELS:
                 raise ConfigurationError(f"{cell!r} looks like a summary row; delete that row")
             member_id = validate_member_id(" ".join(cell.split()))

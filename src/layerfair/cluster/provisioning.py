@@ -5,7 +5,9 @@ import os
 import shutil
 import tempfile
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -23,8 +25,8 @@ from layerfair.config import (
     load_server_config,
     parse_settings,
 )
-from layerfair.errors import ConfigurationError
-from layerfair.files import replace_file
+from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.files import create_directory, replace_file, sync_path
 from layerfair.kit import (
     Kit,
     derive_directory_name,
@@ -37,6 +39,7 @@ from layerfair.kit import (
 from layerfair.tensors.model_file import import_model
 from layerfair.tensors.schema import ModelSchema
 
+_SYNC_THREAD_COUNT = 16  # Concurrent syncs share commits of the file system's journal.
 _MARKER_TEXT = (
     "This file lets the server start a new deployment with an empty data directory, once.\n"
     "The first start deletes it.\n"
@@ -112,6 +115,13 @@ def parse_addresses(texts: Sequence[str]) -> list[ServerAddress]:
     return [parse_address(f"server-{number}", text) for number, text in enumerate(texts, start=1)]
 
 
+def link_file(source_path: Path, path: Path) -> None:
+    try:
+        os.link(source_path, path)
+    except OSError:  # They are on different file systems, or on one without hard links.
+        shutil.copyfile(source_path, path)
+
+
 def write_identity(config: ServerConfig, authority: Authority) -> None:
     replace_file(config.identity_path, issue_identity(authority, config.address.host))
 
@@ -123,35 +133,43 @@ def _build_config_file(plan: DeploymentPlan, server: ServerAddress) -> ConfigFil
     return parse_settings(ConfigFile, {**values, **plan.settings}, "invalid settings")
 
 
-def _write_servers(
-    deployment: Deployment, plan: DeploymentPlan, config_files: Sequence[ConfigFile]
-) -> list[ServerConfig]:
+def _import_initial_model(plan: DeploymentPlan, destination_path: Path) -> ModelSchema:
+    try:
+        return import_model(plan.model_path, destination_path, plan.layers, plan.buffers)
+    except InvalidModelError as error:
+        if plan.model_path.suffix == ".safetensors":
+            raise
+        raise InvalidModelError(
+            f"{error}. From PyTorch, write the file with "
+            'layerfair.torch.save_initial_model(model, "initial.safetensors")'
+        ) from error
+
+
+def _write_servers(deployment: Deployment, plan: DeploymentPlan) -> list[ServerConfig]:
     configs = []
-    for config_file in config_files:
+    for config_file in [_build_config_file(plan, server) for server in plan.servers]:
         directory = deployment.servers_directory / config_file.name
         directory.mkdir(mode=0o700, parents=True)
         (directory / CONFIG_FILE_NAME).write_text(render_config(config_file), encoding="utf-8")
         configs.append(load_server_config(directory))
     model_path = configs[0].initial_model_path
-    schema = import_model(plan.model_path, model_path, plan.layers, plan.buffers)
+    schema = _import_initial_model(plan, model_path)
     for config in configs:
         config.schema_path.write_bytes(TypeAdapter(ModelSchema).dump_json(schema))
         config.bootstrap_marker_path.write_text(_MARKER_TEXT)
     for config in configs[1:]:
-        try:
-            os.link(model_path, config.initial_model_path)
-        except OSError:  # The file system has no hard links.
-            shutil.copyfile(model_path, config.initial_model_path)
+        link_file(model_path, config.initial_model_path)
     return configs
 
 
-def _write_deployment(
-    deployment: Deployment, plan: DeploymentPlan, config_files: Sequence[ConfigFile]
-) -> None:
+def write_deployment(deployment: Deployment, plan: DeploymentPlan) -> None:
+    """`deployment` must come from `stage_deployment`."""
+    if not plan.servers:
+        raise ConfigurationError("a deployment needs at least one server")
     member_ids = [validate_member_id(member_id) for member_id in plan.member_ids]
     if duplicates := [member_id for member_id, count in Counter(member_ids).items() if count > 1]:
         raise ConfigurationError(f"member ID {duplicates[0]!r} is listed more than once")
-    configs = _write_servers(deployment, plan, config_files)
+    configs = _write_servers(deployment, plan)
     authority = create_authority(deployment.authority_directory)
     server_urls = [server.url for server in plan.servers]
     ca_certificate = authority.certificate_pem
@@ -178,21 +196,29 @@ def _write_deployment(
         write_identity(config, authority)
 
 
+@contextmanager
+def stage_deployment(deployment: Deployment) -> Iterator[Deployment]:
+    """Yield a temporary deployment, which durably becomes `deployment` unless the block raises."""
+    directory = deployment.directory
+    if existing := [part for part in deployment.list_parts() if part.exists()]:
+        raise ConfigurationError(f"{existing[-1]} already exists; choose another --directory")
+    try:
+        create_directory(directory)
+        with tempfile.TemporaryDirectory(prefix=".staging-", dir=directory) as temporary:
+            staged = Deployment(Path(temporary))
+            yield staged
+            with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
+                list(pool.map(sync_path, staged.directory.rglob("*")))
+            for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
+                staged_part.rename(part)
+        sync_path(directory)
+    except OSError as error:
+        raise ConfigurationError(f"cannot write the deployment to {directory}: {error}") from error
+
+
 def provision_deployment(directory: Path, plan: DeploymentPlan) -> Deployment:
     """Write a new deployment. On an error nothing is left behind, and nothing is overwritten."""
     deployment = Deployment(directory.absolute())
-    if existing := [part for part in deployment.list_parts() if part.exists()]:
-        raise ConfigurationError(f"{existing[-1]} already exists; choose another directory")
-    if not plan.servers:
-        raise ConfigurationError("a deployment needs at least one server")
-    config_files = [_build_config_file(plan, server) for server in plan.servers]
-    try:
-        deployment.directory.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".init-", dir=deployment.directory) as temporary:
-            staged = Deployment(Path(temporary))
-            _write_deployment(staged, plan, config_files)
-            for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
-                staged_part.rename(part)
-    except OSError as error:
-        raise ConfigurationError(f"cannot write the deployment to {directory}: {error}") from error
+    with stage_deployment(deployment) as staged:
+        write_deployment(staged, plan)
     return deployment
