@@ -138,9 +138,19 @@ def test_refusals_change_nothing(cluster, admin):
         (["add", "member-002"], "already enrolled"),
         (["add", "members.csv"], "--csv"),
         (["revoke", "nobody"], "no member 'nobody'"),
+        (["revoke", "Member-002"], "did you mean 'member-002'"),
         (["rotate", "nobody"], "no member 'nobody'"),
     ]:
         assert message in run_command(cluster.admin_kit, "member", *arguments, expected_code=1)
+
+
+def test_member_list_does_not_undo_a_revocation(cluster, tmp_path):
+    (tmp_path / "list.csv").write_text("id\nmember-001\nnew\n")
+    run_command(cluster.admin_kit, "member", "revoke", "member-001")
+    output = run_command(cluster.admin_kit, "member", "add", "--csv", tmp_path / "list.csv")
+    assert "Added 1" in output
+    assert "revoked member(s) 'member-001'" in output
+    assert_refused(cluster.member_kits["member-001"])
 
 
 def test_member_limit(admin):

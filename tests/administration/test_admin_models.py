@@ -36,6 +36,8 @@ def test_pinned_version_outlives_retention_and_exports(cluster, admin, client, t
     tail = admin.request_bytes("GET", "/v1/admin/versions/1/model", query={"offset": 100})
     assert tail == path.read_bytes()[100:]
     assert "--force" in run_command(kit, "model", "export", "-o", path, expected_code=1)
+    arguments = ("model", "export", "-o", tmp_path / "model.pt")
+    assert "model.safetensors" in run_command(kit, *arguments, expected_code=1)
 
     run_command(kit, "model", "unpin", 1)
     wait_until(lambda: list_versions(admin) == [4, 5])

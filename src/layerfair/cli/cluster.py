@@ -65,7 +65,7 @@ def set_settings(
         print_json(result)
         return
     rows = (
-        [name, value, "override" if name in result["overrides"] else "default"]
+        [name, value, "override" if name in result["overrides"] else "configured"]
         for name, value in result["settings"].items()
     )
     print_table(["Setting", "Value", "Source"], rows)

@@ -1,6 +1,7 @@
 """`layerfair local-cluster`."""
 
 import json
+import shlex
 import signal
 import time
 from pathlib import Path
@@ -36,6 +37,7 @@ def _run_until_signal(cluster: "LocalCluster") -> NoReturn:
         replace_file(description_path, json.dumps(cluster.describe(), indent=2).encode(), 0o644)
         for server in cluster.servers:
             typer.echo(f"{server.config.address.name}  {server.url}  log: {server.log_path}")
+        typer.echo(f"Inspect it with: layerfair status --kit {shlex.quote(str(cluster.admin_kit))}")
         typer.echo(f"Ready. Kits are listed in {description_path}. Press Ctrl-C to stop.")
         running = list(cluster.servers)
         while True:

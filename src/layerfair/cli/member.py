@@ -49,7 +49,7 @@ def add_members(
     member_ids: Annotated[list[str] | None, typer.Argument(metavar="[MEMBER_ID]...")] = None,
     csv_path: Annotated[
         Path | None,
-        typer.Option("--csv", help="A member list, as for init. Enrolled members are skipped."),
+        typer.Option("--csv", help="A member list, as for init. Known members are skipped."),
     ] = None,
     id_column: IdColumn = None,
     output_directory: OutputDirectory = None,
@@ -57,6 +57,7 @@ def add_members(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Enroll members and write their kits. If it is interrupted, run it again."""
+    from layerfair.administration.kits import fetch_roster
     from layerfair.cluster.member_list import read_member_list
 
     named_ids = [validate_member_id(member_id) for member_id in member_ids or ()]
@@ -67,10 +68,23 @@ def add_members(
         raise ConfigurationError("name at least one MEMBER_ID, or pass --csv FILE")
     with connect(kit, timeout) as session:
         issuer = _create_issuer(session, output_directory)
+        # An out-of-date member list must not undo a revocation.
+        listed_only_ids = set(listed_ids) - set(named_ids)
+        revoked_ids = [
+            member_id
+            for member_id, member in fetch_roster(session).items()
+            if member["revoked_at"] is not None and member_id in listed_only_ids
+        ]
+        requested_ids = [one for one in requested_ids if one not in revoked_ids]
         added_ids = issuer.add_members(requested_ids)
     if added_ids:
         print_table(["Member", "Kit"], ([one, issuer.get_kit_directory(one)] for one in added_ids))
         typer.echo(f"Added {len(added_ids)} member(s). Send each its own kit, privately.")
+    if revoked_ids:
+        typer.echo(
+            f"Skipped revoked member(s) {', '.join(map(repr, revoked_ids))}. "
+            "To enroll one again, name it: `layerfair member add MEMBER_ID`."
+        )
     if enrolled_ids := [one for one in named_ids if one not in added_ids]:
         raise ConfigurationError(
             f"already enrolled: {', '.join(map(repr, enrolled_ids))}; "
@@ -126,9 +140,11 @@ def revoke_member(
     member_id: MemberId, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
     """End a member's access at once, and drop its pending update and history at the next close."""
-    from layerfair.administration.kits import save_roster
+    from layerfair.administration.kits import check_member_exists, fetch_roster, save_roster
 
+    member_id = validate_member_id(member_id)
     with connect(kit, timeout) as session:
+        check_member_exists(member_id, fetch_roster(session))
         session.apply("POST", "/v1/admin/members/revoke", {"member_id": member_id})
         typer.echo(f"Revoked {member_id}.")
         save_roster(session)

@@ -19,6 +19,8 @@ from layerfair.errors import ConfigurationError, LayerfairError
 
 app = typer.Typer(no_args_is_help=True, help="List, export, pin and roll back model versions.")
 
+_OTHER_FORMAT_SUFFIXES = (".pt", ".pth", ".ckpt", ".npz", ".h5", ".keras", ".onnx")
+
 Version = Annotated[int, typer.Argument(min=0)]
 
 
@@ -59,6 +61,11 @@ def export_model(
     """Save a version as a safetensors file, verified against its digest."""
     from layerfair.administration.downloads import download_file
 
+    if output_path and output_path.suffix in _OTHER_FORMAT_SUFFIXES:
+        raise ConfigurationError(
+            f"--output is {output_path}, but an export is a safetensors file; name it "
+            f"{output_path.with_suffix('.safetensors')} and read it with safetensors' load_file"
+        )
     with connect(kit, timeout) as session:
         retained = {one["version"]: one for one in session.get("/v1/admin/versions")["versions"]}
         version = max(retained) if version is None else version
