@@ -11,6 +11,7 @@ import signal
 import threading
 from datetime import UTC, datetime
 from functools import cache
+from multiprocessing import forkserver
 from multiprocessing.context import ForkServerContext
 
 from threadpoolctl import threadpool_limits
@@ -73,3 +74,9 @@ def get_process_context() -> ForkServerContext:
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["layerfair.server.main"])
     return context
+
+
+def start_fork_server() -> None:
+    """Let it import the server while the caller does; otherwise the first fork waits for that."""
+    get_process_context()
+    forkserver.ensure_running()

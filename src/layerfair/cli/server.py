@@ -13,10 +13,15 @@ def start_server(
     ] = False,
 ) -> None:
     """Run one server. The same command starts, restarts and rejoins it."""
-    from layerfair.cluster.preflight import check_server_directory
     from layerfair.config import load_server_config
+    from layerfair.processes import start_fork_server
 
     config = load_server_config(directory)
+    if not check:
+        start_fork_server()
+
+    from layerfair.cluster.preflight import check_server_directory
+
     check_server_directory(config)
     if check:
         typer.echo(f"{config.address.name} of {len(config.servers)} at {config.address.url}: valid")

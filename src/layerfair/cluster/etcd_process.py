@@ -3,16 +3,19 @@
 import asyncio
 import ctypes
 import hashlib
+import logging
 import os
 import platform
 import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
+from typing import IO
 
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import ConfigurationError
@@ -21,6 +24,8 @@ from layerfair.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 STOP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.05
 _PR_SET_PDEATHSIG = 1
+
+logger = logging.getLogger("etcd")
 
 _FIXED_FLAGS = {
     "pre-vote": "true",
@@ -116,6 +121,15 @@ def _create_parent_death_hook() -> Callable[[], None] | None:
     return request_kill_on_parent_death
 
 
+def _forward_output(output: IO[bytes]) -> None:
+    """Keep the server's log one stream of JSON lines."""
+    with output:
+        for line in output:
+            # gRPC ignores etcd's log level, and warns of closed connections at every shutdown.
+            level = logging.DEBUG if line.startswith(b"WARNING: ") else logging.ERROR
+            logger.log(level, "%s", line.decode(errors="replace").rstrip())
+
+
 @asynccontextmanager
 async def run_etcd(
     config: ServerConfig, peer_urls: Mapping[str, str], is_new_cluster: bool
@@ -124,10 +138,13 @@ async def run_etcd(
     process = subprocess.Popen(
         _build_command(config, peer_urls, is_new_cluster),
         stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
         env=_build_environment(config),
         preexec_fn=_create_parent_death_hook(),
     )
     try:
+        threading.Thread(target=_forward_output, args=(process.stdout,), daemon=True).start()
         yield process
     finally:
         try:

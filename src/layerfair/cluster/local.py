@@ -61,6 +61,7 @@ class LocalServer:
         return self._process.pid
 
     def is_running(self) -> bool:
+        """If the leader has exited, this also kills the rest of its process group."""
         if self._process is None:
             return False
         if self._process.poll() is None:
@@ -91,13 +92,7 @@ class LocalServer:
             )
 
     def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> None:
-        deadline = time.monotonic() + timeout
-        while not self.is_ready():
-            if not self.is_running():
-                raise UnavailableError(self.describe_failure("exited"))
-            if time.monotonic() > deadline:
-                raise UnavailableError(self.describe_failure(f"is not ready after {timeout:g} s"))
-            time.sleep(POLL_INTERVAL_SECONDS)
+        wait_for_servers([self], timeout)
 
     def describe_failure(self, problem: str) -> str:
         log_tail = self.log_path.read_text(errors="replace")[-LOG_TAIL_CHARACTERS:]
@@ -139,6 +134,18 @@ class LocalServer:
         if self._process is not None:
             with suppress(ProcessLookupError, PermissionError):
                 os.killpg(self._process.pid, signal_number)
+
+
+def wait_for_servers(servers: Sequence[LocalServer], timeout: float) -> None:
+    """Wait until every server is ready. Fails as soon as any has exited."""
+    deadline = time.monotonic() + timeout
+    for server in servers:
+        while not server.is_ready():
+            if exited := [other for other in servers if not other.is_running()]:
+                raise UnavailableError(exited[0].describe_failure("exited"))
+            if time.monotonic() > deadline:
+                raise UnavailableError(server.describe_failure(f"is not ready after {timeout:g} s"))
+            time.sleep(POLL_INTERVAL_SECONDS)
 
 
 def stop_servers(servers: Sequence[LocalServer]) -> None:
@@ -220,15 +227,7 @@ class LocalCluster:
         self.wait_until_ready(timeout)
 
     def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> None:
-        """Wait for every server. Fails as soon as any has exited."""
-        deadline = time.monotonic() + timeout
-        for server in self.servers:
-            while time.monotonic() < deadline and not server.is_ready():
-                if exited := [other for other in self.servers if not other.is_running()]:
-                    raise UnavailableError(exited[0].describe_failure("exited"))
-                time.sleep(POLL_INTERVAL_SECONDS)
-            if time.monotonic() >= deadline:
-                raise UnavailableError(server.describe_failure(f"is not ready after {timeout:g} s"))
+        wait_for_servers(self.servers, timeout)
 
     def close(self) -> None:
         stop_servers(self.servers)

@@ -43,7 +43,7 @@ class _StallDetector:
         self._announcer_name: str | None = None
         self._announcement_time = self._contact_time = 0.0
 
-    def observe(self, membership: Membership, reports: dict[str, PeerReport]) -> bool:
+    def record_observation(self, membership: Membership, reports: dict[str, PeerReport]) -> None:
         now = time.monotonic()
         announcer_name = membership.removal.announcer_name if membership.removal else ""
         if announcer_name != self._announcer_name:
@@ -52,6 +52,9 @@ class _StallDetector:
         report = reports.get(announcer_name)
         if report is not None and not report.is_voting:
             self._contact_time = now
+
+    def is_stalled(self) -> bool:
+        now = time.monotonic()
         return (
             now - self._contact_time > UNREACHABLE_ANNOUNCER_TIMEOUT_SECONDS
             or now - self._announcement_time > SLOW_ANNOUNCER_TIMEOUT_SECONDS
@@ -72,8 +75,8 @@ async def _advance_rejoin(
         state = await etcd_cluster.read_cluster_state(store)
         peers.learn_addresses(state.addresses)
         membership = await etcd_cluster.read_membership(store)
-        is_stalled = stall_detector.observe(membership, reports)
-        step = plan_rejoin_step(membership, peers.servers, address, is_stalled)
+        stall_detector.record_observation(membership, reports)
+        step = plan_rejoin_step(membership, peers.servers, address, stall_detector.is_stalled())
         if isinstance(step, Wait):
             raise UnavailableError("another server is rejoining")
         logger.info("rejoin: %s", step)

@@ -190,7 +190,7 @@ async def supervise_metadata(config: ServerConfig) -> NoReturn:
     """
     if len(config.servers) == 1:
         prepare_database(config)
-        await warn_before_expiry(config.identity_path)
+        await warn_before_expiry(config.identity_path)  # Never returns: SQLite needs no process.
     find_etcd(config.etcd_executable)
     _check_etcd_ports(config)
     peers = Peers(config)
