@@ -41,7 +41,7 @@ send_request() {
 require_success() {
   local status
   status=$(send_request "$@")
-  [[ $status == 2?? ]] || { cat "$response" >&2; exit 1; }
+  [[ $status == 2?? ]] || { echo "$(cat "$response")" >&2; exit 1; }
 }
 
 get_header() {

@@ -1,6 +1,7 @@
 """The training program for member.sh: logistic regression on synthetic rows, without layerfair.
 
 The model has the float32 tensors `linear.weight` (any length) and `linear.bias` (length 1).
+With a single argument, the program writes an initial model to that path.
 """
 
 import json
@@ -9,6 +10,11 @@ from pathlib import Path
 
 import numpy as np
 from safetensors.numpy import load_file, save_file
+
+if len(sys.argv) == 2:
+    initial = {"linear.weight": np.zeros(8, np.float32), "linear.bias": np.zeros(1, np.float32)}
+    save_file(initial, sys.argv[1])
+    sys.exit()
 
 model_path, delta_path, evaluation_path = sys.argv[1:]
 base = load_file(model_path)

@@ -3,8 +3,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import pytest
+from safetensors.numpy import load_file
 from support.cluster import start_cluster, wait_until
 from support.members import list_committed_updates
 
@@ -39,14 +39,15 @@ def test_the_pytorch_fraud_example_learns_to_detect_fraud(tmp_path, monkeypatch)
 
 
 def test_the_curl_member_trains_and_does_not_repeat_an_update(tmp_path):
-    weights = {"linear.weight": np.zeros(5, np.float32), "linear.bias": np.zeros(1, np.float32)}
+    training_command = [sys.executable, EXAMPLES_DIRECTORY / "curl/train.py"]
+    subprocess.run([*training_command, tmp_path / "linear.safetensors"], check=True)
+    weights = load_file(tmp_path / "linear.safetensors")
     with start_cluster(tmp_path, weights, member_count=2, min_updates=2) as cluster:
 
         def run_member(member_id, *training_command):
             command = [EXAMPLES_DIRECTORY / "curl/member.sh", cluster.member_kits[member_id]]
             return json.loads(subprocess.check_output([*command, *training_command]))
 
-        training_command = [sys.executable, EXAMPLES_DIRECTORY / "curl/train.py"]
         receipt = run_member("member-001", *training_command)
         assert (receipt["state"], receipt["round_number"]) == ("pending", 1)
         assert run_member("member-001", "false") == receipt

@@ -12,7 +12,7 @@ from support.members import EVALUATION, list_committed_updates, publish_next_ver
 from layerfair import Client, InvalidUpdateError
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
-from layerfair.errors import InvalidModelError
+from layerfair.errors import ConfigurationError, InvalidModelError
 
 torch = pytest.importorskip("torch")
 adapter = pytest.importorskip("layerfair.torch")
@@ -228,6 +228,8 @@ def test_user_errors_name_the_tensor(cluster):
         adapter.run_member(kit_directory, model, train, evaluate)
     with pytest.raises(TypeError, match="rounds"):
         adapter.run_member(kit_directory, model, train, evaluate, rounds=1)
+    with pytest.raises(ConfigurationError, match="is the administrator kit"):
+        adapter.run_member(cluster.admin_kit, model, train, evaluate)
 
 
 def test_a_compiled_module_joins_a_model_saved_without_duplicate_tied_names(tmp_path):

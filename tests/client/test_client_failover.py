@@ -115,3 +115,12 @@ def test_members_spread_evenly_and_fail_over_randomly(tmp_path):
             orders.append(tuple(client.transport.pool.urls))
     assert list(Counter(order[0] for order in orders).values()) == [30, 30, 30]
     assert len(set(orders)) == 6
+
+
+def test_an_outage_is_logged_once_long_before_the_warning_interval(cluster, caplog, monkeypatch):
+    monkeypatch.setattr("layerfair.client.call._FIRST_WARNING_SECONDS", 0.1)
+    for server in cluster.servers:
+        server.kill()
+    with Client(cluster.member_kits["member-001"]) as client, pytest.raises(TimeoutError):
+        client.fetch_model(timeout=5)
+    assert caplog.text.count("still retrying") == 1

@@ -21,8 +21,13 @@ logger = logging.getLogger("layerfair.client")
 
 # Short, because a probe with a longer timeout follows and leaves its connection in the pool.
 _CONNECT_TIMEOUT_SECONDS = 1.5
+# After heavy packet loss, TCP can leave one connection idle for far longer than this. A server
+# reads a little of every queued upload every 2 s.
+_DOWNLOAD_STALL_SECONDS = 4.0
+_UPLOAD_STALL_SECONDS = 10.0
 _FAILURES_PER_SERVER = 3
 _LONG_TRANSFER_SECONDS = 30.0
+_FIRST_WARNING_SECONDS = 10.0  # Longer than a failover.
 _WARNING_INTERVAL_SECONDS = 60.0
 
 
@@ -42,13 +47,18 @@ class Call:
         self._failure_counts: Counter[str] = Counter()
         self._positions: Counter[str] = Counter()
         self._stall_factor = 1
-        self._warned_at = 0.0
+        self._warned_at = -math.inf
 
     def get_remaining_seconds(self) -> float:
+        """Return a positive duration, or raise DeadlineExceededError."""
         remaining_seconds = self._deadline - time.monotonic()
         if remaining_seconds <= 0:
             raise DeadlineExceededError
         return remaining_seconds
+
+    def check_deadline(self) -> None:
+        if time.monotonic() >= self._deadline:
+            raise DeadlineExceededError
 
     def sleep(self, seconds: float) -> None:
         time.sleep(min(seconds, self.get_remaining_seconds()))
@@ -87,7 +97,7 @@ class Call:
 
     def warn_if_stalled(self) -> None:
         now, seconds = time.monotonic(), self.get_failing_seconds()
-        if min(seconds, now - self._warned_at) > _WARNING_INTERVAL_SECONDS:
+        if seconds > _FIRST_WARNING_SECONDS and now - self._warned_at > _WARNING_INTERVAL_SECONDS:
             self._warned_at = now
             logger.warning("still retrying after %.0f s%s", seconds, self.describe_errors())
 
@@ -113,22 +123,29 @@ class Call:
         """Send one request to `url`, and yield the connection if the response is successful.
 
         `stall_timeout` detects a connection that was silently dropped although the server is
-        ready. It doubles on each expiry, so that a slow server eventually has enough time.
+        ready. It applies while the response is awaited; a body that stops moving is resumed on a
+        new connection sooner. Each expiry doubles them, so that a slow server has enough time.
         """
         monitor = StallMonitor(self._pool, self.url)
+        phase_timeout = min(stall_timeout, _UPLOAD_STALL_SECONDS)
+
+        def iterate_body() -> Iterator[Buffer]:
+            nonlocal phase_timeout
+            yield from body
+            phase_timeout = stall_timeout
 
         def check_stall(active_at: float) -> None:
-            self.get_remaining_seconds()
+            self.check_deadline()
             monitor.check(active_at)
-            if time.monotonic() - active_at > stall_timeout * self._stall_factor:
+            if time.monotonic() - active_at > phase_timeout * self._stall_factor:
                 self._stall_factor *= 2
                 raise RetryableError(f"no response for {time.monotonic() - active_at:.0f} s")
 
         headers = {"Authorization": f"Bearer {self.credential}", **(headers or {})}
         connect_timeout = min(_CONNECT_TIMEOUT_SECONDS, self.get_remaining_seconds())
         with self._pool.open_connection(self.url, connect_timeout) as connection:
-            connection.send_request(method, target, headers, body, check_stall)
-            response = connection.response
+            connection.send_request(method, target, headers, iterate_body(), check_stall)
+            response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS
             if response.status >= 300:
                 retry_after = response.headers.get("Retry-After", "")
                 raise parse_problem(response.status, connection.read_body(), retry_after)

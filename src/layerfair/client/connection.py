@@ -65,8 +65,11 @@ class _Stream(io.RawIOBase):
         self._on_stall(self._active_at)
         _poll_socket(self._socket, events, _POLL_MILLISECONDS)
 
-    def has_response(self) -> bool:
-        """Return whether a response, or the end of the connection, has arrived."""
+    def peek_response(self) -> bool:
+        """Return whether a response, or the end of the connection, has arrived.
+
+        TLS cannot peek, so the first byte is read here and kept for `readinto`.
+        """
         if self._first_byte is None:
             with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
                 self._first_byte = self._socket.recv(1)
@@ -80,7 +83,7 @@ class _Stream(io.RawIOBase):
                 remaining = remaining[self._socket.send(remaining) :]
                 self._active_at = time.monotonic()
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
-                if self.has_response():
+                if self.peek_response():
                     return False
                 self._wait(select.POLLIN | select.POLLOUT)
         return True
@@ -176,7 +179,7 @@ class Connection:
             self._http.request(method, target, headers={"Host": self._host, **headers})
         for block in body:
             try:
-                if stream.has_response() or not stream.sendall(block):
+                if stream.peek_response() or not stream.sendall(block):
                     break
             except OSError:
                 break  # The server may have sent an error response before it disconnected.

@@ -129,7 +129,7 @@ class Download:
     def _read_content(self, call: Call, connection: Connection, partial: PartialDownload) -> None:
         content = partial.content.data
         while partial.offset < len(content):
-            call.get_remaining_seconds()
+            call.check_deadline()
             block = content[partial.offset : partial.offset + _BLOCK_BYTES]
             count = connection.read_into(block)
             partial.hasher.update(block[:count])

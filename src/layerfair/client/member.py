@@ -20,6 +20,7 @@ from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
+from layerfair.errors import ConfigurationError
 from layerfair.evaluation import Evaluation, validate_evaluation
 
 logger = logging.getLogger("layerfair.client")
@@ -66,6 +67,10 @@ def iterate_versions(
         upload_dtype=options.get("upload_dtype", "float32"),
     )
     with client, ExitStack() as stack:
+        if client.transport.kit.member_id is None:
+            raise ConfigurationError(
+                f"{kit_directory} is the administrator kit; training needs a member's kit"
+            )
         lock_path = client.transport.state_directory / "member.lock"
         try:
             stack.enter_context(lock_file(lock_path, blocking=False))

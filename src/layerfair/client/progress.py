@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
+from rich.filesize import decimal
+
 
 @dataclass(frozen=True)
 class TransferProgress:
@@ -41,6 +43,6 @@ class ConsoleReporter:
             self.print_message(
                 f"version {progress.version}: {progress.direction} "
                 f"{progress.transferred_bytes / progress.total_bytes:.0%} "
-                f"of {progress.total_bytes / 1e6:.3g} MB",
+                f"of {decimal(progress.total_bytes)}",
                 end="" if self._is_terminal and not is_complete else "\n",
             )

@@ -142,7 +142,7 @@ class Upload:
     def _iterate_body(self, call: Call, offset: int) -> Iterator[Buffer]:
         file_size = self._file.header.file_size
         for block in self._file.iterate_blocks(offset):
-            call.get_remaining_seconds()
+            call.check_deadline()
             yield block
             offset += len(block)
             call.record_position(offset)

@@ -60,16 +60,22 @@ def run_member(
 
 
 def _infer_tensor_names(client: NumPyClient, published_names: Collection[str]) -> list[str]:
-    for attribute in vars(client).values():
+    mismatch = ""
+    for attribute_name, attribute in vars(client).items():
         if hasattr(attribute, "named_parameters") and hasattr(attribute, "state_dict"):
             names = list(attribute.state_dict())
-            if set(names) == set(published_names):
+            if not (different_names := set(names) ^ set(published_names)):
                 return names
+            mismatch = (
+                f". The state_dict of client.{attribute_name} differs from them in "
+                f"{sorted(different_names)!s:.300}; layerfair.torch.save_initial_model writes a "
+                "model file with every name, tied weights included"
+            )
     if positional_names := sort_positional_names(published_names):
         return positional_names
     raise InvalidModelError(
         "the order of the client's arrays is unknown; pass tensor_names, the published names in "
-        f"that order: {sorted(published_names)!s:.300}"
+        f"that order: {sorted(published_names)!s:.300}{mismatch}"
     )
 
 
