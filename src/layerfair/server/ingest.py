@@ -34,6 +34,8 @@ _MAX_STREAMING_SECONDS = 200.0
 # A queued upload is read a little this often. A sender whose window stays closed backs off
 # exponentially, and would resume long after its turn has come.
 _TRICKLE_SECONDS = 2.0
+# What socket buffers can hold between a member's last byte and the spool.
+_BUFFERED_BYTES = 6 << 20
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
@@ -83,11 +85,15 @@ class UpdateStream:
                 self._hashed_size = stop
             return content
 
-        if start < self._hashed_size:  # Extra shards are catching up after a server's failure.
+        # After a server's failure, the uploads whose members already wait catch up first.
+        is_nearly_received = self._spool.total_size - self._spool.received_size < _BUFFERED_BYTES
+        if start < self._hashed_size and is_nearly_received:
             yield await asyncio.to_thread(read_and_hash)
             return
         await self._spool.receive_until(self._file.get_required_size(first, last))
-        async with self._slots.acquire(-stop, self._spool.receive_buffered, _TRICKLE_SECONDS):
+        async with self._slots.acquire(
+            -max(stop, self._hashed_size), self._spool.receive_buffered, _TRICKLE_SECONDS
+        ):
             yield await asyncio.to_thread(read_and_hash)
 
     async def compute_digest(self, node: Node) -> str:
