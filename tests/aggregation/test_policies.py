@@ -65,14 +65,25 @@ def test_history_fades_faster_when_returning_members_disagree_with_it():
     assert fades[1] < fades[0]
 
 
-def test_history_from_before_a_jump_of_most_losses_expires():
-    runner = RoundRunner([SIZE], regression_loss_ratio=1e6)
+def test_history_from_before_a_jump_of_many_losses_expires():
+    runner = RoundRunner([SIZE])
     runner.run_round(generate_aligned_deltas(30), 0.2)
-    runner.run_round(generate_aligned_deltas(10, seed=1), [0.2] * 6 + [0.9] * 4)
+    runner.run_round(generate_aligned_deltas(10, seed=1), [0.2] * 9 + [0.9])
     assert len(runner.state.stored_member_ids) == 30
-    record = runner.run_round(generate_aligned_deltas(10, seed=2), 3.0)
+    record = runner.run_round(generate_aligned_deltas(10, seed=2), [0.9] * 3 + [0.2] * 7)
     assert not any(record.assessment.fades)
     assert len(runner.state.stored_member_ids) == 10
+    report = runner.run_round(-generate_aligned_deltas(5, seed=3), 0.2).outcome.layers[0]
+    assert 0 < report.history_share < 0.01
+
+
+def test_group_that_returns_with_a_higher_loss_is_no_shift():
+    runner = RoundRunner([SIZE])
+    runner.run_round(generate_aligned_deltas(30), 0.2)
+    for seed in range(12):
+        runner.run_round(generate_aligned_deltas(10, seed), 0.2)
+    runner.run_round(generate_aligned_deltas(15), [0.2] * 10 + [0.9] * 5)
+    assert len(runner.state.stored_member_ids) == 30
 
 
 def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():

@@ -3,8 +3,7 @@
 Measurements: journal/history.md.
 """
 
-from collections.abc import Collection, Mapping
-from statistics import median_high
+from collections.abc import Collection
 
 import numpy as np
 
@@ -15,7 +14,6 @@ from layerfair.aggregation.records import (
     RoundPlan,
     StoredUpdate,
 )
-from layerfair.aggregation.rows import compute_outlier_limit
 from layerfair.aggregation.settings import AggregationSettings
 
 # Each probe costs one more model-sized read.
@@ -27,8 +25,6 @@ _AGREEMENT_SMOOTHING = 0.9
 _MIN_TYPICAL_AGREEMENT = 0.1
 _DRIFT_AGREEMENT_RATIO = 0.5
 _MIN_RETENTION = 0.25
-_SHIFT_LOSS_RATIO = 2.0
-_SHIFTED_SHARE = 0.5
 
 
 def compute_fade(settings: AggregationSettings, stored: StoredUpdate, version: int) -> float:
@@ -70,28 +66,6 @@ def estimate_drift(state: AggregatorState, agreements: FloatArray) -> tuple[floa
     if typical >= _MIN_TYPICAL_AGREEMENT:
         retention = min(1.0, max(_MIN_RETENTION, agreement / (_DRIFT_AGREEMENT_RATIO * typical)))
     return retention, _AGREEMENT_SMOOTHING * typical + (1 - _AGREEMENT_SMOOTHING) * agreement
-
-
-def expire_shifted_history(
-    state: AggregatorState, latest_losses: Mapping[str, float]
-) -> dict[str, StoredUpdate]:
-    """Return the history without the updates from before a jump of many members' losses.
-
-    The jump happened after those members' previous reports, so older updates predate it.
-    """
-    previous_losses = {key: state.losses[key] for key in latest_losses.keys() & state.losses.keys()}
-    versions = [
-        previous.version
-        for member_id, previous in previous_losses.items()
-        if latest_losses[member_id] > _SHIFT_LOSS_RATIO * max(previous.latest, previous.smoothed)
-    ]
-    max_unrelated_count = max(
-        compute_outlier_limit(len(state.losses)), _SHIFTED_SHARE * len(previous_losses)
-    )
-    if len(versions) <= max_unrelated_count:
-        return state.history
-    shift_version = median_high(versions)
-    return {key: item for key, item in state.history.items() if item.base_version > shift_version}
 
 
 def advance_history(plan: RoundPlan, assessment: Assessment) -> dict[str, StoredUpdate]:

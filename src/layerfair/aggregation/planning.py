@@ -5,7 +5,6 @@ from dataclasses import replace
 
 from layerfair.aggregation.history import (
     advance_history,
-    expire_shifted_history,
     select_stored_members,
 )
 from layerfair.aggregation.priorities import clamp_loss, record_losses
@@ -21,6 +20,7 @@ from layerfair.aggregation.records import (
 )
 from layerfair.aggregation.regression import detect_regression, discard_versions, is_discarded
 from layerfair.aggregation.settings import AggregationSettings
+from layerfair.aggregation.shifts import apply_shift, limit_share_during_recovery
 from layerfair.aggregation.step_size import shrink_step_size, start_step_state
 
 
@@ -60,10 +60,10 @@ def plan_round(
         base_version, restore_reason = state.last_good_version, regression
     else:
         state = replace(
-            state,
+            apply_shift(state, latest_losses),
             losses=record_losses(state.losses, reports),
-            history=expire_shifted_history(state, latest_losses),
         )
+        settings = limit_share_during_recovery(settings, state)
         rows = _select_rows(settings, state, updates)
         return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
 

@@ -99,6 +99,8 @@ class AggregatorState:
     history: dict[str, StoredUpdate] = field(default_factory=dict)
     # Moving average of the cosine between members' live and stored updates.
     typical_agreement: float | None = None
+    # Rounds until history regains its full share after a shift of the data.
+    recovery_round_count: int = 0
     # Whether a few updates blocked the last round, with no proof yet that they are outliers.
     has_suspected_veto: bool = False
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.

@@ -43,9 +43,9 @@ class AggregationSettings:
     # Upper bound on the norm of a row, relative to the median live norm.
     max_norm_ratio: float = 10.0
     staleness_half_life: float = 3.0
-    history_half_life: float = 100.0
+    history_half_life: float = 150.0
     # A stored update expires after this age. Zero disables history.
-    max_history_age: int = 700
+    max_history_age: int = 800
     max_history_share: float = 0.4
     # A version is discarded when most members' losses grow by more than this factor.
     regression_loss_ratio: float = 2.0

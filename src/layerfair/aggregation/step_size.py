@@ -22,21 +22,23 @@ _GAIN_ROUND_COUNT = 10
 # A zero setpoint would be a line search. Early overshoot along the sharpest directions is harmless
 # and learns the others faster. Later, long steps fit the live members and forget the absent ones.
 _INITIAL_SETPOINT = -0.4
-_FINAL_SETPOINT = 0.8
+_FINAL_SETPOINT = 0.75
 _SETPOINT_ROUND_COUNT = 50
+_RESTART_ROUND_COUNT = 30
 # Noisy updates may never reach the final setpoint, so it applies only above a floor that starts at
 # this fraction of the peak step size and decays with the square root of the round count.
 _ANNEALING_FLOOR = 0.25
 # An alignment near +-1 is conclusive by itself. Only growth beyond a step size of 1 is risky.
 _CONCLUSIVE_GAIN = 1.0
 _CONCLUSIVE_GROWTH_GAIN = 0.3
-_WINDUP_EXPONENT = 3.0
+_WINDUP_EXPONENT = 1.5
 # An alignment below this is a rounding error.
 _MIN_ALIGNMENT = 1e-6
 _EXTREME_COSINE_RATIO = 3.0
 # With fewer updates, one extreme can be the member that the step was for, so it is only clipped.
 _MIN_TRIMMED_COUNT = 20
 _MAX_NORM_GROWTH = 2.0
+_COVERAGE_EXPONENT = 1.5
 _MIN_COVERAGE = 0.1
 # A member is overdue after this multiple of the mean interval between a member's updates.
 _OVERDUE_INTERVAL_COUNT = 3.0
@@ -55,6 +57,13 @@ def shrink_step_size(settings: AggregationSettings, state: StepState) -> StepSta
         base_size=_clamp_size(settings, state.base_size * _REGRESSION_FACTOR),
         applied_size=_clamp_size(settings, state.applied_size * _REGRESSION_FACTOR),
     )
+
+
+def restart_annealing(state: StepState) -> StepState:
+    """Respond to a shift of the data. Before annealing, a jump of losses may be an overshoot."""
+    if state.signal_count < 2 * _SETPOINT_ROUND_COUNT:
+        return state
+    return replace(state, signal_count=_RESTART_ROUND_COUNT)
 
 
 def measure_alignment(rows: RowSummary, is_live: BoolArray, priorities: FloatArray) -> float:
@@ -122,7 +131,9 @@ def limit_step_size(
     """
     attendance = _update_average(state.typical_attendance, float(np.mean(ages == 0)))
     presence = 1 / (1 + (ages * attendance / _OVERDUE_INTERVAL_COUNT) ** 4)
-    size = state.base_size * max(_MIN_COVERAGE, float(np.average(presence, weights=priorities)))
+    size = state.base_size * max(
+        _MIN_COVERAGE, float(np.average(presence, weights=priorities)) ** _COVERAGE_EXPONENT
+    )
     max_norm = _MAX_NORM_GROWTH * state.typical_norm
     if 0 < max_norm < target_norm:
         # A step size of 1 goes no farther than the members' own training did.
