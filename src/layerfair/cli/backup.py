@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from layerfair.cli import provisioning_options as options
 from layerfair.cli.output import format_size, format_time
 from layerfair.cli.session_options import KitDirectory, Timeout, connect
 
@@ -71,16 +72,7 @@ def restore_backup(
     source_directory: Annotated[
         Path, typer.Option("--from", help="The directory that `layerfair init` wrote.")
     ] = Path("deployment"),
-    servers: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--server",
-            "--servers",
-            metavar="HOST[:PORT]",
-            help="As for init, and of any count.",
-            show_default="the same servers",
-        ),
-    ] = None,
+    servers: options.Servers = None,
     last_version: Annotated[
         int | None,
         typer.Option(
@@ -90,11 +82,14 @@ def restore_backup(
         ),
     ] = None,
 ) -> None:
-    """Provision a new deployment that starts from a backup. Members' credentials stay valid."""
-    from layerfair.administration import backup, restore
-    from layerfair.cluster.provisioning import Deployment, parse_addresses
+    """Provision a new deployment that starts from a backup. Members' credentials stay valid.
 
-    addresses = parse_addresses([host for item in servers or () for host in item.split(",")])
+    Without --server, it has the same servers as before.
+    """
+    from layerfair.administration import backup, restore
+    from layerfair.cluster.provisioning import Deployment
+
+    addresses = options.parse_servers(servers or [])
     plan = restore.RestorePlan(Deployment(source_directory), addresses, last_version)
     with _show_progress("Verifying") as on_progress:
         verified = backup.verify_backup(backup_directory, on_progress)

@@ -11,17 +11,7 @@ from layerfair.cli import provisioning_options as options
 def initialize_deployment(
     model: Annotated[Path, typer.Option(help="The initial weights, as a safetensors file.")],
     members: options.Members,
-    servers: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--server",
-            "--servers",
-            metavar="HOST[:PORT]",
-            help="A server's DNS name or IP address, and the first of its six ports (7400). "
-            "Repeatable, or separated by commas.",
-            show_default="localhost",
-        ),
-    ] = None,
+    servers: options.Servers = None,
     directory: Annotated[Path, typer.Option(help="The output directory.")] = Path("deployment"),
     id_column: options.IdColumn = None,
     layers: options.Layers = None,
@@ -33,10 +23,12 @@ def initialize_deployment(
     retained_versions: options.RetainedVersions = None,
     strategy: options.Strategy = None,
 ) -> None:
-    """Provision a deployment: certificates, server directories and kits."""
-    from layerfair.cluster.provisioning import DeploymentPlan, parse_addresses, provision_deployment
+    """Provision a deployment: certificates, server directories and kits.
 
-    hosts = [host for item in servers or ["localhost"] for host in item.split(",")]
+    Without --server, it has one server at localhost.
+    """
+    from layerfair.cluster.provisioning import DeploymentPlan, provision_deployment
+
     rounds = options.parse_round_settings(
         round_seconds=round_seconds,
         evaluation_timeout=evaluation_timeout,
@@ -47,7 +39,7 @@ def initialize_deployment(
     )
     plan = DeploymentPlan(
         model_path=model,
-        servers=parse_addresses(hosts),
+        servers=options.parse_servers(servers or ["localhost"]),
         member_ids=options.resolve_member_ids(members, id_column),
         settings={"rounds": rounds},
         layers=options.parse_layers(layers),

@@ -1,4 +1,4 @@
-"""Options shared by `layerfair init` and `layerfair local-cluster`."""
+"""Options shared by the commands that provision a deployment."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -8,8 +8,18 @@ import typer
 from layerfair.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from layerfair.config import RoundSettings
+    from layerfair.config import RoundSettings, ServerAddress
 
+Servers = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--server",
+        "--servers",
+        metavar="HOST[:PORT]",
+        help="A server's DNS name or IP address, and the first of its six ports (7400). "
+        "Repeatable, or separated by commas.",
+    ),
+]
 Members = Annotated[
     str, typer.Option(metavar="COUNT|CSV", help="A number of members, or a CSV file of their IDs.")
 ]
@@ -50,6 +60,12 @@ RetainedVersions = Annotated[
 Strategy = Annotated[
     str | None, typer.Option(help="projected or min-norm.", show_default="projected")
 ]
+
+
+def parse_servers(servers: list[str]) -> list["ServerAddress"]:
+    from layerfair.cluster.provisioning import parse_addresses
+
+    return parse_addresses([host for item in servers for host in item.split(",")])
 
 
 def resolve_member_ids(members: str, id_column: str | None) -> list[str]:
