@@ -159,11 +159,11 @@ def test_file_that_changes_between_two_passes_is_not_acknowledged(tmp_path):
         upload_id, connection = start_partial_upload(member, model, content, len(content) - 1)
         with connection:
             wait_until(lambda: list_files(cluster.servers[2], "shards-v1/incoming"))
-            cluster.servers[2].kill()
             (path,) = cluster.servers[0].data_directory.glob("scratch/uploads/*")
             with path.open("r+b") as file:
                 file.seek(4000)
                 file.write(bytes(8))
+            cluster.servers[2].kill()  # The second pass can start as soon as this is noticed.
             connection.sendall(content[-1:])
             response = read_response(connection)
         assert response.problem == (503, "unavailable")

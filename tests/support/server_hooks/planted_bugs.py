@@ -7,8 +7,8 @@ from fault_points import name_transaction, wrap_attribute
 
 from layerfair.compute.driver import RoundJob
 from layerfair.errors import UnavailableError
-from layerfair.metadata import Transaction
-from layerfair.rounds import coordinator, keys
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.rounds import publication
 from layerfair.rounds.context import Term
 from layerfair.rounds.ledger import Ledger
 from layerfair.server import access, downloads
@@ -24,32 +24,47 @@ def plant_acknowledgement_before_fsync():
                 sync(descriptor)
 
 
-def plant_requeued_round():
-    """A coordinator that gets no reply to a publication adds its updates to the open round."""
+def record_unanswered_publications():
+    """Return a list that gains the transaction of each publication that gets no reply."""
+    transactions = []
 
-    @wrap_attribute(coordinator, "publish_closed_round")
-    async def publish_or_requeue(publish, term, job, state, *arguments):
-        admissions = keys.build_range(keys.ADMISSIONS, state.published.version + 1)
-        entries = (await term.metadata.read(admissions)).list(admissions.key)
+    @wrap_attribute(EtcdStore, "commit")
+    async def commit_and_record(commit, store, transaction):
         try:
-            await publish(term, job, state, *arguments)
+            return await commit(store, transaction)
         except UnavailableError:
-            for entry in entries:
-                member_id = keys.parse_last_part(entry.key)
-                key = keys.build_key(keys.ADMISSIONS, state.open_round.number, member_id)
-                await term.commit(Transaction({key: 0}, {key: entry.value}))
+            if name_transaction(transaction) == "publish":
+                transactions.append(transaction)
             raise
+
+    return transactions
+
+
+def plant_requeued_round():
+    """After a publication that got no reply, the next round includes its updates again."""
+    unanswered, previous_updates = record_unanswered_publications(), []
+
+    @wrap_attribute(publication, "list_records")
+    def list_with_requeued(list_records, *arguments):
+        updates = list_records(*arguments)
+        if unanswered:
+            unanswered.clear()
+            return list(
+                {update.member_id: update for update in updates + previous_updates}.values()
+            )
+        previous_updates[:] = updates
+        return updates
 
 
 def plant_repeated_step():
-    """A second attempt at a round adds its step to the first attempt's. Receipts stay right."""
-    attempted_bases = set()
+    """After a publication that got no reply, a step is applied twice. Receipts stay right."""
+    unanswered = record_unanswered_publications()
 
     @wrap_attribute(RoundJob, "store_model")
     async def store_model(store, job, base, row_ids, outcome, *arguments):
-        if base in attempted_bases:
+        if unanswered:
+            unanswered.clear()
             outcome = replace(outcome, steps=tuple(2 * step for step in outcome.steps))
-        attempted_bases.add(base)
         return await store(job, base, row_ids, outcome, *arguments)
 
 
