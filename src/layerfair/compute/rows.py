@@ -21,7 +21,7 @@ from layerfair.storage.layout import (
 )
 from layerfair.storage.reader import FragmentRequest, ObjectReader, open_reader
 
-_DECODE_BATCH_STRIPES = 32
+_DECODE_BATCH_STRIPES = 8
 # With a stride of exactly 64 KiB, every row would compete for the same cache sets.
 _ROW_PADDING_COLUMNS = 16
 
