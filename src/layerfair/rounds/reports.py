@@ -7,7 +7,13 @@ from typing import Any
 
 from layerfair.aggregation import compute_confidence_interval, summarize_accuracies
 from layerfair.errors import RequestError
-from layerfair.rounds.records import CommittedRound, StoredEvaluation
+from layerfair.rounds.records import (
+    Commitment,
+    CommittedRound,
+    Publication,
+    RoundRecord,
+    StoredEvaluation,
+)
 
 _CONFUSION_METRICS = ("balanced_accuracy", "recall", "precision")
 _LARGEST_MEMBER_COUNT = 5
@@ -21,12 +27,16 @@ class RoundSummary:
     accuracies: dict[str, float]
 
 
+def _get_committed_parts(record: RoundRecord) -> tuple[Publication, Commitment]:
+    if record.publication is None or record.commitment is None:
+        raise RequestError("report_not_found", f"round {record.number} is not committed")
+    return record.publication, record.commitment
+
+
 def summarize_round(committed: CommittedRound, revision: int | None = None) -> RoundSummary:
     """Summarize one revision of the report, by default the latest."""
     record = committed.record
-    publication, commitment = record.publication, record.commitment
-    if publication is None or commitment is None:
-        raise RequestError("report_not_found", f"round {record.number} is not committed")
+    publication, commitment = _get_committed_parts(record)
     last_revision = len(committed.evaluations) - commitment.evaluation_count + 1
     revision = last_revision if revision is None else revision
     if not 1 <= revision <= last_revision:
@@ -75,9 +85,7 @@ def build_report(
 ) -> dict[str, Any]:
     """`tensor_names` maps each layer's name to its tensors."""
     summary, record = summarize_round(committed, revision), committed.record
-    publication, commitment = record.publication, record.commitment
-    assert publication is not None  # Checked by summarize_round.
-    assert commitment is not None
+    publication, commitment = _get_committed_parts(record)
     members = {
         member_id: {"accuracy": None}
         | (

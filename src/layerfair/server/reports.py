@@ -63,13 +63,15 @@ class ReportCache:
 
     async def get_body(self, node: Node, number: int, revision: int | None, is_csv: bool) -> bytes:
         key = (number, revision, is_csv, await node.ledger.count_evaluations(number))
-        if key not in self._bodies:
-            async with self.pace_build():
-                if key not in self._bodies:  # An earlier request in the queue may have built it.
-                    self._bodies[key] = await _build_body(node, number, revision, is_csv)
-                if len(self._bodies) > _CACHED_REPORT_COUNT:
-                    del self._bodies[next(iter(self._bodies))]
-        return self._bodies[key]
+        if body := self._bodies.get(key):
+            return body
+        async with self.pace_build():
+            # An earlier request in the queue may have built it.
+            body = self._bodies.get(key) or await _build_body(node, number, revision, is_csv)
+            self._bodies[key] = body
+            if len(self._bodies) > _CACHED_REPORT_COUNT:
+                del self._bodies[next(iter(self._bodies))]
+            return body
 
 
 async def _build_body(node: Node, number: int, revision: int | None, is_csv: bool) -> bytes:
