@@ -1,3 +1,5 @@
+import errno
+import os
 import random
 
 import pytest
@@ -43,3 +45,16 @@ def test_write_that_spans_a_restart_fails_instead_of_sealing_a_partial_shard(sto
     with pytest.raises(FileNotFoundError):
         store.append(*second)
     assert store.list_shards() == {}
+
+
+def test_transient_read_error_is_not_taken_for_damage(store, monkeypatch):
+    for write, records in encode_batches():
+        store.append(write, records)
+
+    def raise_error(*arguments):
+        raise OSError(errno.ENOMEM, "cannot allocate memory")
+
+    monkeypatch.setattr(os, "preadv", raise_error)
+    with pytest.raises(OSError, match="allocate"):
+        store.read_records([RecordAddress(REFERENCE, 1, 0)])
+    assert store.list_damaged_shards() == set()

@@ -18,6 +18,8 @@ from layerfair.storage.layout import Layout, ObjectReference, get_layout
 logger = logging.getLogger(__name__)
 _WRITEBACK_BYTES = 4 << 20
 _ABANDONED_SECONDS = 3600
+# Other errors, such as too many open files, say nothing about the data.
+_DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 
 @dataclass(frozen=True)
@@ -117,6 +119,8 @@ class ShardStore:
             except FileNotFoundError:
                 continue
             except OSError as error:
+                if error.errno not in _DAMAGE_ERRORS:
+                    raise
                 logger.warning("cannot read shard %s.%d: %s", object_id, address.shard_index, error)
             if unwrap_record(object_id, address.shard_index, address.stripe_index, record) is None:
                 self.mark_damaged(object_id, address.shard_index)
