@@ -12,9 +12,8 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from layerfair.cluster import open_metadata_store
 from layerfair.cluster.local import LocalCluster, LocalServer
-from layerfair.cluster.stores import open_local_etcd
+from layerfair.cluster.stores import open_local_etcd, open_metadata_store
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.tensors.model_file import write_model

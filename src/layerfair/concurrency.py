@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import itertools
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager
 from typing import NoReturn, TypeVar
@@ -12,6 +13,8 @@ from layerfair.errors import UnavailableError
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
+
+_STARTUP_SECONDS = 10.0
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:
@@ -35,16 +38,22 @@ async def wait_for_first(awaitables: Iterable[Awaitable[None]]) -> None:
 
 
 async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float) -> NoReturn:
-    """Run `step` again `interval` seconds after each return or failure."""
-    last_message = None
+    """Run `step` again `interval` seconds after each return or failure.
+
+    Unavailability is expected while the servers start, and is logged only if it outlasts that.
+    """
+    last_message, started_at = None, time.monotonic()
     while True:
         try:
             await step()
             last_message = None
         except (UnavailableError, OSError) as error:
-            if str(error) != last_message:
+            is_starting = time.monotonic() - started_at < _STARTUP_SECONDS
+            if is_starting and isinstance(error, UnavailableError):
+                logger.debug("%s will be retried: %s", step.__qualname__, error)
+            elif str(error) != last_message:
                 logger.warning("%s will be retried: %s", step.__qualname__, error)
-            last_message = str(error)
+                last_message = str(error)
         except Exception:
             logger.exception("%s failed unexpectedly", step.__qualname__)
         await asyncio.sleep(interval)

@@ -9,7 +9,7 @@ from support.cluster import start_cluster, wait_until
 from support.injection import Injector, check_directory, wait_until_healthy
 from support.raw_api import assert_no_unexpected_errors
 
-from layerfair.cluster import open_metadata_store
+from layerfair.cluster.stores import open_metadata_store
 from layerfair.metadata import Range
 from layerfair.verification import Workload
 

@@ -11,7 +11,7 @@ from support.metadata_cluster import (
     start_servers,
 )
 
-from layerfair.cluster import open_metadata_store
+from layerfair.cluster.stores import open_metadata_store
 from layerfair.errors import UnavailableError
 from layerfair.metadata import (
     MAX_TRANSACTION_BYTES,

@@ -5,7 +5,7 @@ from support.cluster import restart_server, start_cluster, wait_until
 from support.injection import Injector, wait_until_healthy
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
-from layerfair.cluster import open_metadata_store
+from layerfair.cluster.stores import open_metadata_store
 from layerfair.metadata import Range
 from layerfair.rounds import keys
 from layerfair.rounds.archiving import EVALUATION_WINDOW_ROUNDS

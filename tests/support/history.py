@@ -19,9 +19,9 @@ from support.history_sources import SyntheticSource, WabashSource
 
 from layerfair.aggregation import AggregatorState, EvaluationSummary
 from layerfair.client import Transport
-from layerfair.cluster import open_metadata_store
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
+from layerfair.cluster.stores import open_metadata_store
 from layerfair.metadata import Transaction
 from layerfair.peers import PeerTable, ServerHealth
 from layerfair.rounds import keys, records

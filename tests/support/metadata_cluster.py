@@ -9,8 +9,9 @@ from pathlib import Path
 
 from support.cluster import start_cluster
 
-from layerfair.cluster import etcd_cluster, open_metadata_store
+from layerfair.cluster import etcd_cluster
 from layerfair.cluster.disk import DiskRecord
+from layerfair.cluster.stores import open_metadata_store
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 

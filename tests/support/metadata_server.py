@@ -12,7 +12,8 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-from layerfair.cluster import etcd_cluster, supervise_metadata
+from layerfair.cluster import etcd_cluster
+from layerfair.cluster.supervisor import supervise_metadata
 from layerfair.cluster.tls import reload_certificates
 from layerfair.config import load_server_config
 

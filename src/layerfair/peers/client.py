@@ -86,7 +86,8 @@ class PeerClient:
             ):
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
-            raise PeerError(f"{server.name} failed {path}: {error!r}") from error
+            reason = str(error) or type(error).__name__
+            raise PeerError(f"{server.name} failed {path}: {reason}") from error
         if response.status != 200:
             detail = content.decode(errors="replace")
             raise PeerError(

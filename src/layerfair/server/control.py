@@ -91,8 +91,10 @@ class ControlPlane:
             await gather_or_cancel(loops)
         finally:
             self._election.resign()
-            for client in (heartbeats, self._control):
-                await client.close()
+            await heartbeats.close()
+
+    async def close(self) -> None:
+        await self._control.close()
 
     async def _coordinate(self, term_revision: int) -> None:
         node = self._node

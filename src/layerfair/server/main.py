@@ -10,11 +10,10 @@ from contextlib import suppress
 
 import uvloop
 
-from layerfair.cluster import supervise_metadata
+from layerfair.cluster.supervisor import supervise_metadata
 from layerfair.cluster.tls import reload_certificates
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.worker import WorkerPool
-from layerfair.concurrency import gather_or_cancel
 from layerfair.config import ServerConfig
 from layerfair.cpus import count_usable_cpus
 from layerfair.errors import ConfigurationError
@@ -100,11 +99,17 @@ async def _serve(config: ServerConfig) -> None:
         )
     ]
     try:
-        await gather_or_cancel(tasks)
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in done:
+            task.result()
     finally:
+        # Exactly once: a second cancellation would interrupt etcd's leadership handover.
+        for task in tasks:
+            task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         for child in multiprocessing.active_children():
             child.kill()
+        await control.close()
         await node.network.peers.close()
         await node.metadata.close()
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from layerfair.cluster import open_metadata_store
+from layerfair.cluster.stores import open_metadata_store
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.metadata import MetadataStore

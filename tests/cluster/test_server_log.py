@@ -1,0 +1,32 @@
+"""A server's log, as an operator's alerts read it."""
+
+import json
+import socket
+import subprocess
+
+from support.cluster import create_small_weights, start_cluster
+
+from layerfair.cluster.local import LocalCluster
+from layerfair.tensors.model_file import write_model
+
+
+def test_start_and_stop_log_only_json_and_no_error(tmp_path):
+    with start_cluster(tmp_path, create_small_weights(), server_count=3) as cluster:
+        pass
+    for server in cluster.servers:
+        entries = [json.loads(line) for line in server.log_path.read_text().splitlines()]
+        assert any("listening at" in entry["message"] for entry in entries)
+        assert [entry for entry in entries if entry["level"] not in ("info", "warning")] == []
+
+
+def test_a_port_in_use_is_reported_in_one_line(tmp_path):
+    write_model(create_small_weights(), tmp_path / "model")
+    cluster = LocalCluster.create(tmp_path / "cluster", tmp_path / "model", 1, ["a"])
+    cluster.close()
+    (server,) = cluster.servers
+    port = server.config.address.api_port
+    with socket.create_server(("127.0.0.1", port)):
+        result = subprocess.run(server.command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1
+    (line,) = result.stderr.splitlines()
+    assert f"cannot listen on 127.0.0.1:{port}" in line
