@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
@@ -37,6 +37,7 @@ class Spool:
     total_size: int
     reserved_bytes: int = 0
     """Stays 0 for a duplicate, which must get its receipt however full the disk is."""
+    _append_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""
@@ -54,8 +55,9 @@ class Spool:
         return os.pread(self.descriptor, size, 0)
 
     async def receive_buffered(self) -> None:
-        """Write what has already arrived, without waiting for more."""
-        await asyncio.to_thread(self._write_pieces, [self.body.read_nowait()])
+        """Write what has already arrived, without waiting for more. Calls may be concurrent."""
+        async with self._append_lock:
+            await asyncio.to_thread(self._write_pieces, [self.body.read_nowait()])
 
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
         while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:
