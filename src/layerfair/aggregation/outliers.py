@@ -50,7 +50,7 @@ def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, bool]
     veto_indices = indices[_detect_vetoes(rows.cosines[np.ix_(indices, indices)], remaining_count)]
     # Deterministic updates also cancel exactly at a Pareto-stationary model. Stochastic ones cancel
     # in two consecutive rounds only if one was computed from the others.
-    agreements = rows.get_agreements(rows.is_update) if plan.state.has_suspected_veto else []
+    agreements = rows.get_agreements(rows.is_update & plan.state.has_suspected_veto)
     is_stochastic = len(agreements) and np.median(agreements) < _DETERMINISTIC_AGREEMENT
     if not (is_stochastic or is_unproven[veto_indices].all()):
         return is_outlier, True

@@ -13,7 +13,7 @@ _PANEL_TITLES = {"worst_decile": "Worst 10% of members", "largest_mean": "Five l
 
 def write_plot(comparison: Sequence[StrategyRuns], title: str, path: Path) -> None:
     """Plot the mean over seeds, with their range shaded. The suffix of `path` sets the format."""
-    figure = Figure(figsize=(11, 4.6), layout="constrained")
+    figure = Figure(figsize=(11, 4.9), layout="constrained")
     figure.suptitle(title)
     for axes, (name, panel_title) in zip(figure.subplots(1, 2), _PANEL_TITLES.items(), strict=True):
         lowest_values = []
@@ -36,5 +36,5 @@ def write_plot(comparison: Sequence[StrategyRuns], title: str, path: Path) -> No
         axes.set_ylim(bottom=min(lowest_values) - 3)
         axes.grid(alpha=0.3)
     handles, labels = figure.axes[0].get_legend_handles_labels()
-    figure.legend(handles, labels, loc="outside lower center", ncols=min(len(labels), 5))
+    figure.legend(handles, labels, loc="outside lower center", ncols=min(len(labels), 3))
     figure.savefig(path, dpi=110)
