@@ -292,9 +292,15 @@ def load_server_config(directory: str | os.PathLike[str]) -> ServerConfig:
     except (OSError, tomllib.TOMLDecodeError) as error:
         raise ConfigurationError(f"{path}: {error}") from None
     settings = parse_settings(ConfigFile, values, str(path))
+    data_directory = directory / os.path.expanduser(settings.data_directory)
+    if directory.resolve().is_relative_to(data_directory.resolve()):
+        raise ConfigurationError(
+            f"{path}: data_directory = {str(settings.data_directory)!r} contains the server "
+            "directory; expected a directory of its own, because the server deletes files in it"
+        )
     return ServerConfig(
         directory=directory,
-        data_directory=directory / settings.data_directory,
+        data_directory=data_directory,
         server_index=[server.name for server in settings.servers].index(settings.name),
         configured_servers=settings.servers,
         listen_host=settings.listen_host,

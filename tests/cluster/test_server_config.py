@@ -50,6 +50,8 @@ def test_defaults_and_ports_in_a_file_saved_on_windows(tmp_path):
         ("{settings}", "[rounds]\nround_second = 5", "rounds.round_second = 5: unknown setting"),
         ("{settings}", '[rounds]\nstrategy = "mean"', "'mean'.*'projected' or 'min-norm'"),
         ("{settings}", 'listen_host = "any"', "listen_host = 'any'"),
+        ("{settings}", 'data_directory = ""', "contains the server directory"),
+        ("{settings}", 'data_directory = ".."', "contains the server directory"),
         ("{settings}", "cpu_count = ", "line 3"),
         ("format_version = 1", "format_version = 2", "format_version = 2"),
         ("format_version = 1", "", "format_version is missing"),
@@ -63,6 +65,12 @@ def test_defaults_and_ports_in_a_file_saved_on_windows(tmp_path):
 def test_wrong_setting_is_named_with_its_value(tmp_path, old, new, message):
     with pytest.raises(ConfigurationError, match=message):
         load_config(tmp_path, MINIMAL_CONFIG.replace(old, new).replace("{settings}", ""))
+
+
+def test_data_directory_may_start_at_the_home_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    config = load_config(tmp_path, MINIMAL_CONFIG.format(settings='data_directory = "~/data"'))
+    assert config.data_directory == tmp_path / "home" / "data"
 
 
 def test_unreadable_config_names_the_cause(tmp_path):

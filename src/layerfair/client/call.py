@@ -99,7 +99,11 @@ class Call:
         now, seconds = time.monotonic(), self.get_failing_seconds()
         if seconds > _FIRST_WARNING_SECONDS and now - self._warned_at > _WARNING_INTERVAL_SECONDS:
             self._warned_at = now
-            logger.warning("still retrying after %.0f s%s", seconds, self.describe_errors())
+            logger.warning(
+                "no layerfair server has completed the request in %.0f s; still retrying%s",
+                seconds,
+                self.describe_errors(),
+            )
 
     def rank_urls(self) -> list[str]:
         """Prefer servers that have failed least, then the one with the longest partial upload."""
