@@ -23,7 +23,7 @@ and the digest. A reported accuracy therefore identifies the version on which it
 | Weights, with a tolerance | Not built. Rounding errors add up over rounds, so the tolerance would have to grow with the run. |
 | Steps: each version minus its base, per tensor (chosen) | A fixed tolerance of 0.1% of the step's norm, plus one rounding of the weights. |
 
-Correct rounds used at most 0.12 of that tolerance, over 7,703 rounds in runs of up to about 500.
+Correct rounds used at most 0.15 of that tolerance, over more than 30,000 rounds.
 On a history of 52 rounds, replaying with one random update changed (92 trials each) moved the step
 of the largest tensor by this share of its norm:
 
@@ -56,7 +56,7 @@ asking a server that is cut off.
 
 - **Gaps of 7 to 8 s after a kill.** A gap that was open at a fault's end was counted until the next
   acknowledgement, which included the next fault's outage. Gaps now end with their fault; the same
-  kinds then measured under 2.5 s.
+  kinds then measured under 3 s.
 - **"Scrubbing never finishes", in 16 campaigns.** The test damaged every shard and waited until none
   was left. The files that remained appear to have been those of writes abandoned by earlier faults,
   which nothing needs and which are collected much later. The test now waits until repairs stop and
@@ -69,6 +69,7 @@ asking a server that is cut off.
 |---|---|
 | A server that failed one stage was left out of rounds, and not healthy, for 60 s after it had recovered. | About 10% of faults |
 | A server with a full disk answered downloads with 507. | 1 of 14 full-disk faults |
-| With one link cut between two servers that the coordinator both reached, every attempt at a round failed until the link healed. | 1 of about 750 faults; it now has its own kind |
+| With one link cut between two servers that the coordinator both reached, every attempt at a round failed until the link healed. | 2 of 49 random cut links; it now has its own kind, which passed 29 of 29 times after the fix |
+| A rejoining server's etcd exited with status 0 a second after it was added as a learner. Restarted, it never answered, and the server stayed `repairing`. The cause is not known. | Once, on 9 servers and an overloaded machine |
 
 None lost data or gave a wrong answer.

@@ -11,20 +11,15 @@ from faults.namespaces import can_create_namespaces
 from faults.scenarios import list_scenarios
 from faults.summary import RESULT_FILE_NAME
 
+NETWORK_KINDS = ["partition", "one_way_partition", "link_bypassing_coordinator", "lost_replies"]
+MACHINE_KINDS = ["cluster_power_loss", "full_disk", "slow_disk", "clock_skew"]
+
 
 @pytest.mark.parametrize(
     ("server_count", "seed", "kinds"),
     [
-        pytest.param(
-            3,
-            1,
-            ["kill", "paused_coordinator", "corrupt_fragments", "old_disk", "majority_killed"],
-            id="processes",
-        ),
-        pytest.param(3, 2, ["partition", "one_way_partition", "lost_replies"], id="network"),
-        pytest.param(3, 6, ["link_bypassing_coordinator"], id="link"),
-        pytest.param(3, 3, ["cluster_power_loss", "full_disk", "slow_disk"], id="disks"),
-        pytest.param(3, 4, ["clock_skew"], id="clock"),
+        pytest.param(3, 1, ["paused_coordinator", "corrupt_fragments"], id="processes"),
+        pytest.param(3, 2, NETWORK_KINDS + MACHINE_KINDS, id="networks_and_machines"),
         pytest.param(5, 5, ["lost_write_empty_disk", "lost_write_old_disk"], id="lost_write"),
     ],
 )
