@@ -1,16 +1,14 @@
 """A server loses power at every step of each operation, while members keep working."""
 
-import asyncio
 import os
 from contextlib import contextmanager
 
 import pytest
 from support.cluster import start_cluster, wait_until
 from support.injection import Injector, check_directory, wait_until_healthy
+from support.metadata_cluster import read_metadata
 from support.raw_api import assert_no_unexpected_errors
 
-from layerfair.cluster.stores import open_metadata_store
-from layerfair.metadata import Range
 from layerfair.verification import Workload
 
 
@@ -45,17 +43,10 @@ REPAIR_POINTS = [*list_points("sync_repair", "delete_extra_shard"), "after_store
 CONSTANTS = {"rounds.retention._INTENT_TIMEOUT_SECONDS": 3}
 
 
-async def read_catalog(config):
-    store = open_metadata_store(config)
-    try:
-        snapshot = await store.read(Range("object/", True), Range("intent/", True))
-    finally:
-        await store.close()
-    return [entry.key.partition("/")[2] for entry in snapshot.list("")]
-
-
 def has_exactly_home_shards(cluster):
-    object_ids = asyncio.run(read_catalog(cluster.servers[0].config))
+    snapshot = read_metadata(cluster)
+    entries = snapshot.list("object/") + snapshot.list("intent/")
+    object_ids = [entry.key.partition("/")[2] for entry in entries]
     return all(
         {name for *_, names in os.walk(server.data_directory / "shards-v1") for name in names}
         == {f"{object_id}.{index}" for object_id in object_ids}

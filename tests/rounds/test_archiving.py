@@ -1,29 +1,15 @@
-import asyncio
-
 import pytest
 from support.cluster import restart_server, start_cluster, wait_until
 from support.injection import Injector, wait_until_healthy
+from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
-from layerfair.cluster.stores import open_metadata_store
-from layerfair.metadata import Range
 from layerfair.rounds import keys
 from layerfair.rounds.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.rounds.records import get_archive
 
 FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}
 FIRST_ARCHIVING_ROUND = EVALUATION_WINDOW_ROUNDS + 8
-
-
-def read_metadata(cluster):
-    async def read_all_keys():
-        store = open_metadata_store(cluster.servers[0].config)
-        try:
-            return await store.read(Range("", is_prefix=True))
-        finally:
-            await store.close()
-
-    return asyncio.run(read_all_keys())
 
 
 def run_rounds(member, last_version):

@@ -13,7 +13,7 @@ from layerfair.cluster import etcd_cluster
 from layerfair.cluster.disk import DiskRecord
 from layerfair.cluster.stores import open_metadata_store
 from layerfair.errors import UnavailableError
-from layerfair.metadata import Transaction
+from layerfair.metadata import Range, Transaction
 
 TIMEOUT_SECONDS = 120
 
@@ -25,6 +25,16 @@ async def connect(server):
         yield store
     finally:
         await store.close()
+
+
+def read_metadata(cluster):
+    """Return a snapshot of every key, for a test that has no event loop."""
+
+    async def read_all_keys():
+        async with connect(cluster.servers[0]) as store:
+            return await store.read(Range("", is_prefix=True))
+
+    return asyncio.run(read_all_keys())
 
 
 async def retry_until(get_result, timeout=TIMEOUT_SECONDS):

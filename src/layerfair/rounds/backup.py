@@ -12,12 +12,19 @@ from layerfair.rounds.context import read_checkpoint
 from layerfair.rounds.holds import ALL_REVISIONS, encode_hold
 from layerfair.rounds.records import Published, get_record, get_revisions
 from layerfair.rounds.retention import list_reachable_objects
-from layerfair.storage.catalog import OBJECT_PREFIX
+from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
 from layerfair.storage.network import ShardNetwork
 
-# These describe the machines and the writes in progress, not the training. "intent" covers
-# the intents and the mark by which they time out.
-_EXCLUDED_PREFIXES = ("cluster/", "intent", OBJECT_PREFIX, keys.HOLDS, keys.TERM, keys.HEARTBEAT)
+# These describe the machines and the writes in progress, not the training.
+_EXCLUDED_PREFIXES = (
+    "cluster/",
+    INTENT_PREFIX,
+    OBJECT_PREFIX,
+    keys.INTENT_MARK,
+    keys.HOLDS,
+    keys.TERM,
+    keys.HEARTBEAT,
+)
 
 
 async def start_backup(

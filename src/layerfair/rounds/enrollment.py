@@ -38,7 +38,7 @@ def _check_unused(snapshot: Snapshot, credential_hashes: Iterable[str]) -> None:
 def add_members(credential_hashes: Mapping[str, str]) -> Action:
     """Enroll all or none. A revoked ID can be enrolled again, with a new credential."""
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         added = []
         for member_id, credential_hash in credential_hashes.items():
             known = _find_member(snapshot, member_id)
@@ -63,11 +63,11 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
         puts = {key: value for one in added for key, value in list_member_records(one).items()}
         return Change(Transaction(puts=puts), {"member_ids": [one.member_id for one in added]})
 
-    return Action("member.add", dict(credential_hashes), _RANGES, plan)
+    return Action("member.add", dict(credential_hashes), _RANGES, plan_change)
 
 
 def rotate_credential(member_id: str, credential_hash: str) -> Action:
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         member = _get_member(snapshot, member_id)
         if member.revoked_at is not None:
             raise RequestError("conflict", f"member {member_id!r} is revoked; add it again")
@@ -80,14 +80,14 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
         )
         return Change(transaction, {"member_ids": [member_id]})
 
-    return Action("member.rotate", [member_id, credential_hash], _RANGES, plan)
+    return Action("member.rotate", [member_id, credential_hash], _RANGES, plan_change)
 
 
 def rotate_administrator_credential(credential_key: str, credential_hash: str) -> Action:
     """`credential_key` is the caller's."""
     new_key = keys.build_key(keys.CREDENTIALS, credential_hash)
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         if snapshot.get(credential_key) is None:
             raise create_authentication_error()
         if new_key == credential_key:
@@ -96,13 +96,13 @@ def rotate_administrator_credential(credential_key: str, credential_hash: str) -
         puts = {new_key: encode_json(Identity(None))}
         return Change(Transaction(puts=puts, deletes=[credential_key]), {})
 
-    return Action("administrator.rotate", credential_hash, _RANGES, plan)
+    return Action("administrator.rotate", credential_hash, _RANGES, plan_change)
 
 
 def revoke_member(member_id: str) -> Action:
     """The next round to close rejects the member's pending update and drops its history."""
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         member = _get_member(snapshot, member_id)
         if member.revoked_at is not None:
             return None
@@ -113,4 +113,4 @@ def revoke_member(member_id: str) -> Action:
         )
         return Change(transaction, {"member_ids": [member_id]})
 
-    return Action("member.revoke", member_id, _RANGES, plan)
+    return Action("member.revoke", member_id, _RANGES, plan_change)

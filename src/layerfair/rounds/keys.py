@@ -12,6 +12,7 @@ COMMITTED = "committed"  # The last committed version
 SETTINGS = "settings"  # The administrator's overrides of the configured round settings
 ROLLBACK = "rollback"  # The version whose weights the next round restores
 ARCHIVE = "archive"  # Archive
+INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions time out together.
 AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 
 MEMBERS = "member/"  # Member

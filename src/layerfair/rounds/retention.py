@@ -24,7 +24,6 @@ from layerfair.serialization import decode_json, encode_json
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
 from layerfair.storage.layout import ObjectReference
 
-_INTENT_MARK = "intent-mark"
 _INTENT_TIMEOUT_SECONDS = 300.0
 _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
 
@@ -104,11 +103,13 @@ class IntentCollector:
     _mark_seen_at: float = 0.0
 
     async def abort_abandoned_intents(self) -> None:
-        snapshot = await self.term.metadata.read(_INTENT_MARK, keys.build_range(INTENT_PREFIX))
-        intents, mark = snapshot.list(INTENT_PREFIX), snapshot.get(_INTENT_MARK)
+        snapshot = await self.term.metadata.read(keys.INTENT_MARK, keys.build_range(INTENT_PREFIX))
+        intents, mark = snapshot.list(INTENT_PREFIX), snapshot.get(keys.INTENT_MARK)
         if mark is None:
             if intents:
-                await self.term.commit(Transaction(puts={_INTENT_MARK: encode_json(time.time())}))
+                await self.term.commit(
+                    Transaction(puts={keys.INTENT_MARK: encode_json(time.time())})
+                )
             return
         if mark.revision != self._mark_revision:
             self._mark_revision, self._mark_seen_at = mark.revision, time.monotonic()
@@ -119,4 +120,6 @@ class IntentCollector:
         # This term's own publication may take longer than the timeout, and must be able to finish.
         if age > _INTENT_TIMEOUT_SECONDS and not self.term.is_publishing:
             abandoned = [entry.key for entry in intents if entry.revision < mark.revision]
-            await self.term.commit(Transaction(deletes=[*abandoned, _INTENT_MARK][:_MAX_DELETES]))
+            await self.term.commit(
+                Transaction(deletes=[*abandoned, keys.INTENT_MARK][:_MAX_DELETES])
+            )
