@@ -71,5 +71,6 @@ asking a server that is cut off.
 | A server with a full disk answered downloads with 507. | 1 of 14 full-disk faults |
 | With one link cut between two servers that the coordinator both reached, every attempt at a round failed until the link healed. | 2 of 49 random cut links; it now has its own kind, which passed 29 of 29 times after the fix |
 | A rejoining server's etcd exited with status 0 a second after it was added as a learner. Restarted, it never answered, and the server stayed `repairing`. The cause is not known. | Once, on 9 servers and an overloaded machine |
+| A rejoining server exited with a `TypeError` while it waited for its peers to list it, just after they had restarted. | Once, on 5 servers |
 
 None lost data or gave a wrong answer.
