@@ -3,21 +3,39 @@
 import asyncio
 import logging
 import ssl
-from typing import NoReturn
+from typing import Any, NoReturn
 from weakref import WeakKeyDictionary
 
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 
 RELOAD_INTERVAL_SECONDS = 2.0
+_MAX_RECORD_BYTES = 16 * 1024
 
 logger = logging.getLogger(__name__)
 
 _configs_by_context: WeakKeyDictionary[ssl.SSLContext, ServerConfig] = WeakKeyDictionary()
 
 
+class _RecordSizedSSLObject(ssl.SSLObject):
+    """Allocate at most one TLS record per read, which is all that a read can return.
+
+    uvloop requests 256 KiB, and `ssl` shrinks the result in place. The small remainder then splits
+    a free block that the next read would have reused, so the heap grows (journal/soak.md).
+    """
+
+    _sslobj: Any
+
+    def read(self, len: int = 1024, buffer: Any = None) -> Any:
+        if buffer is not None:
+            return super().read(len, buffer)
+        # This runs for every record: calling `super().read` and `min` slows decryption by 7%.
+        return self._sslobj.read(len if len < _MAX_RECORD_BYTES else _MAX_RECORD_BYTES)
+
+
 def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
+    context.sslobject_class = _RecordSizedSSLObject
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     try:
         context.load_cert_chain(config.identity_path)

@@ -31,7 +31,7 @@ class ModelService:
 
     async def combine_rows(self, request: CombineRequest) -> bytes:
         """Compute this server's chunks of the direction. Any earlier job is abandoned."""
-        await self._delete_files("*")
+        await self._delete_files("")
         with tasks.get_direction_path(self._scratch, request.job_id).open("xb") as file:
             file.truncate(self._layout.size)
         coefficients, pool = np.array(request.coefficients), self._pool
@@ -74,7 +74,7 @@ class ModelService:
         return digest.encode()
 
     async def release_job(self, request: JobRequest) -> bytes:
-        await self._delete_files(f"{request.job_id}.*")
+        await self._delete_files(f"{request.job_id}.")
         return b""
 
     async def _store_shards(
@@ -96,6 +96,8 @@ class ModelService:
                 for start in range(min(stride, len(phase)))
             )
 
-    async def _delete_files(self, pattern: str) -> None:
-        for path in list(self._scratch.jobs.glob(pattern)):
-            await asyncio.to_thread(path.unlink, missing_ok=True)
+    async def _delete_files(self, name_prefix: str) -> None:
+        # A glob would compile and cache a regular expression for every job ID.
+        for path in list(self._scratch.jobs.iterdir()):
+            if path.name.startswith(name_prefix):
+                await asyncio.to_thread(path.unlink, missing_ok=True)
