@@ -71,11 +71,20 @@ def test_a_stalled_upload_stays_on_a_server_that_is_ready(cluster, tmp_path):
         urls = [proxy.url for proxy in proxies]
         kit_directory = copy_kit(cluster.member_kits["member-001"], tmp_path / "kit", urls)
         client = stack.enter_context(Client(kit_directory))
-        model = client.fetch_model()
+        # Another client downloads. A slow download would leave a probe's idle connection, which
+        # the stall would also catch, and then the server would rightly appear not to be ready.
+        with Client(cluster.member_kits["member-001"]) as direct_client:
+            model = direct_client.fetch_model()
         proxy = proxies[urls.index(client.transport.pool.get_preferred_url())]
-        proxy.stall_connections()
+
+        def stall_upload(progress):
+            proxy.stall_connections()
+            client.on_progress = None
+
+        client.on_progress = stall_upload
         with pytest.raises(TimeoutError):
             client.submit_update(model, perturb_weights(model), EVALUATION, timeout=8)
+        assert client.on_progress is None
         assert proxy.connection_count > 1
         assert sum(proxy.uploaded_bytes for proxy in proxies) < 1_000_000
 
