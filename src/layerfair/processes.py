@@ -9,6 +9,7 @@ import platform
 import resource
 import signal
 import threading
+import time
 from datetime import UTC, datetime
 from functools import cache
 from multiprocessing import forkserver
@@ -20,6 +21,7 @@ from layerfair.config import ServerConfig
 
 # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
 _MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
+_HEAP_TRIM_INTERVAL_SECONDS = 10.0
 
 
 class _JsonFormatter(logging.Formatter):
@@ -40,6 +42,14 @@ class _JsonFormatter(logging.Formatter):
         return json.dumps(entry)
 
 
+def _trim_heap_periodically() -> None:
+    """glibc itself releases only the top of the heap, so memory would stay at its highest peak."""
+    libc = ctypes.CDLL(None)
+    while True:
+        time.sleep(_HEAP_TRIM_INTERVAL_SECONDS)
+        libc.malloc_trim(0)
+
+
 def initialize_process(config: ServerConfig) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter(config.address.name))
@@ -48,6 +58,7 @@ def initialize_process(config: ServerConfig) -> None:
     if platform.libc_ver()[0] == "glibc":
         for option, value in _MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, value)
+        threading.Thread(target=_trim_heap_periodically, daemon=True).start()
     # A worker opens one file per row of the Gram matrices.
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     soft_limit = 65536 if hard_limit == resource.RLIM_INFINITY else hard_limit
