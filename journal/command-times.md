@@ -15,6 +15,15 @@ long as `cluster pause`. Start-up was nearly everything.
 The threads were meant to let the file system commit syncs together. The first comparison credited
 them with the rename's gain; by themselves they gain nothing, and they were removed.
 
-Not done: commands that write kits still spend 0.6 s importing `layerfair.cluster`, whose package
-module loads aiohttp. A restored or emptied server indexes archived rounds at about 20 ms each: JSON
+Two later changes, at a load average near 200:
+
+| Change | Before | After |
+|---|---|---|
+| No imports in `layerfair.cluster`'s package module, which loaded aiohttp: `member add`, `rotate`, `revoke` (not alternating) | 1.3 to 1.4 s | 0.6 to 0.7 s |
+| Start the fork server before the server's own imports: five local servers until ready, alternating | 3.6, 3.9, 3.6, 6.0 s | 3.0, 2.6, 3.2, 3.1 s |
+
+The first fork had blocked the event loop, and with it etcd's start, until the fork server had
+imported the same modules a second time. In that run `member add --csv` took 9.5 s for 2.1 s of CPU.
+
+Not done: a restored or emptied server indexes archived rounds at about 20 ms each: JSON
 decoding 30%, summaries 20%, SQLite 20%, encoding and compressing again 20%.
