@@ -118,7 +118,7 @@ class Peers:
         async def fetch_listed_id(server: ServerAddress) -> None:
             with suppress(aiohttp.ClientError, OSError, ValueError):
                 async with self._session.get(f"{server.etcd_peer_url}/members") as response:
-                    members = await response.json()
+                    members = await response.json() or ()  # null while the member starts.
                 ids = (member["id"] for member in members if peer_url in member["peerURLs"])
                 listed_ids.add(next(ids, None))
 

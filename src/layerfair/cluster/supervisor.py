@@ -29,6 +29,8 @@ from layerfair.metadata.etcd import EtcdStore
 RECORD_INTERVAL_SECONDS = 0.5
 STABLE_RUN_SECONDS = 60.0
 MAX_CONSECUTIVE_FAILURES = 3
+# Doubles after each expiry, so that a large database on a slow link eventually has enough time.
+FIRST_PROMOTION_TIMEOUT_SECONDS = 45.0
 MAX_RESTART_DELAY_SECONDS = 5.0
 MIN_FREE_DISK_BYTES = 128 * 2**20  # etcd preallocates two log segments of 64 MB.
 # An operator or the out-of-memory killer ended etcd, which says nothing about its disk.
@@ -44,7 +46,8 @@ class _Supervisor:
         self._record = disk.load_record(config)
         self._is_etcd_running = False
         self._failure_count = 0
-        self._is_corrupt = False
+        self._known_fault: str | None = None
+        self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
     def get_report(self) -> PeerReport:
         return PeerReport(
@@ -74,8 +77,8 @@ class _Supervisor:
         self._record = disk.load_record(config)
         if self._record is None:
             fault: str | None = "the disk holds no usable etcd member"
-        elif self._is_corrupt:
-            fault = "the etcd database is corrupt"
+        elif self._known_fault is not None:
+            fault = self._known_fault
         else:
             is_failing = self._failure_count >= MAX_CONSECUTIVE_FAILURES
             fault = await find_disk_fault(config, self._record, self._peers, is_failing)
@@ -84,7 +87,7 @@ class _Supervisor:
             logger.warning("rejoining as a new etcd member, because %s", fault)
             self._record = None
             disk.discard_disk(config)
-            self._failure_count, self._is_corrupt = 0, False
+            self._failure_count, self._known_fault = 0, None
             learner = await add_learner(config, self._peers)
             record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
             await self._save_record(record)
@@ -128,12 +131,21 @@ class _Supervisor:
     async def _scrub_database(self, store: EtcdStore) -> None:
         await wait_for_corruption(self._config.address, self._peers, store)
         logger.error("the etcd database differs from that of a majority of servers")
-        self._is_corrupt = True
+        self._known_fault = "the etcd database is corrupt"
 
     async def _maintain_member(self, store: EtcdStore, record: DiskRecord) -> None:
         """Promote the member, then record positions for ever. Returns if etcd must be stopped."""
         if not record.is_voter and record.member_id is not None:
-            if not await promote_learner(self._peers, store, record.member_id):
+            try:
+                async with asyncio.timeout(self._promotion_timeout):
+                    is_promoted = await promote_learner(self._peers, store, record.member_id)
+            except TimeoutError:
+                # A learner that etcd has stopped once can restart and then never answer.
+                self._known_fault = f"the learner did not catch up in {self._promotion_timeout:g} s"
+                self._promotion_timeout *= 2
+                return
+            self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
+            if not is_promoted:
                 logger.error("etcd did not start as member %x", record.member_id)
                 return
             logger.info("caught up, and promoted to voter %x", record.member_id)
