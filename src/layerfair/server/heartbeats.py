@@ -1,11 +1,14 @@
 """Keep the peer table current, by asking every server for its health."""
 
 import logging
+import time
 from dataclasses import dataclass
+from functools import partial
 
 from aiohttp import web
 
 from layerfair.peers import PeerClient, PeerError, PeerTable, ServerHealth
+from layerfair.peers.hedging import call_with_duplicate
 from layerfair.serialization import decode_json, encode_json
 
 logger = logging.getLogger(__name__)
@@ -13,6 +16,8 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_INTERVAL_SECONDS = 0.25
 _HEARTBEAT_PATH = "/heartbeat"
 _HEARTBEAT_TIMEOUT_SECONDS = 2.0
+# On a saturated link, one connection can lose packets for longer than the timeout.
+_DUPLICATE_SECONDS = 0.7
 
 
 def create_heartbeat_route(table: PeerTable, server_index: int) -> web.RouteDef:
@@ -35,9 +40,11 @@ class PeerMonitor:
     async def check_health(self) -> None:
         table, index = self.client.table, self.server_index
         was_up = table.is_up(index)
+        send = partial(self.client.request_unconditionally, index, _HEARTBEAT_PATH, b"", None)
+        deadline = time.monotonic() + _HEARTBEAT_TIMEOUT_SECONDS
         try:
-            response = await self.client.request_unconditionally(
-                index, _HEARTBEAT_PATH, b"", None, _HEARTBEAT_TIMEOUT_SECONDS
+            response = await call_with_duplicate(
+                lambda: send(deadline - time.monotonic()), _DUPLICATE_SECONDS
             )
         except PeerError as error:
             table.mark_down(index)
