@@ -46,7 +46,8 @@ class _Supervisor:
         self._record = disk.load_record(config)
         self._is_etcd_running = False
         self._failure_count = 0
-        self._known_fault: str | None = None
+        self._is_corrupt = False
+        self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
     def get_report(self) -> PeerReport:
@@ -77,17 +78,21 @@ class _Supervisor:
         self._record = disk.load_record(config)
         if self._record is None:
             fault: str | None = "the disk holds no usable etcd member"
-        elif self._known_fault is not None:
-            fault = self._known_fault
+        elif self._is_corrupt:
+            fault = "the etcd database is corrupt"
         else:
-            is_failing = self._failure_count >= MAX_CONSECUTIVE_FAILURES
+            # A promotion that timed out may have taken effect, so the quorum may need this disk.
+            is_failing = (
+                self._has_promotion_timed_out or self._failure_count >= MAX_CONSECUTIVE_FAILURES
+            )
             fault = await find_disk_fault(config, self._record, self._peers, is_failing)
+        self._has_promotion_timed_out = False
 
         if self._record is None or fault is not None:
             logger.warning("rejoining as a new etcd member, because %s", fault)
             self._record = None
             disk.discard_disk(config)
-            self._failure_count, self._known_fault = 0, None
+            self._failure_count, self._is_corrupt = 0, False
             learner = await add_learner(config, self._peers)
             record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
             await self._save_record(record)
@@ -131,7 +136,7 @@ class _Supervisor:
     async def _scrub_database(self, store: EtcdStore) -> None:
         await wait_for_corruption(self._config.address, self._peers, store)
         logger.error("the etcd database differs from that of a majority of servers")
-        self._known_fault = "the etcd database is corrupt"
+        self._is_corrupt = True
 
     async def _maintain_member(self, store: EtcdStore, record: DiskRecord) -> None:
         """Promote the member, then record positions for ever. Returns if etcd must be stopped."""
@@ -141,7 +146,8 @@ class _Supervisor:
                     is_promoted = await promote_learner(self._peers, store, record.member_id)
             except TimeoutError:
                 # A learner that etcd has stopped once can restart and then never answer.
-                self._known_fault = f"the learner did not catch up in {self._promotion_timeout:g} s"
+                logger.error("the learner did not become a voter in %g s", self._promotion_timeout)
+                self._has_promotion_timed_out = True
                 self._promotion_timeout *= 2
                 return
             self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
