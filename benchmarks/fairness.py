@@ -3,8 +3,8 @@
     python benchmarks/fairness.py --cache /tmp/fairness --plot docs/fairness.png
 
 Each baseline's step size and momentum are tuned per scenario by hill climbing on the worst 10% of
-seed 0. Every figure is the mean of seeds 0-2. Finished runs are cached, those of the `fair`
-strategy by the digest of its source code. A first run takes about five core-hours.
+seed 0. Every figure is the mean of seeds 0-2. Finished runs are cached by the digest of their
+source code. A first run takes several core-hours.
 """
 
 import argparse
@@ -18,11 +18,11 @@ import numpy as np
 from pydantic import TypeAdapter
 from threadpoolctl import threadpool_limits
 
-from layerfair import aggregation
+import layerfair
 from layerfair.simulation import SCENARIOS, SimulationResult, build_federation, run_simulation
 from layerfair.simulation.baselines import BASELINES
 from layerfair.simulation.comparison import StrategyRuns, parse_label
-from layerfair.simulation.scenarios import Attack
+from layerfair.simulation.scenarios import HELD_OUT_SCENARIOS, Attack
 
 SEEDS = (0, 1, 2)
 MOMENTUM_VALUES = (0, 0.7, 0.9)
@@ -42,14 +42,21 @@ VARIANTS = {
     **{name: replace(SCENARIOS["wabash"], attack=attack) for name, attack in ATTACKS.items()},
 }
 RESULT_ADAPTER = TypeAdapter(SimulationResult)
-SOURCE_DIGEST = hashlib.sha256(
-    b"".join(path.read_bytes() for path in sorted(Path(aggregation.__file__).parent.glob("*.py")))
-).hexdigest()[:8]
+
+
+def compute_source_digest(*package_names):
+    root = Path(layerfair.__file__).parent
+    paths = [path for name in package_names for path in sorted((root / name).glob("*.py"))]
+    return hashlib.sha256(b"".join(map(Path.read_bytes, paths))).hexdigest()[:8]
+
+
+BASELINE_DIGEST = compute_source_digest("simulation")
+FAIR_DIGEST = compute_source_digest("simulation", "aggregation", "aggregator")
 
 
 def run_cached(cache_directory, scenario_name, label, seed):
     strategy, options = parse_label(label)
-    digest = SOURCE_DIGEST if strategy == "fair" else ""
+    digest = FAIR_DIGEST if strategy == "fair" else BASELINE_DIGEST
     path = cache_directory / f"{scenario_name}_{label}_{seed}{digest}.json".replace(":", "_")
     if not path.exists():
         federation = build_federation(VARIANTS[scenario_name], seed)
@@ -120,7 +127,8 @@ def report_scenarios(executor, cache_directory, names, plot_path):
     for name in names:
         fair, plain = runs[name, "fair"], runs[name, "fedavg"]
         *baselines, pooled = (runs[name, labels[name, key]] for key in (*BASELINES, "pooled"))
-        accuracy_rows.append([name, *map(get_percent, (fair, plain, *baselines, pooled))])
+        title = f"{name} (held out)" if name in HELD_OUT_SCENARIOS else name
+        accuracy_rows.append([title, *map(get_percent, (fair, plain, *baselines, pooled))])
         gaps = [
             (get_percent(fair) - get_percent(start)) / (get_percent(pooled) - get_percent(start))
             for start in (plain, baselines[0])

@@ -99,6 +99,14 @@ def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
     assert max(step_sizes[-1][1:]) < 0.5
 
 
+@pytest.mark.parametrize(("rising_count", "is_limited"), [(40, True), (28, False)])
+def test_step_size_falls_to_one_while_nearly_all_losses_rise(rising_count, is_limited):
+    rates = np.where(np.arange(40) < rising_count, 1.05, 0.95)
+    _, records = run_rounds_with_losses([0.5 * rates**index for index in range(16)])
+    assert records[3].outcome.step_size > 2
+    assert (records[-1].outcome.step_size == 1) == is_limited
+
+
 def test_late_updates_do_not_change_the_step_size():
     runner = RoundRunner([SIZE])
     runner.run_round(generate_aligned_deltas(10))

@@ -57,6 +57,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         step_size.measure_alignment(rows, is_live, priorities),
         float(norm_scales @ rows.is_direction),
     )
+    step = step_size.limit_overfitting(settings, step, rows, is_live)
     momentum = settings.momentum * (settings.strategy == "projected" and rows.is_direction.any())
     target = momentum * norms * rows.is_direction + (1 - momentum) * mean
     is_member = is_live | rows.is_absent

@@ -76,6 +76,8 @@ class StepState:
     mean_square_alignment: float = 0.0
     typical_attendance: float = 0.0
     typical_norm: float = 0.0
+    # Moving average in [0, 1] of whether nearly all members' losses were high and still rising.
+    overfitting: float = 0.0
 
 
 @dataclass(frozen=True)

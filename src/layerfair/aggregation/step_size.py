@@ -43,6 +43,13 @@ _MIN_COVERAGE = 0.1
 # A member is overdue after this multiple of the mean interval between a member's updates.
 _OVERDUE_INTERVAL_COUNT = 3.0
 _REGRESSION_FACTOR = 0.5
+# The majority's losses alone may rise while a minority catches up, so nearly all must rise.
+_OVERFITTING_QUANTILE = 0.2
+# Relative to a member's lowest smoothed loss.
+_OVERFITTING_LOSS_RATIO = 1.1
+_OVERFITTING_SMOOTHING = 0.8
+_OVERFITTING_THRESHOLD = 0.45
+_OVERFITTING_FACTOR = 0.5
 
 
 def start_step_state(settings: AggregationSettings) -> StepState:
@@ -114,6 +121,27 @@ def adapt_base_size(
         mean_square_alignment=mean_square,
         signal_count=count,
     )
+
+
+def limit_overfitting(
+    settings: AggregationSettings, state: StepState, rows: RowSummary, is_live: BoolArray
+) -> StepState:
+    """Reduce the base size toward 1 while nearly all members' validation losses keep rising.
+
+    Updates stay aligned while the model overfits the members' training rows.
+    """
+    latest, smoothed, lowest = np.array(
+        [(loss.latest, loss.smoothed, loss.lowest) for loss in rows.losses]
+    )[is_live].T
+    growth, excess = np.quantile(
+        [latest / smoothed, latest / lowest], _OVERFITTING_QUANTILE, axis=1
+    )
+    is_rising = bool(growth > 1 and excess > _OVERFITTING_LOSS_RATIO)
+    overfitting = is_rising + _OVERFITTING_SMOOTHING * (state.overfitting - is_rising)
+    size = state.base_size
+    if overfitting > _OVERFITTING_THRESHOLD and size > 1:
+        size = _clamp_size(settings, max(1.0, _OVERFITTING_FACTOR * size))
+    return replace(state, base_size=size, overfitting=overfitting)
 
 
 def limit_step_size(
