@@ -114,6 +114,8 @@ def adapt_base_size(
         # Updates much shorter than the last direction show that its step was nearly long enough.
         change *= momentum_scale
     size = _clamp_size(settings, state.base_size * math.exp(change))
+    if state.overfitting > _OVERFITTING_THRESHOLD:
+        size = min(size, max(1.0, state.base_size))
     return replace(
         state,
         base_size=size,
