@@ -29,11 +29,11 @@ from layerfair.client.transport import (
 from layerfair.client.upload import DeltaFile, Upload
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.evaluation import Evaluation, validate_evaluation
+from layerfair.update_ids import UPDATE_ID_RULE, is_valid_update_id
 
 UploadDtype = Literal["float32", "bfloat16"]
 
 _CODE_BY_UPLOAD_DTYPE = {"float32": "F32", "bfloat16": "BF16"}
-_MAX_UPDATE_ID_LENGTH = 128
 _URL_REFRESH_SECONDS = 600.0
 _URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
 
@@ -51,15 +51,6 @@ class Receipt:
 def _parse_receipt(document: Mapping[str, Any]) -> Receipt:
     return Receipt(
         document["update_id"], document["state"], document["round_number"], document["reason"]
-    )
-
-
-def _is_valid_update_id(update_id: object) -> bool:
-    return (
-        isinstance(update_id, str)
-        and 1 <= len(update_id) <= _MAX_UPDATE_ID_LENGTH
-        and update_id.isprintable()
-        and update_id not in (".", "..")
     )
 
 
@@ -180,10 +171,9 @@ class Client:
         encoded_evaluation = _encode_evaluation(model, evaluation)
         if update_id is None:
             update_id = uuid.uuid4().hex
-        elif not _is_valid_update_id(update_id):
+        elif not is_valid_update_id(update_id):
             raise InvalidUpdateError(
-                f"update_id must be 1 to {_MAX_UPDATE_ID_LENGTH} printable characters, other than "
-                f"'.' and '..', received {update_id!r:.200}"
+                f"update_id must be {UPDATE_ID_RULE}, received {update_id!r:.200}"
             )
         file = DeltaFile(trained_weights, model.published_weights, dtype_code=self._dtype_code)
         upload = Upload(update_id, model.version, encoded_evaluation, file, self.on_progress)
@@ -197,7 +187,7 @@ class Client:
 
     def get_receipt(self, update_id: str, timeout: float | None = None) -> Receipt | None:
         """Return the update's current receipt, or None if it was never admitted."""
-        if isinstance(update_id, str) and not _is_valid_update_id(update_id):
+        if isinstance(update_id, str) and not is_valid_update_id(update_id):
             return None
         document = self._get_optional(f"/v1/updates/{quote_path_segment(update_id)}", None, timeout)
         return None if document is None else _parse_receipt(document)

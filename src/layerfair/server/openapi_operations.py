@@ -18,8 +18,8 @@ from layerfair.server.openapi_schemas import (
     create_object,
     refer_to,
 )
-from layerfair.server.parsing import MAX_UPDATE_ID_LENGTH
 from layerfair.server.reports import MAX_SUMMARY_COUNT
+from layerfair.update_ids import MAX_UPDATE_ID_LENGTH
 
 Content = Mapping[str, Schema]
 """Schemas by media type."""

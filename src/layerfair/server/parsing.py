@@ -10,10 +10,10 @@ from aiohttp import web
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.evaluation import Evaluation, validate_evaluation
 from layerfair.rounds.evaluations import BoundEvaluation
+from layerfair.update_ids import UPDATE_ID_RULE, is_valid_update_id
 
 MAX_JSON_BYTES = 256 * 1024
 BODY_TIMEOUT_SECONDS = 120
-MAX_UPDATE_ID_LENGTH = 128
 _REQUIRED_FIELDS = {"digest", "loss", "accuracy", "sample_count"}
 
 
@@ -40,11 +40,9 @@ def parse_seconds(name: str, text: str, maximum: float) -> float:
 
 
 def parse_update_id(text: str) -> str:
-    if not text.isprintable() or not 0 < len(text) <= MAX_UPDATE_ID_LENGTH or text in (".", ".."):
+    if not is_valid_update_id(text):
         raise RequestError(
-            "invalid_request",
-            f"update_id must be 1 to {MAX_UPDATE_ID_LENGTH} printable characters other than "
-            f"'.' and '..', received {text!r:.200}",
+            "invalid_request", f"update_id must be {UPDATE_ID_RULE}, received {text!r:.200}"
         )
     return text
 
