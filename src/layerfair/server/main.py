@@ -63,7 +63,7 @@ async def _serve(config: ServerConfig) -> None:
     schema = decode_json(ModelSchema, config.schema_path.read_bytes())
     table = PeerTable(len(config.servers))
     Scratch(config.data_directory).reset()
-    ShardStore(config.data_directory, table.server_count).prepare()
+    ShardStore(config.data_directory, config.server_index, table.server_count).prepare()
     prepare_index(config.data_directory)
 
     cpu_count = min(config.cpu_count or count_usable_cpus(), count_usable_cpus())
