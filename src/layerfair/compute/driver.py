@@ -1,6 +1,7 @@
 """The coordinator's side of a round's computation: run each stage on all available servers."""
 
 import asyncio
+import logging
 import random
 import time
 import uuid
@@ -25,6 +26,8 @@ from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
 
+logger = logging.getLogger(__name__)
+_MAX_VERIFICATION_COUNT = 6
 _MIN_HEDGE_SECONDS = 15.0
 _STAGE_TIMEOUT_SECONDS = 3600.0
 _RELEASE_TIMEOUT_SECONDS = 5.0
@@ -64,6 +67,7 @@ class RoundJob:
     owner_indexes: tuple[int, ...]
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
+    is_sketched: bool = True
 
     async def update_grams(
         self, row_ids: Sequence[str], is_final: bool = False
@@ -84,9 +88,12 @@ class RoundJob:
         final_order = tuple(position_by_id[row_id] for row_id in row_ids) if is_final else None
         self.grams.session = None  # If the pass fails, what each server holds is unknown.
         request = messages.GramRequest(session, ordered_ids, kept, self.owner_indexes)
-        await self._run_stage(messages.GRAM_PATH, request)
+        await self._run_stage(
+            messages.SKETCH_PATH if self.is_sketched else messages.GRAM_PATH, request
+        )
         summaries = await self._run_stage(
-            messages.REDUCE_PATH, messages.ReduceRequest(session, final_order)
+            messages.SKETCH_REDUCE_PATH if self.is_sketched else messages.REDUCE_PATH,
+            messages.ReduceRequest(session, final_order),
         )
         self.grams.session, self.grams.row_ids = session, ordered_ids
         return session, summaries
@@ -94,17 +101,71 @@ class RoundJob:
     async def solve(
         self, plan: RoundPlan, row_ids: Sequence[str]
     ) -> tuple[RoundOutcome, list[LayerSolution]]:
+        if self.is_sketched:
+            if row_ids and (result := await self._solve_once(plan, row_ids)):
+                return result
+            logger.warning("the round is solved from exact Gram matrices")
+            self.is_sketched, self.grams = False, GramMemory()
+        result = await self._solve_once(plan, row_ids)
+        assert result is not None
+        return result
+
+    async def _solve_once(
+        self, plan: RoundPlan, row_ids: Sequence[str]
+    ) -> tuple[RoundOutcome, list[LayerSolution]] | None:
         session, responses = await self.update_grams(row_ids, is_final=True)
         started_at = time.monotonic()
         summary = sum(safetensors.numpy.load(response).get("summary", 0) for response in responses)
-        assessment = await asyncio.to_thread(assess_round, plan, np.asarray(summary))
+        assessment = await asyncio.to_thread(assess_round, plan, np.asarray(summary, np.float64))
         self.timings["assess"] = time.monotonic() - started_at
         solution_by_layer: dict[int, LayerSolution] = {}
         request = messages.SolveRequest(session, plan, assessment)
-        for response in await self._run_stage(messages.SOLVE_PATH, request):
+        for response in await self._run_stage(
+            messages.SKETCH_SOLVE_PATH if self.is_sketched else messages.SOLVE_PATH, request
+        ):
             solution_by_layer |= decode_json(dict[int, LayerSolution], response)
+        if self.is_sketched and not await self._verify_layers(session, row_ids, solution_by_layer):
+            return None
         solutions = [solution_by_layer[index] for index in range(len(solution_by_layer))]
         return finish_round(plan, assessment, solutions), solutions
+
+    async def _verify_layers(
+        self, session: messages.Session, row_ids: Sequence[str], solutions: dict[int, LayerSolution]
+    ) -> bool:
+        """Correct `solutions` in place until each passes its exact check, or return False."""
+        pending = dict(solutions)
+        for attempt in range(1, _MAX_VERIFICATION_COUNT + 1):
+            coefficients = {index: solution.coefficients for index, solution in pending.items()}
+            responses = await self._run_stage(
+                messages.MEASURE_PATH,
+                messages.MeasureRequest(
+                    self.job_id, self.owner_indexes, tuple(row_ids), coefficients
+                ),
+            )
+            products = np.asarray(
+                sum(safetensors.numpy.load(r).get("products", 0) for r in responses)
+            )
+            request = messages.CheckRequest(
+                session, pending, {i: products[i].tolist() for i in pending}
+            )
+            verdicts: dict[int, messages.Verdict] = {}
+            for response in await self._run_stage(messages.CHECK_PATH, request):
+                verdicts |= decode_json(dict[int, messages.Verdict], response)
+            for index, verdict in verdicts.items():
+                if verdict.solution is None:
+                    return False
+                solutions[index] = verdict.solution
+            pending = {i: solutions[i] for i, v in verdicts.items() if not v.is_verified}
+            logger.info(
+                "verification %d: %d of %d layer(s) failed, lowest cosine %.2e",
+                attempt,
+                len(pending),
+                len(verdicts),
+                min((verdict.min_cosine for verdict in verdicts.values()), default=0),
+            )
+            if not pending:
+                return True
+        return False
 
     async def store_model(
         self,
@@ -116,11 +177,14 @@ class RoundJob:
         direction: ObjectReference,
     ) -> str:
         """Return the next model's digest once it and its direction are durable."""
-        coefficients = tuple(solution.coefficients for solution in solutions)
-        await self._run_stage(
-            messages.COMBINE_PATH,
-            messages.CombineRequest(self.job_id, self.owner_indexes, tuple(row_ids), coefficients),
-        )
+        if not self.is_sketched:
+            coefficients = tuple(solution.coefficients for solution in solutions)
+            await self._run_stage(
+                messages.COMBINE_PATH,
+                messages.CombineRequest(
+                    self.job_id, self.owner_indexes, tuple(row_ids), coefficients
+                ),
+            )
         server_count = self.control.table.server_count
         placement = plan_placement(
             self.server_indexes, server_count, {}, random.randrange(server_count)
@@ -161,7 +225,8 @@ class RoundJob:
         )
         if errors:
             raise StageError(path, errors)
-        self.timings[path.rpartition("/")[2]] = time.monotonic() - started_at
+        stage = path.rpartition("/")[2]
+        self.timings[stage] = self.timings.get(stage, 0) + time.monotonic() - started_at
         return [responses[index] for index in self.server_indexes]
 
 

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from layerfair.aggregation import Assessment, RoundPlan
+from layerfair.aggregation import Assessment, LayerSolution, RoundPlan
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 
@@ -12,6 +12,12 @@ SOLVE_PATH = "/compute/solve"
 COMBINE_PATH = "/compute/combine"
 ASSEMBLE_PATH = "/compute/assemble"
 RELEASE_PATH = "/compute/release"
+SKETCH_PATH = "/sketch/gram"
+SKETCH_REDUCE_PATH = "/sketch/reduce"
+SKETCH_SOLVE_PATH = "/sketch/solve"
+MEASURE_PATH = "/sketch/measure"
+CHECK_PATH = "/sketch/check"
+SKETCH_PARTS_PATH = "/sketch/parts"
 # Between servers, during the reduce and assemble stages.
 PARTIALS_PATH = "/compute/partials"
 DIRECTION_PATH = "/compute/direction"
@@ -88,3 +94,27 @@ class AssembleRequest(JobRequest):
     model: ObjectReference
     direction: ObjectReference
     placement: dict[int, frozenset[int]]
+
+
+@dataclass(frozen=True)
+class MeasureRequest(JobRequest):
+    owner_indexes: tuple[int, ...]
+    row_ids: tuple[str, ...]
+    coefficients: dict[int, tuple[float, ...]]
+    """Only the layers whose direction has changed."""
+
+
+@dataclass(frozen=True)
+class CheckRequest:
+    session: Session
+    solutions: dict[int, LayerSolution]
+    products: dict[int, list[float]]
+    """By layer, the direction's exact products with every row, and then with itself."""
+
+
+@dataclass(frozen=True)
+class Verdict:
+    is_verified: bool
+    solution: LayerSolution | None
+    """The verified solution or a corrected one. None requires exact Gram matrices."""
+    min_cosine: float = 0.0

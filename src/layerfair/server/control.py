@@ -8,6 +8,7 @@ from contextlib import suppress
 from layerfair.cluster.tls import create_peer_server_context
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.sketch_service import SketchService
 from layerfair.compute.worker import WorkerPool
 from layerfair.concurrency import gather_or_cancel, repeat_forever
 from layerfair.errors import UnavailableError
@@ -42,6 +43,9 @@ class ControlPlane:
         self._node = node
         self._control = PeerClient(node.config, node.table, "control_port")
         self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
+        self._sketches = SketchService(
+            node.schema, node.config.server_index, self._control, node.scratch, pool
+        )
         self._models = ModelService(node.schema, node.network, node.scratch, pool)
         self._election = Election(
             node.config.server_index, node.metadata, node.table, self._coordinate
@@ -58,7 +62,7 @@ class ControlPlane:
         config = self._node.config
         heartbeat = create_heartbeat_route(self._node.table, config.server_index)
         await start_listener(
-            create_control_application(self._grams, self._models, heartbeat),
+            create_control_application(self._grams, self._sketches, self._models, heartbeat),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),

@@ -12,6 +12,7 @@ from layerfair.compute import messages
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.sketch_service import SketchService
 from layerfair.compute.tasks import read_direction_chunks
 from layerfair.errors import UnavailableError
 from layerfair.serialization import decode_json, encode_json
@@ -80,12 +81,22 @@ def create_peer_application(node: Node) -> web.Application:
 
 
 def create_control_application(
-    grams: GramService, models: ModelService, heartbeat: web.RouteDef
+    grams: GramService, sketches: SketchService, models: ModelService, heartbeat: web.RouteDef
 ) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
     return _create_application(
         [
             heartbeat,
+            create_route(messages.SKETCH_PATH, messages.GramRequest, sketches.sketch_rows),
+            create_route(messages.SKETCH_PARTS_PATH, messages.PartialsRequest, sketches.get_parts),
+            create_route(
+                messages.SKETCH_REDUCE_PATH, messages.ReduceRequest, sketches.gather_sketches
+            ),
+            create_route(messages.SKETCH_SOLVE_PATH, messages.SolveRequest, sketches.solve_layers),
+            create_route(
+                messages.MEASURE_PATH, messages.MeasureRequest, sketches.measure_direction
+            ),
+            create_route(messages.CHECK_PATH, messages.CheckRequest, sketches.check_layers),
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
             create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
