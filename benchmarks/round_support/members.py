@@ -106,6 +106,8 @@ class _Member:
 
     def run_round(self, base: Model, start_at: float, is_recorder: bool) -> Model | None:
         self.upload_update(base, start_at)
+        if self.index % self.workload.download_stride and not is_recorder:
+            return None
         model = self.download_model(base.version + 1)
         return model if is_recorder else None
 

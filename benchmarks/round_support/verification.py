@@ -173,9 +173,10 @@ def _check_records(run: Run, report: Record) -> dict[str, int]:
             f"expected {workload.live_count}; differences: {[*{*listed} ^ {*acknowledged}][:3]}"
         )
     digests = [download["digest"] for download in run.select_records("download", round_number)]
-    if digests != [report["digest"]] * workload.live_count:
+    min_count = workload.live_count // workload.download_stride
+    if set(digests) != {report["digest"]} or len(digests) < min_count:
         raise BenchmarkError(
-            f"version {round_number}: expected {workload.live_count} downloads with digest "
+            f"version {round_number}: expected {min_count} downloads with digest "
             f"{report['digest']}, found {len(digests)} with {set(digests)}"
         )
     return {upload["member_id"]: upload["member_index"] for upload in uploads}

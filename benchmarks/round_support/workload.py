@@ -66,6 +66,8 @@ class Workload:
     arrival: Literal["burst", "spread"] = "burst"
     arrival_seconds: float = 60.0
     seed: int = 0
+    # Above 1, the deployment needs a short evaluation_timeout, since the others never evaluate.
+    download_stride: int = 1
 
     def __post_init__(self) -> None:
         if not 1 <= self.live_count <= self.member_count:
