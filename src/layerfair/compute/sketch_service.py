@@ -31,7 +31,7 @@ class _Pass:
     sketches: dict[int, Matrix]
     parts: dict[tuple[int, int], Matrix] = field(default_factory=dict)
     grams: dict[int, Matrix] = field(default_factory=dict)
-    is_live: NDArray[np.bool_] | None = None
+    is_live: NDArray[np.bool_] = field(default_factory=lambda: np.zeros(0, np.bool_))
 
 
 class SketchService:
@@ -169,7 +169,7 @@ class SketchService:
         if solution.report.status == "blocked" or not square > 0:
             return messages.Verdict(False, None)
         size, length = sum(self._layers[index].size for index in indexes), np.sqrt(square)
-        gram = np.sum([current.grams[index] for index in indexes], axis=0, dtype=np.float64)
+        gram = np.asarray(sum(current.grams[index].astype(np.float64) for index in indexes))
         norms = compute_norms(gram, size)
         is_constraint = (norms > 0) & current.is_live
         exact_cosines = np.array(products) * invert_norms(norms) / length

@@ -19,7 +19,7 @@ async def sketch_rows(
     worker: Worker, row_ids: Sequence[str], seed: int, chunk_indexes: Sequence[int]
 ) -> dict[tuple[int, int], NDArray[np.float32]]:
     """Return the sketches by (layer index, chunk index)."""
-    sketches = {}
+    sketches: dict[tuple[int, int], NDArray[np.float32]] = {}
     with RowLoader(worker, row_ids, chunk_indexes) as loader:
         block = loader.allocate_block(len(row_ids))
         for chunk_index in chunk_indexes:
