@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import psutil
 from faults.namespaces import find_libfaketime, run_command
-from faults.testbed import LIMITS, RECOVERY_TIMEOUT_SECONDS, RESERVED_DISK_BYTES, get_name
+from faults.testbed import RECOVERY_TIMEOUT_SECONDS, RESERVED_DISK_BYTES, get_name
 from support.cluster import wait_until
 
 _CLOCK_OFFSETS_SECONDS = (-3600, -30, 30, 3600, 3 * 86400)
@@ -129,7 +129,7 @@ def inject_old_disk(testbed, server, generator):
 
 @contextmanager
 def inject_corrupt_fragments(testbed, server, generator):
-    """Flip a bit in, or truncate, every stored shard, and wait until scrubbing has found them."""
+    """Flip a bit in, or truncate, every shard, and wait until no committed one is damaged."""
     is_truncated, position_share = generator.random() < 0.3, generator.random()
     damaged_contents = {}
 
@@ -158,16 +158,13 @@ def inject_corrupt_fragments(testbed, server, generator):
     assert damaged_contents, f"{get_name(server)} had no shard to damage"
     yield
 
-    def count_damaged_shards():
-        return sum(read_shard(path) == content for path, content in damaged_contents.items())
+    def is_scrubbed():
+        paths = [path for path, content in damaged_contents.items() if read_shard(path) == content]
+        # An abandoned write has an intent and no object record, so no server rebuilds its shards.
+        intent_ids = testbed.list_intent_ids(server)
+        return all(path.stem in intent_ids for path in paths)
 
-    # The shards of an abandoned write are never rebuilt, and are collected only much later.
-    count, changed_at = len(damaged_contents), time.monotonic()
-    while count and time.monotonic() - changed_at < 3 * LIMITS.scrub_interval_seconds:
-        time.sleep(0.25)
-        if (new_count := count_damaged_shards()) < count:
-            count, changed_at = new_count, time.monotonic()
-    assert count < len(damaged_contents), f"{get_name(server)} replaced no damaged shard"
+    wait_until(is_scrubbed, RECOVERY_TIMEOUT_SECONDS, interval=0.5)
 
 
 @contextmanager

@@ -3,6 +3,7 @@
 It sends its own HTTP requests, so that verification shares no helper with the server's tests.
 """
 
+import asyncio
 import hashlib
 import json
 import shutil
@@ -20,8 +21,14 @@ from support.cluster import start_cluster, wait_until
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
 from layerfair.cluster.provisioning import DeploymentPlan, parse_addresses, provision_deployment
-from layerfair.config import Limits, RoundSettings
+from layerfair.cluster.tls import create_peer_client_context
+from layerfair.config import Limits, RoundSettings, format_url
+from layerfair.errors import UnavailableError
 from layerfair.kit import load_kit
+from layerfair.metadata import Range
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.gateway import EtcdGateway
+from layerfair.storage.catalog import INTENT_PREFIX
 from layerfair.tensors.model_file import write_model
 
 RECOVERY_TIMEOUT_SECONDS = 120
@@ -105,6 +112,23 @@ class Testbed:
             raise TimeoutError(
                 f"not healthy after {RECOVERY_TIMEOUT_SECONDS} s: {states}"
             ) from None
+
+    def list_intent_ids(self, server):
+        """Return the IDs of the objects whose write was never committed; none without a quorum."""
+
+        async def read_intent_ids():
+            address = server.config.address
+            url = format_url(address.host, address.etcd_client_port)
+            store = EtcdStore(EtcdGateway(url, create_peer_client_context(server.config)))
+            try:
+                snapshot = await store.read(Range(INTENT_PREFIX, is_prefix=True))
+            except UnavailableError:
+                return set()
+            finally:
+                await store.close()
+            return {entry.key.removeprefix(INTENT_PREFIX) for entry in snapshot.list(INTENT_PREFIX)}
+
+        return asyncio.run(read_intent_ids())
 
     def export_retained_versions(self, server):
         """Add every retained version to `exported_digests`. A lost one raises TimeoutError."""
