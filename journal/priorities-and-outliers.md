@@ -26,10 +26,11 @@ So priorities are enough, and nobody has to be named.
 ## Bounded influence
 
 Clipping the norm at 10x and the priority at 10x leaves one member 100 times the median influence.
-In `mid`, 4 of 200 members sending 10x their update with 4x their loss cost 5.4 points in an early
-version. Influence is now limited by the first member outside the top 5%. A flat limit at that
-member's influence still cost 2.2 points, and one that falls beyond the limit 0.2 to 1.5, depending
-on its multiple (1.3, 2). Without an attack, all of these were within 0.3 of no limit in `mid` and
+Influence is now limited by the first member outside the top 5%. In `mid`, with 4 of 200 members
+sending 10x their update and 4x their loss, a flat limit cost the others 2.2 points, which was worse
+than no limit (0.8). One that falls beyond the limit cost 0.2 at a multiple of 1.3 and 1.5 at 2.
+The default is 1.5, and its measured gain is small: 0.6 in `wabash`.
+Without an attack, all of these were within 0.3 of no limit in `mid` and
 `calm`, and up to 1.7 below it in `fraud`.
 
 ## Outliers

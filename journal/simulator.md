@@ -29,6 +29,6 @@ Tuning on one seed sometimes picks a step size at the edge of divergence: FedMGD
 ## Held-out scenarios
 
 `multiclass` and `regional` were first run with our aggregator after the defaults were frozen, and
-nothing was changed afterwards. They give the lowest share of the gap closed (57%) and the only clear
+the one later change, the limit on overfitting, does not act in them. They give the lowest share of the gap closed (57%) and the only clear
 loss to a baseline (3.6 points). In `regional` the step size anneals from about 60 to under 10, while
 the winning baseline keeps 128, so annealing may be too early for long runs of single small steps.

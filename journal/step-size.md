@@ -61,6 +61,17 @@ Quadratic problems exposed three faults that the networks had hidden:
 - After a shift of the data, the guard fired two or three times, on members whose previous loss
   predated the shift, and halved the step each time. It now ignores losses from before a restore.
 
+## Overfitting
+
+Every scenario has enough rows that this went unnoticed until a trial with two IID members of 400
+rows each. Updates stay aligned while a model overfits, so the step stayed large: validation loss
+0.37-0.50 after 60 rounds (four seeds), against 0.09-0.13 for plain averaging. The base size now
+halves toward 1 while validation losses keep rising, which gives 0.13-0.21, and accuracy 94-95%
+against 95-96%. The rest is lost before the rise can be seen.
+
+Requiring only the median loss to rise cost 0.5-0.9 points in `fraud`, `drift` and `wrong-labels`,
+where the majority gives way to the minority. With 80% of the members it changes no scenario.
+
 ## What failed
 
 - **A natural gradient from the Gram matrix** (ridge-damping the span of the updates, with or without
