@@ -12,7 +12,7 @@ model of 15,000 parameters, 3 to 5 rounds a second, and a kill, pause, emptied d
 every 15 s. Server 1 is measured. It is never restarted, since that would hide a leak. Every receipt
 is compared with the reports at the end. Shared AMD EPYC VMs, one run of each variant.
 
-## Result
+## Result before the memory fixes
 
 8,004 rounds in 1,531 s, 69 faults, 47,460 acknowledged updates, no violation. The columns are
 medians and a least-squares slope over rounds 2,000 to 8,004.
@@ -37,26 +37,67 @@ was level for the remaining 4,800 rounds.
 With synthetic records of 600 members in every round, the archive takes 80 kB a round before
 coding; with 2,000 members, 260 kB, and a batch of 8 rounds is archived in 7 s.
 
-## Python's resident memory is not flat
+## Why Python's resident memory grew
 
-It rose from 258 to 399 MiB over the run, more and more slowly.
+In the run above it rose from 258 to 399 MiB. A thread in each process sampled `mallinfo2`,
+`sys.getallocatedblocks` and the counts of objects by type every 10 s. The coordinator's control
+process and the HTTP worker grew, and mostly by heap that was free but resident. There were three
+causes, and no leak of objects.
 
-| Variant | Rounds fitted | Per round |
+1. **TLS reads fragmented the heap.** uvloop requests 256 KiB for every read, and `ssl` allocates
+   that much and shrinks it in place to the record's size, often a few hundred bytes. Once freed,
+   such a remainder stays in glibc's per-thread cache or fast bins, where it is not coalesced, and
+   the free block behind it is just too small for the next read. Two independent changes each
+   stopped the growth: turning those caches off, and reading at most one record (16 KiB). At round
+   400 the coordinator had 2.7 MB and 4.1 MB of free heap with them (no faults), against about 9 MB
+   without (with faults). The second is in `cluster/tls.py`, since the first needs an environment
+   variable before the process starts.
+2. **glibc kept every peak.** It releases only the top of the heap. Each TLS connection has a
+   256 KiB buffer, of which it touches little, so each burst of reconnections made more pages
+   resident. Archive merges add peaks that grow with the segment. Each process now calls
+   `malloc_trim` every 10 s.
+3. **Bounded caches fill slowly.** pydantic keeps 16,384 short strings, here unique IDs, which
+   explains most of the growth in pymalloc's blocks; the count is level from about round 1,500.
+   Thread pools grow to their peak concurrency. A glob on each job's ID also put one regular
+   expression a round into `re`'s cache of 512; it is now a prefix comparison.
+
+| Anonymous memory near round 1,060, with faults | Coordinator's control process | HTTP worker |
 |---|---|---|
-| As committed, three runs | 500-2,000; 500-3,000; 2,000-8,000 | +23 kB; +27 kB; +12 kB |
+| Before | 84 MB | 72 MB |
+| Reads of one record, no glob | 70 MB | 70 MB |
+| Also trimming | 68-70 MB (rounds 2,800 to 4,000) | 62 MB |
+
+| Variant | Rounds fitted | Server 1, per round |
+|---|---|---|
+| Before, three runs | 500-2,000; 500-3,000; 2,000-8,000 | +23 kB; +27 kB; +12 kB |
 | glibc's default trim and mmap thresholds | 500-4,000 | +21 kB |
-| `malloc_trim(0)` every 30 s in each process | 500-2,000 | +15 kB |
+| Only `malloc_trim` every 30 s | 500-2,000 | +15 kB |
+| All changes, with the sampling thread and `super().read` | 500-2,000; 500-4,000; 2,000-4,000 | +14 kB; +5.7 kB; -5.2 kB |
+| All changes, without it | 500-2,000; 500-3,502; 2,000-3,502 | +7.4 kB; +9.4 kB; +10.2 kB |
 
-The first guess was a leak of objects. Sampling `mallinfo2` and `sys.getallocatedblocks` inside each
-process for 3,000 rounds refuted it: after the first two minutes the control process's heap in use
-stayed at 28-31 MB and its blocks at 362,000-369,000, while its freed but resident heap went from 4
-to 41 MB. The second guess, the raised trim threshold, was wrong too (second row).
+Over rounds 500 to 2,000 the growth fell from 23 kB a round to 7-14 kB, and memory at round 3,500 is
+about 300-310 MB. Flatness is not established. The first run was level from round 2,000 (medians
+of 250 rounds: 309 MB, then 298-310 MB). The second was level at 300-303 MB from round 2,000 to
+3,000 and then rose to 312 MB, at about the time when server 1 became the coordinator again. That
+role added about 10 MB in the first run too, so it is the likely cause, but the run ended 450 rounds
+later. A step of that size moves a slope over 1,500 rounds by up to 10 kB, so settling the question
+needs a run of 10,000 rounds or more. Two soaks shared one 8-core VM during these runs.
 
-What remains is the allocator's high-water mark. It rises in steps that become rarer, which matches
-the merges of archive segments: a merge holds several copies of a segment in memory, and segments
-double in size up to 32 MiB. That explanation is an inference, and these runs reach a segment of
-only a few megabytes, so the plateau was not observed. A lower segment limit would lower it, but
-lengthens the list of segments that every admission reads.
+### Costs
+
+Overriding `SSLObject.read` with `super().read(min(...))` slowed in-memory decryption by 3-11%.
+Calling the underlying object directly measures the same as the standard class (1,356-1,699 MB/s
+against 1,458-1,685 MB/s, four alternating runs). Trimming 64 MiB and faulting it in again takes
+about 50 ms, or 0.5% of a core at this interval. Ingest was not measured end to end.
+
+### Wrong guesses
+
+- The raised trim threshold: glibc's defaults grew as fast.
+- Archive merges as the main cause: the free heap grew by 1 MB every 10 s from the first round,
+  when segments are a few kilobytes. A merge does hold several copies of a segment, which is at most
+  32 MiB. These runs reach segments of a few megabytes, so the largest peak was not observed.
+- Reference cycles that await a full collection: collecting every 20 s freed at most 12 kB, and the
+  heap grew as before.
 
 ## A leak found by reading
 
