@@ -33,3 +33,5 @@ The reference is its layer-wise direction routine alone, without its copy of the
 | `copy_updates=False` | 1.9-2.1 s | 14.8 s | 5.7-6.3x |
 
 The first round misses the target. Touching 40 GB of new pages cost about 135 core-seconds on this VM, more than all the arithmetic, and no layout avoids that while the caller may overwrite its arrays. `copy_updates=False` keeps references instead: the peak memory of the benchmark falls from 46 to 6.4 GB. It is off by default because a caller that reuses a buffer would silently corrupt the history.
+
+Summing 8 rows at a time, so that they stay in the cache, was a tie at 5M parameters (5.3-7.2 s a round against 5.6-6.2 s, alternating), and was dropped.
