@@ -57,11 +57,20 @@ asking a server that is cut off.
 - **Gaps of 7 to 8 s after a kill.** A gap that was open at a fault's end was counted until the next
   acknowledgement, which included the next fault's outage. Gaps now end with their fault; the same
   kinds then measured under 3 s.
-- **"Scrubbing never finishes", in 16 campaigns.** The test damaged every shard and waited until none
-  was left. The files that remained appear to have been those of writes abandoned by earlier faults,
-  which nothing needs and which are collected much later. The test now waits until repairs stop and
-  the status is healthy, and then kills f other servers, so that rounds and exports must use the
-  rebuilt shards.
+  An independent check applied both definitions to 282 further faults. At a fault's end, which follows
+  a healthy status and one more round, the open gap was at most 0.91 s on any server that the fault
+  had not hit, so ending there hides no outage. The gaps are reported, and decide no test.
+- **"Scrubbing never finishes", in 16 campaigns.** The test damaged every shard and waited 120 s until
+  none was left. The author inferred that the remaining files were those of abandoned writes, which
+  are collected only after 300 s. The first replacement waited until repairs stopped, and then killed
+  f other servers. The independent check found it weaker: its wait passed once any one file had been
+  replaced, and `healthy` tolerates a tenth of the shards missing. The test now waits until every file
+  that is still damaged belongs to an object with an intent in etcd, and keeps the kill. That
+  confirmed the inference: 59 of 59 faults passed, and in 49 of them such files remained (287 of
+  3,939).
+- **The corruption fault does not test scrubbing.** With `scrub_shards` disabled, the first replacement
+  and the present test both passed 9 of 9 times, presumably because reads find the damage or retention
+  deletes the file within seconds. `tests/storage/test_shard_maintenance.py` does fail then.
 
 ## What the campaigns found
 
@@ -74,3 +83,19 @@ asking a server that is cut off.
 | A rejoining server exited with a `TypeError` while it waited for its peers to list it, just after they had restarted. | Once, on 5 servers |
 
 None lost data or gave a wrong answer.
+
+## The two failed rejoins
+
+Both happened on commit 1b99eec, to a server with an old disk just after a restart of the whole
+cluster. The other servers went on.
+
+| Failure | Fix |
+|---|---|
+| The `TypeError` (seed 5): a starting etcd lists its members as `null`. | That peer counts as not having listed the learner yet (5f6ed5b). |
+| The learner that never answered (seed 42111). | After 45 s without promotion the server rejoins again, with twice the timeout (5f6ed5b). Why etcd hung is still not known. |
+| Found in review: that timeout always discarded the disk, although a promotion can take effect and still time out. With one more of three servers down, no quorum was left. | The disk is discarded only after a write through a quorum of the others, and otherwise etcd restarts on it (741d3c0). |
+
+`tests/cluster/test_stalled_rejoin.py` has one test for each, which fails without its fix. Afterwards
+106 lost-write faults passed: 40 on five servers (seeds 5 and 42111, on 5f6ed5b), and with all three
+fixes 15 on nine (seed 42111) and 51 on three. Each failure had occurred only once, so these runs show
+no regression, but are weak evidence of the fixes.
