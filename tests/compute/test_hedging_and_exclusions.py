@@ -7,7 +7,7 @@ import pytest
 from layerfair.compute.driver import StageError
 from layerfair.compute.exclusions import Exclusions
 from layerfair.errors import UnavailableError
-from layerfair.peers import HedgeTimeoutError, PeerTable, gather_with_hedge
+from layerfair.peers import HedgeTimeoutError, PeerError, PeerTable, gather_with_hedge
 from layerfair.peers.hedging import call_with_duplicate
 
 SERVERS = (0, 1, 2)
@@ -71,3 +71,13 @@ def test_timeout_excludes_a_server_at_once():
     exclusions = Exclusions()
     exclusions.record_failure(SERVERS, StageError("/stage", {2: HedgeTimeoutError()}))
     assert set(exclusions.list_excluded()) == {2}
+
+
+def test_servers_that_go_down_in_turn_stay_excluded_until_a_success(monkeypatch):
+    exclusions = Exclusions()
+    for servers, silent_index in [((0, 1, 2, 3, 4), 3), ((0, 1, 2, 4), 4), ((0, 1, 2, 3), 3)]:
+        exclusions.record_failure(servers, StageError("/stage", {silent_index: PeerError("down")}))
+    monkeypatch.setattr("layerfair.compute.exclusions.time.monotonic", lambda: float("inf"))
+    assert exclusions.list_excluded() == [3, 4]
+    exclusions.record_success(SERVERS)
+    assert exclusions.list_excluded() == []

@@ -37,6 +37,11 @@ class StageError(UnavailableError):
     def __init__(self, path: str, errors: dict[int, Exception]) -> None:
         super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
         self.server_indexes = set(errors)
+        self.silent_indexes = {
+            index
+            for index, error in errors.items()
+            if isinstance(error, PeerError) and error.status is None
+        }
         self.lost_object_ids = {
             error.body
             for error in errors.values()
