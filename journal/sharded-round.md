@@ -69,3 +69,16 @@ On these machines a first touch of memory costs 0.9-2.4 s of CPU per GB, against
 that was just freed. Shards therefore store parity after the chunks and drop it from the page cache,
 which by the layout needs 11 GB of cache a server instead of 20. On one machine it gained nothing:
 file writes fell from about 18% to 10% of the profile, but the round did not get shorter.
+
+## Servers that answer heartbeats but fail their stages
+
+The fault campaign found three faults in the rule that leaves such a server out.
+
+| Rule | Failure |
+|---|---|
+| Exclude every server that failed twice, for 60 s | A 3 s partition kept a server out for a minute. |
+| The same from 4 s, doubling | Both ends of one broken link were excluded, no majority remained, and the same attempt was repeated for ever. |
+| Exclude one server after two identical attempts | Four stalling disks made their servers go down in turn, so no two attempts were alike: 67 s without a round. |
+
+Now a server that goes silent in any attempt after the first is excluded too, and exclusions last
+until an attempt succeeds. The first failure is free, because excluding a server costs a decode.

@@ -54,3 +54,10 @@ Reviews found all three before any release.
   now take a lock.
 - A second pass re-read the upload without checking that it was unchanged, so two passes could encode
   different bytes. Each batch now has a checksum.
+
+## One machine
+
+Eight batches in flight per HTTP worker instead of two made a round of 50 members on 5 local servers
+take 17.7-24.2 s against 19.6-25.5 s (two alternating runs of three rounds). That is within the noise,
+and it doubled the acknowledgement's p99, so two stay. A profile of that round shows no single
+cause: 25% is the kernel providing new pages, 14% Python, 10% encryption, 8% etcd and 6% copies.
