@@ -16,7 +16,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from layerfair import FairAggregator, MemberUpdate
-from layerfair.cpus import count_usable_cpus
+from layerfair._support.cpus import count_usable_cpus
 
 WINDOWS_PER_UPDATE = 8
 

@@ -24,7 +24,7 @@ from support.history_sources import SyntheticSource
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 
 # Resolves `window.renderedAt` with the time of the first frame after `main` stops being busy.
 OBSERVER_SCRIPT = """

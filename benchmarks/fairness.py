@@ -51,7 +51,7 @@ def compute_source_digest(*package_names):
 
 
 BASELINE_DIGEST = compute_source_digest("simulation")
-FAIR_DIGEST = compute_source_digest("simulation", "aggregation", "aggregator")
+FAIR_DIGEST = compute_source_digest("simulation", "aggregation", "in_process")
 
 
 def run_cached(cache_directory, scenario_name, label, seed):

@@ -13,9 +13,9 @@ import numpy as np
 import uvloop
 
 from layerfair.cluster.local import LocalCluster, LocalServer
-from layerfair.cluster.stores import open_local_etcd, open_metadata_store
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
+from layerfair.supervisor.stores import open_local_etcd, open_metadata_store
 from layerfair.tensors.model_file import write_model
 
 RUN_COUNT = 3

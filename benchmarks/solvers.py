@@ -16,9 +16,9 @@ from scipy.linalg import cholesky, solve_triangular
 from scipy.optimize import lsq_linear, nnls
 
 from layerfair import aggregation
-from layerfair.aggregation import box_qp
 from layerfair.aggregation.records import MemberLoss, StoredUpdate
-from layerfair.aggregator.threads import open_thread_pool
+from layerfair.aggregation.solvers import box_qp
+from layerfair.in_process.threads import open_thread_pool
 
 WORKLOADS = ("clustered", "decaying", "opposed", "rank-deficient")
 DISTINCT_LAYER_COUNT = 4
@@ -133,7 +133,7 @@ def main():
         solvers["daqp"] = adapt_library(solve_with_daqp)
         solvers["scipy"] = adapt_library(solve_with_scipy)
     for strategy in ("projected", "min-norm"):
-        module = f"layerfair.aggregation.{strategy.replace('-', '_')}"
+        module = f"layerfair.aggregation.solvers.{strategy.replace('-', '_')}"
         for workload in WORKLOADS:
             for name, solve in solvers.items():
                 with patch(f"{module}.solve_box_qp", solve):

@@ -21,8 +21,8 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from layerfair import Client, Model
+from layerfair._support.cpus import count_usable_cpus
 from layerfair.client import TransferProgress, Transport
-from layerfair.cpus import count_usable_cpus
 from layerfair.tensors.model_file import write_model
 from round_support.checksums import compute_checksums, encode_checksums
 from round_support.errors import BenchmarkError

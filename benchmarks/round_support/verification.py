@@ -16,7 +16,7 @@ from safetensors.numpy import load_file
 from threadpoolctl import threadpool_limits
 
 from layerfair import aggregation
-from layerfair.cpus import count_usable_cpus
+from layerfair._support.cpus import count_usable_cpus
 from layerfair.tensors import Weights
 from round_support.checksums import compute_checksums, decode_checksums, list_chunks
 from round_support.errors import BenchmarkError

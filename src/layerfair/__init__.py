@@ -7,10 +7,10 @@ from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from layerfair.aggregator import FairAggregator, MemberUpdate
     from layerfair.client import Client, Model, Receipt
     from layerfair.errors import InvalidUpdateError, LayerfairError
-    from layerfair.evaluation import Evaluation
+    from layerfair.in_process import FairAggregator, MemberUpdate
+    from layerfair.protocol.evaluation import Evaluation
 
 __all__ = [
     "Client",
@@ -25,11 +25,11 @@ __all__ = [
 
 _MODULE_BY_NAME = {
     "Client": "client",
-    "Evaluation": "evaluation",
-    "FairAggregator": "aggregator",
+    "Evaluation": "protocol.evaluation",
+    "FairAggregator": "in_process",
     "InvalidUpdateError": "errors",
     "LayerfairError": "errors",
-    "MemberUpdate": "aggregator",
+    "MemberUpdate": "in_process",
     "Model": "client",
     "Receipt": "client",
 }

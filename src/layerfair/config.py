@@ -21,8 +21,8 @@ from pydantic import (
     model_validator,
 )
 
+from layerfair._support.paths import describe_missing_file
 from layerfair.errors import ConfigurationError
-from layerfair.paths import describe_missing_file
 
 CONFIG_FILE_NAME = "layerfair.toml"
 MAX_SERVER_COUNT = 15

@@ -17,7 +17,7 @@ from torch import nn
 from layerfair.client import Client, Model
 from layerfair.client.member import MemberOptions, iterate_versions
 from layerfair.errors import InvalidModelError, InvalidUpdateError
-from layerfair.evaluation import MAX_CLASS_COUNT, Evaluation
+from layerfair.protocol.evaluation import MAX_CLASS_COUNT, Evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.model_file import BUFFERS_METADATA_KEY, TIED_METADATA_KEY, write_model
 from layerfair.tensors.schema import DTYPE_BY_CODE

@@ -221,8 +221,8 @@ def test_arrival_order_does_not_change_the_result(strategy, seed, kind):
 
 @each_strategy
 def test_unconverged_solver_never_yields_a_conflict(strategy, monkeypatch):
-    monkeypatch.setattr("layerfair.aggregation.box_qp._MAX_PIVOT_ITERATIONS", 1)
-    monkeypatch.setattr("layerfair.aggregation.box_qp._MAX_WORKING_SETS", 1)
+    monkeypatch.setattr("layerfair.aggregation.solvers.box_qp._MAX_PIVOT_ITERATIONS", 1)
+    monkeypatch.setattr("layerfair.aggregation.solvers.box_qp._MAX_WORKING_SETS", 1)
     runner = RoundRunner([300], strategy=strategy)
     record = run_checked_rounds(runner, "clustered", 200, 200, 1, np.random.default_rng(10))
     assert record.outcome.layers[0].status != "solved"

@@ -5,7 +5,7 @@ import pytest
 from scipy.optimize import nnls
 from support.aggregation import RoundRunner, compute_cosines, generate_matrix
 
-from layerfair.aggregation.box_qp import (
+from layerfair.aggregation.solvers.box_qp import (
     BoxProblem,
     solve_box_qp,
     solve_by_pivoting,

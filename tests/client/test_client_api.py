@@ -19,7 +19,7 @@ from layerfair.client import (
     UpdateIdConflictError,
 )
 from layerfair.errors import ConfigurationError
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 
 
 @pytest.fixture(scope="module")

@@ -15,7 +15,7 @@ from layerfair import Client
 from layerfair.client import ModelVersionError
 from layerfair.client.state import StateFile
 from layerfair.errors import ConfigurationError
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 
 
 @pytest.fixture(scope="module")

@@ -18,10 +18,10 @@ from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import renew_identities, replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
-from layerfair.cluster.tls import create_peer_client_context
 from layerfair.config import CONFIG_FILE_NAME, load_server_config
 from layerfair.errors import ConfigurationError
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
+from layerfair.tls.contexts import create_peer_client_context
 
 
 @pytest.mark.parametrize("is_old_machine_running", [False, True])

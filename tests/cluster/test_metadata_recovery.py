@@ -19,9 +19,9 @@ from support.metadata_cluster import (
     write_value,
 )
 
-from layerfair.cluster.etcd_process import get_etcd_directory
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
+from layerfair.supervisor.etcd_process import get_etcd_directory
 
 OBSERVATION_SECONDS = 8  # Longer than every start-up timeout of the supervisor.
 

@@ -20,7 +20,7 @@ from layerfair.cluster.provisioning import (
 )
 from layerfair.config import load_server_config
 from layerfair.errors import ConfigurationError
-from layerfair.kit import hash_credential, load_kit
+from layerfair.protocol.kit import hash_credential, load_kit
 from layerfair.tensors.model_file import write_model
 
 MEMBER_IDS = ["007", "Crédit, Nord", "../x", "=SUM(A1)"]

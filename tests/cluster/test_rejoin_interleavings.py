@@ -6,7 +6,8 @@ from dataclasses import replace
 
 import pytest
 
-from layerfair.cluster.membership import (
+from layerfair.config import ServerAddress
+from layerfair.supervisor.membership import (
     AddLearner,
     AddPlaceholder,
     AnnounceRemoval,
@@ -16,7 +17,6 @@ from layerfair.cluster.membership import (
     RemoveMember,
     plan_rejoin_step,
 )
-from layerfair.config import ServerAddress
 
 
 class SimulatedCluster:

@@ -6,7 +6,7 @@ import pytest
 
 from layerfair.config import CONFIG_FILE_NAME, load_server_config
 from layerfair.errors import ConfigurationError
-from layerfair.kit import derive_directory_name, load_kit, validate_member_id, write_kit
+from layerfair.protocol.kit import derive_directory_name, load_kit, validate_member_id, write_kit
 
 MINIMAL_CONFIG = """\
 format_version = 1

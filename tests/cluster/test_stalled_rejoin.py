@@ -17,13 +17,13 @@ from support.metadata_cluster import (
     write_value,
 )
 
-from layerfair.cluster.peers import Peers
 from layerfair.cluster.ports import listen_on_port
-from layerfair.cluster.tls import create_peer_server_context
+from layerfair.supervisor.peers import Peers
+from layerfair.tls.contexts import create_peer_server_context
 
 RUN_WITH_SHORT_PROMOTION_TIMEOUT = """
 import runpy, sys
-from layerfair.cluster import supervisor
+from layerfair.supervisor import service as supervisor
 supervisor.FIRST_PROMOTION_TIMEOUT_SECONDS = 10.0
 sys.argv.pop(0)
 runpy.run_path(sys.argv[0], run_name="__main__")

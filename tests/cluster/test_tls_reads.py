@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from support.metadata_cluster import create_metadata_cluster, destroy_cluster
 
-from layerfair.cluster.tls import create_peer_client_context, create_peer_server_context
+from layerfair.tls.contexts import create_peer_client_context, create_peer_server_context
 
 UVLOOP_READ_BYTES = 256 * 1024
 

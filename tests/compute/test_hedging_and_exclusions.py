@@ -7,8 +7,8 @@ import pytest
 from layerfair.compute.driver import StageError
 from layerfair.compute.exclusions import Exclusions
 from layerfair.errors import UnavailableError
-from layerfair.peers import HedgeTimeoutError, PeerError, PeerTable, gather_with_hedge
-from layerfair.peers.hedging import call_with_duplicate
+from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, gather_with_hedge
+from layerfair.rpc.hedging import call_with_duplicate
 
 SERVERS = (0, 1, 2)
 

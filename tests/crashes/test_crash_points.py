@@ -40,7 +40,7 @@ POINTS_BY_OPERATION = {
 }
 REPAIR_POINTS = [*list_points("sync_repair", "delete_extra_shard"), "after_store_repair"]
 # The tests wait for the collection of a crashed writer's shards, which this timeout delays.
-CONSTANTS = {"rounds.retention._INTENT_TIMEOUT_SECONDS": 3}
+CONSTANTS = {"coordinator.retention._INTENT_TIMEOUT_SECONDS": 3}
 
 
 def has_exactly_home_shards(cluster):

@@ -14,7 +14,7 @@ from support.history_sources import SyntheticSource, get_restored_version
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 
 ROUND_COUNT = 80
 RESTORE_ROUND = next(

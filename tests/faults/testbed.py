@@ -21,15 +21,15 @@ from support.cluster import start_cluster, wait_until
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
 from layerfair.cluster.provisioning import DeploymentPlan, parse_addresses, provision_deployment
-from layerfair.cluster.tls import create_peer_client_context
 from layerfair.config import Limits, RoundSettings, format_url
 from layerfair.errors import UnavailableError
-from layerfair.kit import load_kit
 from layerfair.metadata import Range
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
+from layerfair.protocol.kit import load_kit
 from layerfair.storage.catalog import INTENT_PREFIX
 from layerfair.tensors.model_file import write_model
+from layerfair.tls.contexts import create_peer_client_context
 
 RECOVERY_TIMEOUT_SECONDS = 120
 RESERVED_DISK_BYTES = 128 * 2**20

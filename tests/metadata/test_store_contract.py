@@ -11,7 +11,6 @@ from support.metadata_cluster import (
     start_servers,
 )
 
-from layerfair.cluster.stores import open_metadata_store
 from layerfair.errors import UnavailableError
 from layerfair.metadata import (
     MAX_TRANSACTION_BYTES,
@@ -20,6 +19,7 @@ from layerfair.metadata import (
     Range,
     Transaction,
 )
+from layerfair.supervisor.stores import open_metadata_store
 
 PREFIX = Range("t/", is_prefix=True)
 

@@ -4,8 +4,8 @@ from support.injection import Injector, wait_until_healthy
 from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
+from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.rounds import keys
-from layerfair.rounds.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.rounds.records import get_archive
 
 FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}

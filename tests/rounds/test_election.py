@@ -1,7 +1,7 @@
 import asyncio
 
-from layerfair.peers import PeerTable, ServerHealth
-from layerfair.rounds.election import Election
+from layerfair.coordinator.election import Election
+from layerfair.rpc import PeerTable, ServerHealth
 
 
 def create_election(store, server_index, coordinate, up_indexes=(0, 1, 2)):

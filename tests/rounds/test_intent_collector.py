@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from layerfair.coordinator import retention
 from layerfair.metadata import Range, Transaction
-from layerfair.rounds import retention
 
 
 @pytest.fixture

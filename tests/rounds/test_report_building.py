@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from layerfair.evaluation import Evaluation
-from layerfair.rounds.archive_format import ArchivedRound, decode_frames, encode_frame
+from layerfair.archive.frames import ArchivedRound, decode_frames, encode_frame
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
 from layerfair.rounds.records import (
     Commitment,

@@ -6,14 +6,14 @@ from contextlib import suppress
 
 import pytest
 
+from layerfair._support.serialization import encode_json
+from layerfair.archive.lookup import Ledger
 from layerfair.config import RoundSettings
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.evaluation import Evaluation
 from layerfair.metadata import Range, Transaction
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds import keys, transitions
-from layerfair.rounds.admission import Submission, plan_admission
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
-from layerfair.rounds.ledger import Ledger
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import (
     Member,
@@ -28,7 +28,7 @@ from layerfair.rounds.records import (
 from layerfair.rounds.reports import build_report
 from layerfair.rounds.schedule import decide_action
 from layerfair.rounds.state import read_round_state
-from layerfair.serialization import encode_json
+from layerfair.server.admission import Submission, plan_admission
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 

@@ -12,10 +12,10 @@ import pytest
 from support.cluster import start_cluster, wait_until
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
+from layerfair._support.serialization import decode_json
 from layerfair.config import PORT_NAMES
-from layerfair.kit import hash_credential
-from layerfair.peers import PeerTable
-from layerfair.serialization import decode_json
+from layerfair.protocol.kit import hash_credential
+from layerfair.rpc import PeerTable
 from layerfair.server.http_worker import create_api_application
 from layerfair.server.node import open_node
 from layerfair.tensors import ModelSchema

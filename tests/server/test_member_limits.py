@@ -7,8 +7,8 @@ from support.cluster import start_cluster, wait_until
 from support.raw_api import connect_members, encode_delta
 
 from layerfair.config import Limits
-from layerfair.rounds.admission import MAX_UPDATES_PER_ROUND
-from layerfair.server.reports import ReportCache
+from layerfair.server.admission import MAX_UPDATES_PER_ROUND
+from layerfair.server.api.reports import ReportCache
 
 RATE_LIMITED = (429, "rate_limited")
 

@@ -1,6 +1,6 @@
 import pytest
 
-from layerfair.files import replace_file, stage_file
+from layerfair._support.files import replace_file, stage_file
 
 
 def test_failed_write_keeps_the_old_content_and_leaves_no_temporary_file(tmp_path):

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from playwright.sync_api import sync_playwright
 
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
 PAGE_NAMES = ("overview", "members", "layers", "rounds", "cluster")

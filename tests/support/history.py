@@ -17,23 +17,23 @@ from pathlib import Path
 from support.cluster import wait_until
 from support.history_sources import SyntheticSource, WabashSource
 
+from layerfair._support.serialization import encode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary
+from layerfair.archive.frames import ArchivedRound, encode_frame
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
-from layerfair.cluster.stores import open_metadata_store
+from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.metadata import Transaction
-from layerfair.peers import PeerTable, ServerHealth
 from layerfair.rounds import keys, records
-from layerfair.rounds.archive_format import ArchivedRound, encode_frame
-from layerfair.rounds.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.rounds.receipts import derive_fate
 from layerfair.rounds.transitions import list_version_records
-from layerfair.serialization import encode_json
+from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import create_reference
 from layerfair.storage.network import open_shard_network
 from layerfair.storage.writer import create_memory_source, write_object
+from layerfair.supervisor.stores import open_metadata_store
 from layerfair.tensors.model_file import write_model
 
 SEGMENT_ROUNDS = 256

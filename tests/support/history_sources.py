@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair.aggregation import LayerReport, UpdateSummary
-from layerfair.aggregator import FairAggregator
+from layerfair.in_process import FairAggregator
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.simulation.attendance import Attendance
 from layerfair.simulation.federation import build_federation

@@ -9,11 +9,11 @@ from pathlib import Path
 
 from support.cluster import start_cluster
 
-from layerfair.cluster import etcd_cluster
-from layerfair.cluster.disk import DiskRecord
-from layerfair.cluster.stores import open_metadata_store
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
+from layerfair.supervisor import etcd_cluster
+from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.stores import open_metadata_store
 
 TIMEOUT_SECONDS = 120
 

@@ -12,10 +12,10 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-from layerfair.cluster import etcd_cluster
-from layerfair.cluster.supervisor import supervise_metadata
-from layerfair.cluster.tls import reload_certificates
 from layerfair.config import load_server_config
+from layerfair.supervisor import etcd_cluster
+from layerfair.supervisor.service import supervise_metadata
+from layerfair.tls.contexts import reload_certificates
 
 
 def install_fault(fault_point):

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from urllib.parse import urlsplit
 
-from layerfair.kit import load_kit, write_kit
+from layerfair.protocol.kit import load_kit, write_kit
 
 
 class TcpProxy(socketserver.ThreadingTCPServer):

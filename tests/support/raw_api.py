@@ -12,7 +12,7 @@ import numpy as np
 import safetensors.numpy
 from support.cluster import wait_until
 
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 from layerfair.tensors.model_file import view_weights
 
 TIMEOUT_SECONDS = 60

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from layerfair.aggregation import history, step_size
 from layerfair.aggregation.geometry import clip_norms, compute_length, invert_norms
-from layerfair.aggregation.outliers import detect_outliers
-from layerfair.aggregation.priorities import compute_loss_ratios, compute_priorities
+from layerfair.aggregation.policies import history, step_size
+from layerfair.aggregation.policies.outliers import detect_outliers
+from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
 from layerfair.aggregation.rows import summarize_rows
 

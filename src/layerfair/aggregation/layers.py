@@ -14,9 +14,6 @@ from layerfair.aggregation.geometry import (
     compute_norms,
     invert_norms,
 )
-from layerfair.aggregation.min_norm import solve_min_norm
-from layerfair.aggregation.problem import LayerProblem
-from layerfair.aggregation.projected import solve_projected
 from layerfair.aggregation.records import (
     Assessment,
     BoolArray,
@@ -26,7 +23,10 @@ from layerfair.aggregation.records import (
     LayerSolution,
     RoundPlan,
 )
-from layerfair.aggregation.rounding import estimate_squared_length_error
+from layerfair.aggregation.solvers.min_norm import solve_min_norm
+from layerfair.aggregation.solvers.problem import LayerProblem
+from layerfair.aggregation.solvers.projected import solve_projected
+from layerfair.aggregation.solvers.rounding import estimate_squared_length_error
 
 _STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
 

@@ -3,11 +3,18 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from layerfair.aggregation.history import (
+from layerfair.aggregation.policies.history import (
     advance_history,
     select_stored_members,
 )
-from layerfair.aggregation.priorities import clamp_loss, record_losses
+from layerfair.aggregation.policies.priorities import clamp_loss, record_losses
+from layerfair.aggregation.policies.regression import (
+    detect_regression,
+    discard_versions,
+    is_discarded,
+)
+from layerfair.aggregation.policies.shifts import apply_shift, limit_share_during_recovery
+from layerfair.aggregation.policies.step_size import shrink_step_size, start_step_state
 from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
@@ -18,10 +25,7 @@ from layerfair.aggregation.records import (
     Row,
     UpdateSummary,
 )
-from layerfair.aggregation.regression import detect_regression, discard_versions, is_discarded
 from layerfair.aggregation.settings import AggregationSettings
-from layerfair.aggregation.shifts import apply_shift, limit_share_during_recovery
-from layerfair.aggregation.step_size import shrink_step_size, start_step_state
 
 
 def plan_round(

@@ -12,7 +12,7 @@ from layerfair.cli.output import format_size, format_time
 from layerfair.cli.session_options import KitDirectory, Timeout, connect
 
 if TYPE_CHECKING:
-    from layerfair.rounds.backup_format import Manifest
+    from layerfair.backup.manifest import Manifest
 
 app = typer.Typer(no_args_is_help=True, help="Create, verify and restore backups.")
 
@@ -44,7 +44,7 @@ def create_backup(
     directory: BackupDirectory, kit: KitDirectory = None, timeout: Timeout = _BACKUP_TIMEOUT_SECONDS
 ) -> None:
     """Back up a running deployment. If it is interrupted, the same command resumes."""
-    from layerfair.administration import backup
+    from layerfair.admin import backup
 
     with connect(kit, timeout) as session, _show_progress("Copying") as on_progress:
         manifest = backup.create_backup(session, directory, on_progress)
@@ -58,7 +58,7 @@ def create_backup(
 @app.command("verify")
 def verify_backup(directory: BackupDirectory) -> None:
     """Check every file of a backup against its checksum."""
-    from layerfair.administration import backup
+    from layerfair.admin import backup
 
     with _show_progress("Verifying") as on_progress:
         manifest = backup.verify_backup(directory, on_progress).manifest
@@ -86,7 +86,7 @@ def restore_backup(
 
     Without --server, it has the same servers as before.
     """
-    from layerfair.administration import backup, restore
+    from layerfair.admin import backup, restore
     from layerfair.cluster.provisioning import Deployment
 
     addresses = options.parse_servers(servers or [])

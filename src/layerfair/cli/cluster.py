@@ -77,7 +77,7 @@ def wait_for_health(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds until it fails.")] = 3600,
 ) -> None:
     """Wait until every server is healthy and repaired, so that the next one can be stopped."""
-    from layerfair.administration.health import wait_until_healthy
+    from layerfair.admin.health import wait_until_healthy
 
     with connect(kit, timeout) as session:
         server_count = wait_until_healthy(
@@ -94,7 +94,7 @@ def rotate_administrator(
     kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
     """Replace the administrator's credential in the kit. If it is interrupted, run it again."""
-    from layerfair.administration.kits import rotate_administrator_credential
+    from layerfair.admin.kits import rotate_administrator_credential
 
     with connect(kit, timeout) as session:
         rotate_administrator_credential(session)

@@ -26,7 +26,7 @@ def _exit_on_signal(*_: object) -> NoReturn:
 
 
 def _run_until_signal(cluster: "LocalCluster") -> NoReturn:
-    from layerfair.files import replace_file
+    from layerfair._support.files import replace_file
 
     for signal_number in _STOP_SIGNALS:
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:

@@ -46,9 +46,9 @@ def renew_certificates(
     directory: DeploymentDirectory = Path("deployment"),
 ) -> None:
     """Issue new server certificates. No restart is needed, and kits stay valid."""
-    from layerfair.cluster.certificates import read_expiry_time
     from layerfair.cluster.maintenance import renew_identities
     from layerfair.cluster.provisioning import Deployment
+    from layerfair.tls.certificates import read_expiry_time
 
     configs = renew_identities(Deployment(directory), names or ())
     typer.echo("Copy each file into the server directory on its host. It is used within seconds.")

@@ -16,11 +16,11 @@ from layerfair.cli.session_options import (
     connect,
 )
 from layerfair.errors import ConfigurationError
-from layerfair.kit import validate_member_id
+from layerfair.protocol.kit import validate_member_id
 
 if TYPE_CHECKING:
-    from layerfair.administration.kits import KitIssuer
-    from layerfair.administration.session import Session
+    from layerfair.admin.kits import KitIssuer
+    from layerfair.admin.session import Session
 
 app = typer.Typer(no_args_is_help=True, help="Add, list, rotate and revoke members.")
 
@@ -37,7 +37,7 @@ OutputDirectory = Annotated[
 
 
 def _create_issuer(session: "Session", output_directory: Path | None) -> "KitIssuer":
-    from layerfair.administration.kits import KitIssuer
+    from layerfair.admin.kits import KitIssuer
 
     return KitIssuer(
         session, output_directory or session.transport.kit.directory.parent / "members"
@@ -57,7 +57,7 @@ def add_members(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Enroll members and write their kits. If it is interrupted, run it again."""
-    from layerfair.administration.kits import fetch_roster
+    from layerfair.admin.kits import fetch_roster
     from layerfair.cluster.member_list import read_member_list
 
     named_ids = [validate_member_id(member_id) for member_id in member_ids or ()]
@@ -140,7 +140,7 @@ def revoke_member(
     member_id: MemberId, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
     """End a member's access at once, and drop its pending update and history at the next close."""
-    from layerfair.administration.kits import check_member_exists, fetch_roster, save_roster
+    from layerfair.admin.kits import check_member_exists, fetch_roster, save_roster
 
     member_id = validate_member_id(member_id)
     with connect(kit, timeout) as session:

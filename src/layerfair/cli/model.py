@@ -59,7 +59,7 @@ def export_model(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Save a version as a safetensors file, verified against its digest."""
-    from layerfair.administration.downloads import download_file
+    from layerfair.admin.downloads import download_file
 
     if output_path and output_path.suffix in _OTHER_FORMAT_SUFFIXES:
         raise ConfigurationError(

@@ -20,7 +20,7 @@ def start_server(
     if not check:
         start_fork_server()
 
-    from layerfair.cluster.preflight import check_server_directory
+    from layerfair.supervisor.preflight import check_server_directory
 
     check_server_directory(config)
     if check:

@@ -10,7 +10,7 @@ import typer
 from layerfair.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from layerfair.administration.session import Session
+    from layerfair.admin.session import Session
 
 _DEFAULT_KIT_DIRECTORIES = (Path("deployment/admin"), Path("admin"))
 READ_TIMEOUT_SECONDS = 10.0
@@ -36,7 +36,7 @@ def connect(
 ) -> AbstractContextManager["Session"]:
     # These commands do no arithmetic, and OpenBLAS would start a spinning thread for each core.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    from layerfair.administration.session import open_session
+    from layerfair.admin.session import open_session
 
     defaults = (path for path in _DEFAULT_KIT_DIRECTORIES if (path / "kit.json").is_file())
     if (kit_directory := kit_directory or next(defaults, None)) is None:

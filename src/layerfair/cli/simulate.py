@@ -56,7 +56,7 @@ def simulate(
     from rich.console import Console
     from rich.progress import Progress
 
-    from layerfair.cpus import count_usable_cpus
+    from layerfair._support.cpus import count_usable_cpus
     from layerfair.simulation.comparison import compare_strategies
     from layerfair.simulation.scenarios import SCENARIOS, get_scenario
 

@@ -28,8 +28,8 @@ from layerfair.client.transport import (
 )
 from layerfair.client.upload import DeltaFile, Upload
 from layerfair.errors import InvalidUpdateError, LayerfairError
-from layerfair.evaluation import Evaluation, validate_evaluation
-from layerfair.update_ids import UPDATE_ID_RULE, is_valid_update_id
+from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
 
 UploadDtype = Literal["float32", "bfloat16"]
 

@@ -17,9 +17,9 @@ from contextlib import contextmanager, suppress
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
+from layerfair._support.sockets import limit_retransmission_timeout, limit_unsent_bytes
 from layerfair.client.errors import PersistentFailureError, RetryableError
 from layerfair.errors import ConfigurationError
-from layerfair.sockets import limit_retransmission_timeout, limit_unsent_bytes
 
 Buffer = bytes | memoryview
 # Called before each wait with the monotonic time of the last transferred byte. Raises to abort.

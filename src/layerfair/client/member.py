@@ -21,7 +21,7 @@ from layerfair.client.progress import ConsoleReporter
 from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
 from layerfair.errors import ConfigurationError
-from layerfair.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 
 logger = logging.getLogger("layerfair.client")
 

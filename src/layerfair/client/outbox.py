@@ -8,11 +8,11 @@ from typing import Any
 
 import numpy as np
 
+from layerfair._support.files import stage_file
 from layerfair.client.download import Model
 from layerfair.client.upload import DeltaFile
 from layerfair.errors import ConfigurationError
-from layerfair.evaluation import Evaluation, validate_evaluation
-from layerfair.files import stage_file
+from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import map_weights
 

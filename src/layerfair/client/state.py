@@ -9,9 +9,9 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from layerfair._support.files import stage_file
 from layerfair.errors import ConfigurationError
-from layerfair.files import stage_file
-from layerfair.kit import Kit
+from layerfair.protocol.kit import Kit
 
 FORMAT_VERSION = 1
 

@@ -23,7 +23,7 @@ from layerfair.client.failover import select_ready_server
 from layerfair.client.pool import ServerPool
 from layerfair.client.state import StateFile, get_state_directory
 from layerfair.errors import ConfigurationError
-from layerfair.kit import load_kit
+from layerfair.protocol.kit import load_kit
 
 Result = TypeVar("Result")
 

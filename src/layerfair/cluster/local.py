@@ -15,7 +15,7 @@ from typing import Any, Self
 import psutil
 import urllib3
 
-from layerfair.cluster.etcd_process import find_etcd
+from layerfair._support.cpus import count_usable_cpus
 from layerfair.cluster.ports import LOOPBACK_HOST, reserve_block, reserve_free_blocks
 from layerfair.cluster.provisioning import (
     Deployment,
@@ -24,8 +24,8 @@ from layerfair.cluster.provisioning import (
     provision_deployment,
 )
 from layerfair.config import MAX_SERVER_COUNT, Limits, RoundSettings, ServerConfig
-from layerfair.cpus import count_usable_cpus
 from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.supervisor.etcd_process import find_etcd
 
 READY_TIMEOUT_SECONDS = 180.0
 STOP_TIMEOUT_SECONDS = 8.0

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import tomlkit
 
-from layerfair.cluster.certificates import Authority, load_authority
+from layerfair._support.files import delete_file, replace_file
 from layerfair.cluster.provisioning import Deployment, parse_address, write_identity
 from layerfair.config import (
     CONFIG_FILE_NAME,
@@ -15,8 +15,8 @@ from layerfair.config import (
     parse_settings,
 )
 from layerfair.errors import ConfigurationError
-from layerfair.files import delete_file, replace_file
-from layerfair.kit import is_same_certificate, load_kit, write_kit
+from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit
+from layerfair.tls.certificates import Authority, load_authority
 
 
 def _find_server(configs: Sequence[ServerConfig], server_name: str) -> ServerConfig:

@@ -7,10 +7,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from layerfair.errors import ConfigurationError
-from layerfair.kit import validate_member_id
+from layerfair.protocol.kit import MAX_MEMBER_COUNT, validate_member_id
 
 MAX_FILE_BYTES = 16 * 2**20
-MAX_MEMBER_COUNT = 5_000  # The first start enrolls all members in one metadata transaction.
 
 # In order of preference, compared without case, spaces or punctuation.
 _ID_HEADERS = ("memberid", "memberids", "id", "member", "members", "membername", "name")

@@ -3,6 +3,7 @@
 import random
 import socket
 
+from layerfair._support.sockets import listen_on_port
 from layerfair.config import PORT_NAMES
 from layerfair.errors import ConfigurationError
 
@@ -11,12 +12,6 @@ BLOCK_SIZE = 8
 # Below every common ephemeral range, so that an outgoing connection cannot take the port of a
 # server that is restarting.
 BASE_PORTS = range(8_200, 16_384, BLOCK_SIZE)
-
-
-def listen_on_port(host: str, port: int, is_shared: bool = False) -> socket.socket:
-    """Raise OSError if the port is in use. Connections in TIME_WAIT do not count."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    return socket.create_server((host, port), family=family, reuse_port=is_shared)
 
 
 def reserve_block(base_port: int) -> socket.socket:

@@ -14,7 +14,7 @@ from typing import Any
 
 from pydantic import TypeAdapter
 
-from layerfair.cluster.certificates import Authority, create_authority, issue_identity
+from layerfair._support.files import create_directory, replace_file, sync_path
 from layerfair.cluster.config_template import render_config
 from layerfair.config import (
     CONFIG_FILE_NAME,
@@ -26,8 +26,7 @@ from layerfair.config import (
     parse_settings,
 )
 from layerfair.errors import ConfigurationError, InvalidModelError
-from layerfair.files import create_directory, replace_file, sync_path
-from layerfair.kit import (
+from layerfair.protocol.kit import (
     Kit,
     derive_directory_name,
     generate_credential,
@@ -38,6 +37,7 @@ from layerfair.kit import (
 )
 from layerfair.tensors.model_file import import_model
 from layerfair.tensors.schema import ModelSchema
+from layerfair.tls.certificates import Authority, create_authority, issue_identity
 
 _SYNC_THREAD_COUNT = 16  # Concurrent syncs share commits of the file system's journal.
 _MARKER_TEXT = (

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 import numpy as np
 import safetensors.numpy
 
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import (
     Assessment,
     LayerSolution,
@@ -21,8 +22,7 @@ from layerfair.aggregation import (
 from layerfair.compute import messages
 from layerfair.compute.triangles import get_triangle_size, unpack_triangle
 from layerfair.errors import UnavailableError
-from layerfair.peers import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
-from layerfair.serialization import decode_json, encode_json
+from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement

@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 import numpy as np
 import safetensors.numpy
 
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.serialization import encode_json
 from layerfair.aggregation import LayerShape, LayerSolution, partition_layers, summarize_layers
 from layerfair.compute import tasks
 from layerfair.compute.assignment import get_vector_layout, split_share
@@ -31,10 +33,8 @@ from layerfair.compute.triangles import (
     unpack_triangle,
 )
 from layerfair.compute.worker import WorkerPool
-from layerfair.concurrency import gather_or_cancel
 from layerfair.errors import UnavailableError
-from layerfair.peers import PeerClient
-from layerfair.serialization import encode_json
+from layerfair.rpc import PeerClient
 from layerfair.tensors import ModelSchema
 
 

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import numpy as np
 
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute import tasks
 from layerfair.compute.assignment import assign_chunks, get_vector_layout, split_chunks, split_share
 from layerfair.compute.messages import AssembleRequest, CombineRequest, JobRequest
 from layerfair.compute.worker import WorkerPool
-from layerfair.concurrency import gather_or_cancel
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.scratch import Scratch

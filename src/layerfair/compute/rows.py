@@ -9,9 +9,9 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.assignment import COORDINATE_BYTES
 from layerfair.compute.worker import Worker
-from layerfair.concurrency import gather_or_cancel
 from layerfair.storage.codec import Buffer, compute_checksum, compute_fragment_checksum
 from layerfair.storage.layout import (
     CHECKSUM_BYTES,

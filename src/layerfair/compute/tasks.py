@@ -8,6 +8,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.serialization import encode_json
 from layerfair.aggregation import (
     Assessment,
     LayerShape,
@@ -22,8 +24,6 @@ from layerfair.compute.messages import DIRECTION_PATH, AssembleRequest, Directio
 from layerfair.compute.rows import RowLoader
 from layerfair.compute.triangles import Triangle, pack_rows, unpack_triangle
 from layerfair.compute.worker import Worker
-from layerfair.concurrency import gather_or_cancel
-from layerfair.serialization import encode_json
 from layerfair.storage.codec import encode_stripes
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.scratch import Scratch

@@ -10,17 +10,17 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import uvloop
 
-from layerfair.cluster.tls import reload_certificates
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
-from layerfair.peers import PeerTable
 from layerfair.processes import get_process_context, initialize_child_process
+from layerfair.rpc import PeerTable
 from layerfair.storage.layout import Layout
 from layerfair.storage.network import ShardNetwork, open_shard_network
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
+from layerfair.tls.contexts import reload_certificates
 
 P = ParamSpec("P")
 T = TypeVar("T")

@@ -10,7 +10,7 @@ import numpy as np
 
 from layerfair.client import Client, Model
 from layerfair.errors import UnavailableError
-from layerfair.evaluation import Evaluation
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.simulation import ScenarioFederation
 from layerfair.simulation.interfaces import FloatArray, Split
 

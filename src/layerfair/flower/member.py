@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from layerfair.client import Model
 from layerfair.client.member import MemberOptions, iterate_versions
 from layerfair.errors import InvalidModelError, InvalidUpdateError
-from layerfair.evaluation import Evaluation
 from layerfair.flower.conversion import (
     ACCURACY_KEYS,
     find_metric,
@@ -20,6 +19,7 @@ from layerfair.flower.conversion import (
     name_arrays,
     sort_positional_names,
 )
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import write_model
 

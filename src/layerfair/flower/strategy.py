@@ -37,9 +37,7 @@ from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg as MessageFedAvg
 from flwr.serverapp.strategy import Result
 
-from layerfair.aggregator import FairAggregator, MemberUpdate
 from layerfair.errors import InvalidUpdateError
-from layerfair.evaluation import Evaluation
 from layerfair.flower.conversion import (
     ACCURACY_KEYS,
     LOSS_KEYS,
@@ -47,6 +45,8 @@ from layerfair.flower.conversion import (
     generate_tensor_names,
     name_arrays,
 )
+from layerfair.in_process import FairAggregator, MemberUpdate
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights, check_delta_layout, compute_delta
 
 logger = logging.getLogger("layerfair.flower")

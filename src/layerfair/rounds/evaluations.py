@@ -4,9 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from layerfair._support.serialization import encode_json
 from layerfair.errors import InvalidUpdateError, RequestError
-from layerfair.evaluation import Evaluation
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds import keys
 from layerfair.rounds.members import create_authentication_error
 from layerfair.rounds.records import (
@@ -16,7 +17,6 @@ from layerfair.rounds.records import (
     get_record,
     get_revisions,
 )
-from layerfair.serialization import encode_json
 
 
 @dataclass(frozen=True)

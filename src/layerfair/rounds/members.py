@@ -2,11 +2,11 @@
 
 from dataclasses import dataclass
 
+from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
 from layerfair.rounds.records import Identity, Member, Published, find_record, get_record
-from layerfair.serialization import encode_json
 
 
 @dataclass(frozen=True)

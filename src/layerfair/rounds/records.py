@@ -3,12 +3,12 @@
 from dataclasses import dataclass, field
 from typing import Literal, TypeVar
 
+from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
 from layerfair.config import RoundSettings
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
-from layerfair.serialization import decode_json
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 

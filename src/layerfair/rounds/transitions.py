@@ -6,6 +6,7 @@ therefore fails its comparison and changes nothing.
 
 from dataclasses import replace
 
+from layerfair._support.serialization import encode_json
 from layerfair.aggregation import EvaluationSummary
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
@@ -25,7 +26,6 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.schedule import RoundState
-from layerfair.serialization import encode_json
 
 STATE_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.SETTINGS, keys.ROLLBACK)
 

@@ -5,19 +5,19 @@ import time
 from collections.abc import Awaitable
 from contextlib import suppress
 
-from layerfair.cluster.tls import create_peer_server_context
+from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair.backup.restoration import load_backup
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.worker import WorkerPool
-from layerfair.concurrency import gather_or_cancel, repeat_forever
+from layerfair.coordinator.election import ELECTION_INTERVAL_SECONDS, Election
+from layerfair.coordinator.round_loop import Coordinator
+from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
-from layerfair.peers import PeerClient, ServerHealth
 from layerfair.rounds import keys
-from layerfair.rounds.context import Term
-from layerfair.rounds.coordinator import Coordinator
-from layerfair.rounds.election import ELECTION_INTERVAL_SECONDS, Election
 from layerfair.rounds.records import Published, find_record
-from layerfair.rounds.restoration import load_backup
+from layerfair.rpc import PeerClient, ServerHealth
+from layerfair.server.api.peer_routes import create_control_application
 from layerfair.server.heartbeats import (
     HEARTBEAT_INTERVAL_SECONDS,
     PeerMonitor,
@@ -25,9 +25,9 @@ from layerfair.server.heartbeats import (
 )
 from layerfair.server.listener import start_listener
 from layerfair.server.node import Node
-from layerfair.server.peer_routes import create_control_application
 from layerfair.server.spool import delete_expired_uploads
 from layerfair.storage.maintenance import ShardMaintainer
+from layerfair.tls.contexts import create_peer_server_context
 
 _READY_SECONDS = 3.0
 _HEALTH_SECONDS = 0.1

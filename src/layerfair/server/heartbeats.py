@@ -7,9 +7,9 @@ from functools import partial
 
 from aiohttp import web
 
-from layerfair.peers import PeerClient, PeerError, PeerTable, ServerHealth
-from layerfair.peers.hedging import call_with_duplicate
-from layerfair.serialization import decode_json, encode_json
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
+from layerfair.rpc.hedging import call_with_duplicate
 
 logger = logging.getLogger(__name__)
 

@@ -7,21 +7,16 @@ from multiprocessing.connection import Connection
 import uvloop
 from aiohttp import web
 
-from layerfair.cluster.tls import (
-    create_api_context,
-    create_peer_server_context,
-    reload_certificates,
-)
+from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.compute.assignment import COORDINATE_BYTES
-from layerfair.concurrency import PrioritySemaphore
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
-from layerfair.peers import PeerTable
 from layerfair.processes import initialize_child_process
-from layerfair.server import (
+from layerfair.rpc import PeerTable
+from layerfair.server import dashboard
+from layerfair.server.api import (
     admin,
     admin_backups,
-    dashboard,
     downloads,
     metrics,
     openapi,
@@ -29,14 +24,19 @@ from layerfair.server import (
     status,
     updates,
 )
-from layerfair.server.access import LIMITER, RateLimiter, control_access
+from layerfair.server.api.access import LIMITER, RateLimiter, control_access
+from layerfair.server.api.parsing import MAX_JSON_BYTES
+from layerfair.server.api.peer_routes import create_peer_application
+from layerfair.server.api.problems import report_problems
+from layerfair.server.api.request_counters import COUNTERS, RequestCounters, count_requests
 from layerfair.server.listener import start_listener
 from layerfair.server.node import NODE, Node, open_node
-from layerfair.server.parsing import MAX_JSON_BYTES
-from layerfair.server.peer_routes import create_peer_application
-from layerfair.server.problems import report_problems
-from layerfair.server.request_counters import COUNTERS, RequestCounters, count_requests
 from layerfair.tensors import ModelSchema
+from layerfair.tls.contexts import (
+    create_api_context,
+    create_peer_server_context,
+    reload_certificates,
+)
 
 API_MODULES = (downloads, updates, reports, status, admin, admin_backups, metrics, openapi)
 _INGEST_SLOT_COUNT = 2

@@ -8,13 +8,13 @@ from contextlib import asynccontextmanager
 from blake3 import blake3
 from xxhash import xxh3_64_intdigest
 
+from layerfair._support.concurrency import PrioritySemaphore
+from layerfair._support.serialization import encode_json
 from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
-from layerfair.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
-from layerfair.rounds.admission import Submission, admit_update
 from layerfair.rounds.records import Receipt
-from layerfair.serialization import encode_json
+from layerfair.server.admission import Submission, admit_update
 from layerfair.server.node import Node
 from layerfair.server.spool import Spool
 from layerfair.storage.catalog import declare_intent

@@ -5,9 +5,12 @@ from typing import Any
 
 from aiohttp import web
 
-from layerfair.cluster.ports import listen_on_port
+from layerfair._support.sockets import (
+    limit_receive_buffer,
+    limit_retransmission_timeout,
+    listen_on_port,
+)
 from layerfair.errors import ConfigurationError
-from layerfair.sockets import limit_receive_buffer, limit_retransmission_timeout
 
 _BACKLOG = 4096
 # Longer than the clients' own limit, so that they never reuse a connection as it is closed.

@@ -10,23 +10,23 @@ from contextlib import suppress
 
 import uvloop
 
-from layerfair.cluster.supervisor import supervise_metadata
-from layerfair.cluster.tls import reload_certificates
+from layerfair._support.cpus import count_usable_cpus
+from layerfair._support.serialization import decode_json
+from layerfair.archive.index import prepare_index
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.worker import WorkerPool
 from layerfair.config import ServerConfig
-from layerfair.cpus import count_usable_cpus
 from layerfair.errors import ConfigurationError
-from layerfair.peers import PeerTable
 from layerfair.processes import get_process_context, initialize_process
-from layerfair.rounds.archive_index import prepare_index
-from layerfair.serialization import decode_json
+from layerfair.rpc import PeerTable
 from layerfair.server.control import ControlPlane
 from layerfair.server.http_worker import run_http_worker
 from layerfair.server.node import Node, open_node
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
+from layerfair.supervisor.service import supervise_metadata
 from layerfair.tensors import ModelSchema
+from layerfair.tls.contexts import reload_certificates
 
 logger = logging.getLogger(__name__)
 

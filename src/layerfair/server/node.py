@@ -4,15 +4,15 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from layerfair.cluster.stores import open_metadata_store
+from layerfair.archive.index import ArchiveIndex
+from layerfair.archive.lookup import Ledger
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.metadata import MetadataStore
-from layerfair.peers import PeerTable
-from layerfair.rounds.archive_index import ArchiveIndex
-from layerfair.rounds.ledger import Ledger
+from layerfair.rpc import PeerTable
 from layerfair.storage.network import ShardNetwork, open_shard_network
 from layerfair.storage.scratch import Scratch
+from layerfair.supervisor.stores import open_metadata_store
 from layerfair.tensors import ModelSchema
 
 

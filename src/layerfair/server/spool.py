@@ -20,7 +20,7 @@ from typing import BinaryIO
 from aiohttp import StreamReader
 
 from layerfair.errors import InvalidUpdateError, RequestError
-from layerfair.server.parsing import BODY_TIMEOUT_SECONDS
+from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
 
 _WRITE_BYTES = 2 << 20

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError
-from layerfair.evaluation import Evaluation
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray
 from layerfair.simulation.weights import Weights, flatten_weights

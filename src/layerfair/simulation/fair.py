@@ -3,7 +3,7 @@
 import numpy as np
 
 from layerfair.aggregation import AggregationSettings, EvaluationSummary, UpdateSummary
-from layerfair.aggregator import FairAggregator
+from layerfair.in_process import FairAggregator
 from layerfair.simulation.interfaces import Federation, RoundUpdates
 from layerfair.simulation.weights import Weights, get_tensor_slices
 

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.config import ServerConfig
-from layerfair.peers import PeerClient, PeerTable
-from layerfair.peers.hedging import call_with_duplicate
-from layerfair.serialization import decode_json, encode_json
+from layerfair.rpc import PeerClient, PeerTable
+from layerfair.rpc.hedging import call_with_duplicate
 from layerfair.storage.codec import Buffer
 from layerfair.storage.layout import Layout, ObjectReference, get_layout
 from layerfair.storage.shards import RecordAddress, ShardStore, ShardWrite

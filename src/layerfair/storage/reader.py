@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Iterable, Sequence
 from dataclasses import dataclass
 
 from layerfair.errors import UnavailableError
-from layerfair.peers import gather_with_hedge
+from layerfair.rpc import gather_with_hedge
 from layerfair.storage.codec import Buffer, recover_fragments, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery

@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
-from layerfair.concurrency import gather_or_cancel
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair.errors import UnavailableError
-from layerfair.peers import gather_with_hedge
+from layerfair.rpc import gather_with_hedge
 from layerfair.storage.codec import Buffer, encode_stripes
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork

@@ -67,7 +67,9 @@ def write_model(
 
 
 def _parse_metadata(header: Header, key: str, value_type: type[T]) -> T | None:
-    from layerfair.serialization import decode_json  # Keeps pydantic out of the client's imports.
+    from layerfair._support.serialization import (
+        decode_json,  # Keeps pydantic out of the client's imports.
+    )
 
     if key not in header.metadata:
         return None

@@ -6,8 +6,8 @@ from dataclasses import asdict
 from layerfair.client import Client, Model
 from layerfair.client.errors import ApiError
 from layerfair.errors import InvalidUpdateError, LayerfairError
-from layerfair.evaluation import Evaluation
-from layerfair.kit import Kit, derive_directory_name
+from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.kit import Kit, derive_directory_name
 from layerfair.verification.content import ReceivedModel, Update
 from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter
 

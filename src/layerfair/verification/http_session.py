@@ -13,7 +13,7 @@ from urllib.parse import quote, urlsplit
 import numpy as np
 import safetensors.numpy
 
-from layerfair.kit import Kit
+from layerfair.protocol.kit import Kit
 from layerfair.tensors.model_file import view_weights
 from layerfair.verification.content import ReceivedModel, Update, subtract_weights
 from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter

@@ -12,8 +12,8 @@ from functools import lru_cache
 import ml_dtypes
 import numpy as np
 
-from layerfair.aggregator import FairAggregator, MemberUpdate
-from layerfair.evaluation import Evaluation
+from layerfair.in_process import FairAggregator, MemberUpdate
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
 from layerfair.verification.content import subtract_weights, train_weights
 from layerfair.verification.history import Document, History, Violation

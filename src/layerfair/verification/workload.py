@@ -10,7 +10,7 @@ from typing import Self
 
 from layerfair.client import Client
 from layerfair.errors import ConfigurationError
-from layerfair.kit import Kit, load_kit
+from layerfair.protocol.kit import Kit, load_kit
 from layerfair.verification.audit import audit_deployment
 from layerfair.verification.client_session import ClientSession
 from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter

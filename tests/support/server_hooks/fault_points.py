@@ -16,11 +16,11 @@ from contextvars import ContextVar
 from functools import wraps
 from pathlib import Path
 
+from layerfair.archive.index import ArchiveIndex
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.sqlite import SqliteStore
-from layerfair.rounds.archive_index import ArchiveIndex
-from layerfair.server import peer_routes
+from layerfair.server.api import peer_routes
 from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.storage.shards import ShardStore
 

@@ -5,13 +5,13 @@ from dataclasses import replace
 
 from fault_points import name_transaction, wrap_attribute
 
+from layerfair.archive.lookup import Ledger
 from layerfair.compute.driver import RoundJob
+from layerfair.coordinator import publication
+from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
-from layerfair.rounds import publication
-from layerfair.rounds.context import Term
-from layerfair.rounds.ledger import Ledger
-from layerfair.server import access, downloads
+from layerfair.server.api import access, downloads
 from layerfair.storage import writer
 
 

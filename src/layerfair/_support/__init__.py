@@ -1,0 +1,1 @@
+"""Helpers that depend on no other part of layerfair than its exceptions."""

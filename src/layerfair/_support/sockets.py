@@ -1,0 +1,37 @@
+"""TCP options that shorten the slowest transfers of a burst. See journal/upload-scheduling.md."""
+
+import socket
+import sys
+from contextlib import suppress
+
+_MAX_UNSENT_BYTES = 512 * 1024
+_TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
+_MAX_RETRANSMISSION_MILLISECONDS = 3000
+
+
+def limit_retransmission_timeout(connection: socket.socket) -> None:
+    """Otherwise a connection that lost packets in a burst can stay idle long after it has ended."""
+    if sys.platform == "linux":
+        with suppress(OSError):
+            connection.setsockopt(
+                socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, _MAX_RETRANSMISSION_MILLISECONDS
+            )
+
+
+def limit_unsent_bytes(connection: socket.socket) -> None:
+    """Otherwise megabytes wait in the send buffer, and upload progress runs ahead of the link."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+
+
+def limit_receive_buffer(connection: socket.socket, size: int) -> None:
+    """Do nothing where net.core.rmem_max is lower: any setting would end the kernel's tuning."""
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+        if probe.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= size:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+
+
+def listen_on_port(host: str, port: int, is_shared: bool = False) -> socket.socket:
+    """Raise OSError if the port is in use. Connections in TIME_WAIT do not count."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, reuse_port=is_shared)

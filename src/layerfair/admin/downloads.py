@@ -1,0 +1,35 @@
+"""Stream a response into a file, resuming on any server after a failure."""
+
+import hashlib
+import os
+from pathlib import Path
+
+from layerfair.admin.session import Session
+from layerfair.client.call import Call
+
+_BLOCK_BYTES = 1 << 20
+# A server rebuilds an old model from its shards before it sends the first byte.
+_STALL_TIMEOUT_SECONDS = 60.0
+
+
+def download_file(session: Session, target: str, size: int, path: Path) -> str:
+    """Write the `size` bytes at `target` to `path` durably, and return their SHA-256 digest."""
+    digest, buffer = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES))
+    with path.open("wb") as file:
+
+        def attempt(call: Call) -> None:
+            if file.tell() == size:
+                return
+            with call.open_response(
+                "GET", f"{target}?offset={file.tell()}", stall_timeout=_STALL_TIMEOUT_SECONDS
+            ) as connection:
+                while file.tell() < size:
+                    block = buffer[: connection.read_into(buffer[: size - file.tell()])]
+                    file.write(block)
+                    digest.update(block)
+                    call.record_position(file.tell())
+
+        session.transport.execute(f"GET {target}", attempt, timeout=None)
+        file.flush()
+        os.fsync(file.fileno())
+    return digest.hexdigest()

@@ -1,0 +1,165 @@
+"""Issue members' kits. Credentials are generated here, and servers see only their hashes.
+
+A new credential is saved in a pending file before any server learns of it, and moves into the kit
+once the change is confirmed. An interrupted command therefore loses nothing, and the same command
+completes it.
+"""
+
+import difflib
+import json
+import os
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from layerfair._support.files import replace_file, sync_path
+from layerfair.admin.session import Session
+from layerfair.client.call import Call
+from layerfair.client.errors import AuthenticationError
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.kit import (
+    derive_directory_name,
+    generate_credential,
+    hash_credential,
+    is_same_certificate,
+    load_kit,
+    write_kit,
+)
+
+ROSTER_FILE_NAME = "roster.json"
+# The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
+_BATCH_SIZE = 250
+
+
+def fetch_roster(session: Session) -> dict[str, dict[str, Any]]:
+    return {member["member_id"]: member for member in session.get("/v1/admin/members")["members"]}
+
+
+def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
+    """The error suggests a similar ID, or the one whose kit directory is named `member_id`."""
+    if member_id in known_ids:
+        return
+    ids_by_alias = {
+        alias: one for one in known_ids for alias in (derive_directory_name(one), one.casefold())
+    }
+    aliases = difflib.get_close_matches(member_id.casefold(), ids_by_alias, n=1)
+    suggestion = f"did you mean {ids_by_alias[aliases[0]]!r}? " if aliases else ""
+    raise ConfigurationError(
+        f"there is no member {member_id!r}; {suggestion}`layerfair member list` shows the IDs"
+    )
+
+
+def save_roster(session: Session) -> None:
+    """Keep the members beside the kit, so that restoring an older backup undoes no revocation."""
+    directory = session.transport.kit.directory
+    if os.access(directory, os.W_OK):
+        roster = {"format_version": 1} | session.get("/v1/admin/members")
+        replace_file(directory / ROSTER_FILE_NAME, json.dumps(roster).encode())
+
+
+def rotate_administrator_credential(session: Session) -> None:
+    directory = session.transport.kit.directory
+    if not (pending_path := directory / ".credential.pending").exists():
+        replace_file(pending_path, f"{generate_credential()}\n".encode())
+    credential = pending_path.read_text().strip()
+    # The old credential fails if an earlier attempt was applied, so the new one decides.
+    with suppress(AuthenticationError):
+        body = {"credential_hash": hash_credential(credential)}
+        session.apply("PUT", "/v1/admin/credential", body)
+
+    def is_accepted(call: Call) -> bool:
+        call.credential = credential
+        with suppress(AuthenticationError), call.open_response("GET", "/v1/status") as connection:
+            return bool(connection.read_body())
+        return False
+
+    if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
+        raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
+    pending_path.replace(directory / "credential")
+    sync_path(directory)
+
+
+@dataclass(frozen=True)
+class KitIssuer:
+    session: Session
+    output_directory: Path
+
+    def get_kit_directory(self, member_id: str) -> Path:
+        return self.output_directory / derive_directory_name(member_id)
+
+    def add_members(self, member_ids: Sequence[str]) -> list[str]:
+        """Return the members whose kits were written. The others were already enrolled."""
+        roster = fetch_roster(self.session)
+
+        def choose_credential(member_id: str) -> str | None:
+            if (known := roster.get(member_id)) is None:
+                return self._prepare_credential(member_id)
+            if known["revoked_at"] is not None:
+                return self._prepare_credential(member_id, known["credential_hash"])
+            pending = self._read_pending(member_id)
+            is_applied = pending and hash_credential(pending) == known["credential_hash"]
+            return pending if is_applied else None
+
+        credentials = {
+            member_id: credential
+            for member_id in member_ids
+            if (credential := choose_credential(member_id))
+        }
+        members = [
+            {"member_id": member_id, "credential_hash": hash_credential(credential)}
+            for member_id, credential in credentials.items()
+        ]
+        for start in range(0, len(members), _BATCH_SIZE):
+            body = {"members": members[start : start + _BATCH_SIZE]}
+            self.session.apply("POST", "/v1/admin/members", body)
+        self._write_kits(credentials, first_index=len(roster))
+        return list(credentials)
+
+    def rotate_credential(self, member_id: str) -> None:
+        roster = fetch_roster(self.session)
+        check_member_exists(member_id, roster)
+        credential = self._prepare_credential(member_id)
+        body = {"member_id": member_id, "credential_hash": hash_credential(credential)}
+        self.session.apply("POST", "/v1/admin/members/rotate", body)
+        self._write_kits({member_id: credential}, first_index=list(roster).index(member_id))
+
+    def _get_pending_path(self, member_id: str) -> Path:
+        return self.output_directory / f".{derive_directory_name(member_id)}.pending"
+
+    def _read_pending(self, member_id: str) -> str | None:
+        path = self._get_pending_path(member_id)
+        return path.read_text().strip() if path.exists() else None
+
+    def _prepare_credential(self, member_id: str, revoked_hash: str | None = None) -> str:
+        directory, authority = self.get_kit_directory(member_id), self.session.transport.kit.ca_path
+        spent_hashes = {revoked_hash}
+        if (directory / "kit.json").exists():
+            kit = load_kit(directory)
+            spent_hashes.add(hash_credential(kit.credential))
+            is_same_deployment = is_same_certificate(
+                kit.ca_path.read_bytes(), authority.read_bytes()
+            )
+            if kit.member_id != member_id or not is_same_deployment:
+                raise ConfigurationError(
+                    f"{directory} holds the kit of another member or deployment; "
+                    "choose another --output directory"
+                )
+        credential = self._read_pending(member_id)
+        if credential is None or hash_credential(credential) in spent_hashes:
+            credential = generate_credential()
+            replace_file(self._get_pending_path(member_id), f"{credential}\n".encode())
+        return credential
+
+    def _write_kits(self, credentials: dict[str, str], first_index: int) -> None:
+        transport = self.session.transport
+        save_roster(self.session)
+        transport.get_status()  # Learns the addresses of replaced machines.
+        urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
+        for index, (member_id, credential) in enumerate(credentials.items(), first_index):
+            directory = self.get_kit_directory(member_id)
+            write_kit(directory, member_id, urls, authority, credential, index)
+            # The pending file is already durable, unlike the one that write_kit has written.
+            self._get_pending_path(member_id).replace(directory / "credential")
+            sync_path(directory)

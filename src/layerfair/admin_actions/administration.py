@@ -1,0 +1,96 @@
+"""The administrator's actions on the settings and on model versions."""
+
+from dataclasses import replace
+from typing import Any
+
+from layerfair._support.serialization import encode_json
+from layerfair.admin_actions.audit import Action, Change
+from layerfair.config import RoundSettings, parse_settings
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    LiveSettings,
+    OpenRound,
+    Published,
+    RetainedVersion,
+    find_record,
+    get_overrides,
+    get_record,
+    get_revisions,
+    get_settings,
+)
+
+
+def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
+    """A value of None in `patch` drops that override, so the configured value applies again."""
+    if unknown := patch.keys() - LiveSettings.model_fields.keys():
+        raise RequestError(
+            "invalid_request",
+            f"unknown setting {min(unknown)!r:.80}; "
+            f"expected one of {', '.join(LiveSettings.model_fields)}",
+        )
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        previous = get_overrides(snapshot)
+        values = {name: value for name, value in (previous | patch).items() if value is not None}
+        settings = parse_settings(LiveSettings, configured.model_dump() | values, "invalid setting")
+        overrides = settings.model_dump(include=set(values))
+        if overrides == previous:
+            return None
+        details = {
+            "before": get_settings(snapshot, configured).model_dump(include=set(patch)),
+            "after": settings.model_dump(include=set(patch)),
+        }
+        puts = {keys.SETTINGS: encode_json(overrides)}
+        return Change(Transaction(get_revisions(snapshot, keys.SETTINGS), puts), details)
+
+    return Action("settings.change", patch, [keys.SETTINGS], plan_change)
+
+
+def list_version_keys(version: int) -> list[str]:
+    return [keys.build_key(keys.VERSIONS, version), keys.PUBLISHED]
+
+
+def get_retained_version(snapshot: Snapshot, version: int) -> RetainedVersion:
+    """`snapshot` has `list_version_keys`."""
+    if retained := find_record(snapshot, keys.build_key(keys.VERSIONS, version), RetainedVersion):
+        return retained
+    latest = get_record(snapshot, keys.PUBLISHED, Published).version
+    cause = "has not been published" if version > latest else "is no longer retained"
+    raise RequestError("not_found", f"version {version} {cause}; the latest is {latest}")
+
+
+def set_pinned(version: int, is_pinned: bool) -> Action:
+    """Retention compares the same key, so a version is either pinned or reported as expired."""
+    version_key = keys.build_key(keys.VERSIONS, version)
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        retained = get_retained_version(snapshot, version)
+        if retained.is_pinned == is_pinned:
+            return None
+        puts = {version_key: encode_json(replace(retained, is_pinned=is_pinned))}
+        return Change(Transaction(get_revisions(snapshot, version_key), puts), {"version": version})
+
+    name = "model.pin" if is_pinned else "model.unpin"
+    return Action(name, version, list_version_keys(version), plan_change)
+
+
+def request_rollback(version: int) -> Action:
+    """Make the open round close at once and republish the weights of `version`.
+
+    This compares the version's key, and retention compares the rollback key, so whichever of the
+    two comes second is planned again.
+    """
+    guards = (keys.build_key(keys.VERSIONS, version), keys.ROLLBACK, keys.OPEN_ROUND)
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        get_retained_version(snapshot, version)
+        details = {
+            "version": version,
+            "new_version": get_record(snapshot, keys.OPEN_ROUND, OpenRound).number,
+        }
+        puts = {keys.ROLLBACK: encode_json(version)}
+        return Change(Transaction(get_revisions(snapshot, *guards), puts), details)
+
+    return Action("model.rollback", version, [*guards, keys.PUBLISHED], plan_change)

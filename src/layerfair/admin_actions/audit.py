@@ -1,0 +1,118 @@
+"""Apply an administrative action at most once, in one transaction with its audit entry."""
+
+import hashlib
+import json
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from layerfair._support.serialization import encode_json
+from layerfair.errors import RequestError
+from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import find_record, get_record, get_revisions
+
+_PAGE_DIGITS = 2
+
+
+@dataclass(frozen=True)
+class Origin:
+    """A retry has the same `request_id`. `address` is the client's, or its proxy's."""
+
+    request_id: str
+    address: str | None
+
+
+@dataclass(frozen=True)
+class AuditEntry:
+    number: int
+    time: float
+    action: str
+    details: dict[str, Any]
+    request_id: str
+    address: str | None
+
+
+@dataclass(frozen=True)
+class _AppliedRequest:
+    entry_number: int
+    request_digest: str
+
+
+@dataclass(frozen=True)
+class Change:
+    """`transaction` must compare every key on which the decision depends."""
+
+    transaction: Transaction
+    details: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Action:
+    """`plan` takes a snapshot of `ranges`, and returns None if there is nothing to change."""
+
+    name: str
+    arguments: Any
+    ranges: Sequence[Range | str]
+    plan: Callable[[Snapshot], Change | None]
+
+
+def get_entry_count(snapshot: Snapshot) -> int:
+    return find_record(snapshot, keys.AUDIT_COUNT, int) or 0
+
+
+def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origin) -> Transaction:
+    """Comparing the entry count also serializes all administrative actions."""
+    number, transaction = get_entry_count(snapshot) + 1, change.transaction
+    entry = AuditEntry(number, time.time(), name, change.details, origin.request_id, origin.address)
+    guards = get_revisions(snapshot, keys.AUDIT_COUNT)
+    puts = {
+        keys.AUDIT_COUNT: encode_json(number),
+        keys.build_key(keys.AUDIT_ENTRIES, number): encode_json(entry),
+    }
+    return replace(
+        transaction,
+        expected_revisions={**transaction.expected_revisions, **guards},
+        puts={**transaction.puts, **puts},
+    )
+
+
+async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) -> None:
+    """A retry changes nothing, even if later actions have reversed the first attempt."""
+    request_key = keys.build_key(keys.AUDIT_REQUESTS, origin.request_id)
+    request_text = json.dumps([action.name, action.arguments], sort_keys=True)
+    digest = hashlib.sha256(request_text.encode()).hexdigest()
+    while True:
+        snapshot = await metadata.read(keys.AUDIT_COUNT, request_key, *action.ranges)
+        if applied := find_record(snapshot, request_key, _AppliedRequest):
+            if applied.request_digest != digest:
+                raise RequestError(
+                    "conflict",
+                    f"request_id {origin.request_id!r} was used for another request, "
+                    f"audit entry {applied.entry_number}",
+                )
+            return
+        if (change := action.plan(snapshot)) is None:
+            return
+        transaction = add_audit_entry(snapshot, action.name, change, origin)
+        record = encode_json(_AppliedRequest(get_entry_count(snapshot) + 1, digest))
+        transaction = replace(transaction, puts={**transaction.puts, request_key: record})
+        if await metadata.commit(transaction):
+            return
+
+
+async def list_audit_entries(
+    metadata: MetadataStore, first_number: int | None, limit: int
+) -> list[AuditEntry]:
+    """Return up to `limit` consecutive entries, by default the latest ones."""
+    stop = get_entry_count(await metadata.read(keys.AUDIT_COUNT)) + 1
+    start = max(1, stop - limit if first_number is None else first_number)
+    entry_keys = [
+        keys.build_key(keys.AUDIT_ENTRIES, n) for n in range(start, min(stop, start + limit))
+    ]
+    if not entry_keys:
+        return []
+    pages = {Range(key[:-_PAGE_DIGITS], is_prefix=True) for key in entry_keys}
+    snapshot = await metadata.read(*pages)
+    return [get_record(snapshot, key, AuditEntry) for key in entry_keys]

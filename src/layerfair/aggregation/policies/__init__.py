@@ -1,0 +1,1 @@
+"""Policies that set each round's priorities, history weights, outliers and step size."""

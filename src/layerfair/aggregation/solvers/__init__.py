@@ -1,0 +1,1 @@
+"""Solvers that find one layer's non-conflicting direction from its Gram matrix."""

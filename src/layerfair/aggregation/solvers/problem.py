@@ -1,0 +1,57 @@
+"""One layer's problem, as both strategies see it. Coefficients here multiply unit rows."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from layerfair.aggregation.records import BoolArray, FloatArray
+from layerfair.aggregation.settings import AggregationSettings
+from layerfair.aggregation.solvers.rounding import verify_direction
+
+
+@dataclass(frozen=True)
+class LayerProblem:
+    """Each vector has one entry per row. See `Assessment` for the weights."""
+
+    settings: AggregationSettings
+    size: int
+    cosines: FloatArray
+    clipped_norms: FloatArray
+    loss_ratios: FloatArray
+    priorities: FloatArray
+    fades: FloatArray
+    # Live rows that are not outliers, and the subset that is nonzero in this layer.
+    is_live: BoolArray
+    is_constraint: BoolArray
+    is_direction: BoolArray
+
+    def verify_direction(
+        self, coefficients: FloatArray, is_orthogonal: BoolArray | None = None
+    ) -> bool:
+        return verify_direction(
+            self.cosines, self.size, self.is_constraint, coefficients, is_orthogonal
+        )
+
+    def compute_fair_mean(self, use_history: bool) -> FloatArray:
+        """Return the coefficients of the priority-weighted mean of the clipped updates."""
+        weights = self.priorities * self.is_live
+        if use_history:
+            history_weights = self.priorities * (self.fades > 0)
+            share = self.settings.max_history_share
+            limit = weights.sum() * share / (1 - share)
+            weights = weights + history_weights * (limit / max(limit, history_weights.sum()))
+        return np.asarray(weights / weights.sum() * self.clipped_norms)
+
+    def compute_multiplier_bounds(self, history_budget: float) -> FloatArray:
+        """Return upper bounds: none for live rows, `history_budget` in total for absent members."""
+        history_bounds = history_budget * self.fades / max(1.0, self.fades.sum())
+        return np.where(self.is_constraint, np.inf, history_bounds * (self.clipped_norms > 0))
+
+
+@dataclass(frozen=True)
+class Direction:
+    """A verified direction. `multipliers` warm-start the solve with history."""
+
+    coefficients: FloatArray
+    multipliers: FloatArray
+    is_fallback: bool

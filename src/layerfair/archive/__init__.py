@@ -1,0 +1,1 @@
+"""Finished rounds outside the metadata store: their format, index and lookup."""

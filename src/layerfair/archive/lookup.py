@@ -1,0 +1,97 @@
+"""Answer for any round or update, whether it is still in metadata or already archived."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from layerfair.archive.index import ArchiveIndex
+from layerfair.errors import RequestError, UnavailableError
+from layerfair.metadata import MetadataStore, Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.receipts import UpdateFate, derive_fate
+from layerfair.rounds.records import (
+    CommittedRound,
+    RoundRecord,
+    Update,
+    find_record,
+    get_archive,
+    get_record,
+    list_evaluations,
+)
+from layerfair.rounds.reports import RoundSummary, summarize_round
+
+_INDEX_WAIT_SECONDS = 2.0
+
+
+def list_fate_keys(member_id: str, update_id: str) -> list[str]:
+    return [keys.build_key(keys.UPDATES, member_id, update_id), keys.ARCHIVE]
+
+
+@dataclass
+class Ledger:
+    metadata: MetadataStore
+    index: ArchiveIndex
+    _summaries: dict[int, RoundSummary] = field(default_factory=dict)
+
+    async def find_fate(
+        self, member_id: str, update_id: str, snapshot: Snapshot | None = None
+    ) -> UpdateFate | None:
+        """Return None if the update had not been admitted at `snapshot`, of `list_fate_keys`."""
+        update_key, _ = fate_keys = list_fate_keys(member_id, update_id)
+        snapshot = snapshot or await self.metadata.read(*fate_keys)
+        if update := find_record(snapshot, update_key, Update):
+            # The update is read again, since it can be superseded until its round closes.
+            rejection_key = keys.build_key(keys.REJECTIONS, update.round_number)
+            snapshot = await self.metadata.read(*fate_keys, keys.COMMITTED, rejection_key)
+            update = find_record(snapshot, update_key, Update)
+            if update and update.round_number > get_archive(snapshot).watermark:
+                rejections = find_record(snapshot, rejection_key, dict[str, str]) or {}
+                return derive_fate(update, get_record(snapshot, keys.COMMITTED, int), rejections)
+        await self._wait_for_index(get_archive(snapshot).watermark)
+        return self.index.find_fate(member_id, update_id)
+
+    async def get_committed_version(self) -> int:
+        return get_record(await self.metadata.read(keys.COMMITTED), keys.COMMITTED, int)
+
+    async def count_evaluations(self, number: int) -> int | None:
+        """Return a value that changes with the round's report, or None once that is final."""
+        evaluations = keys.build_range(keys.EVALUATIONS, number, count_only=True)
+        snapshot = await self.metadata.read(keys.ARCHIVE, keys.COMMITTED, evaluations)
+        if not 1 <= number <= get_record(snapshot, keys.COMMITTED, int):
+            raise RequestError("report_not_found", f"round {number} is not committed")
+        return (
+            None if number <= get_archive(snapshot).watermark else snapshot.count(evaluations.key)
+        )
+
+    async def get_round(self, number: int) -> CommittedRound:
+        """`number` must be a committed round."""
+        round_key = keys.build_key(keys.ROUNDS, number)
+        snapshot = await self.metadata.read(round_key, keys.build_range(keys.EVALUATIONS, number))
+        if record := find_record(snapshot, round_key, RoundRecord):
+            return CommittedRound(record, list_evaluations(snapshot, number))
+        await self._wait_for_index(number)
+        return self.index.get_round(number)
+
+    async def list_summaries(self, numbers: range, member_id: str | None) -> list[RoundSummary]:
+        """`numbers` must be committed rounds. The accuracies include at least `member_id`'s."""
+        watermark = get_archive(await self.metadata.read(keys.ARCHIVE)).watermark
+        archived = range(numbers.start, min(numbers.stop, watermark + 1))
+        recent = range(max(numbers.start, watermark + 1), numbers.stop)
+        await self._wait_for_index(watermark)
+        self._summaries = {n: summary for n, summary in self._summaries.items() if n > watermark}
+        summaries = await asyncio.to_thread(self.index.list_summaries, archived, member_id)
+        return summaries + await asyncio.gather(*map(self._get_recent_summary, recent))
+
+    async def _get_recent_summary(self, number: int) -> RoundSummary:
+        evaluation_count = await self.count_evaluations(number)
+        summary = self._summaries.get(number)
+        if summary is None or len(summary.accuracies) != evaluation_count:
+            summary = self._summaries[number] = summarize_round(await self.get_round(number))
+        return summary
+
+    async def _wait_for_index(self, watermark: int) -> None:
+        deadline = time.monotonic() + _INDEX_WAIT_SECONDS
+        while watermark and self.index.get_watermark() < watermark:
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"this server is still indexing rounds up to {watermark}")
+            await asyncio.sleep(0.02)

@@ -1,0 +1,1 @@
+"""The backup format, the snapshot that a backup copies, and loading a backup."""

@@ -1,0 +1,97 @@
+"""A backup directory: `backup.json`, `objects/`, and `SHA256SUMS`, which is written last."""
+
+import hashlib
+import json
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+from layerfair._support.files import replace_file
+from layerfair._support.serialization import decode_json
+from layerfair.errors import ConfigurationError
+from layerfair.metadata import Entry, Range, Snapshot
+from layerfair.storage.layout import ObjectReference
+
+MANIFEST_NAME = "backup.json"
+CHECKSUMS_NAME = "SHA256SUMS"
+OBJECTS_NAME = "objects"
+FORMAT_VERSION: Literal[1] = 1
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """One snapshot of the metadata, and the objects that it references."""
+
+    format_version: Literal[1]
+    created_at: float
+    published_version: int
+    ca_certificate: str
+    model_schema: str
+    configured_settings: dict[str, Any]
+    objects: tuple[ObjectReference, ...]
+    entries: tuple[tuple[str, str, int], ...]
+    """(key, value, revision). Revisions give the order in which evaluations arrived."""
+
+    def build_snapshot(self) -> Snapshot:
+        entries = [Entry(key, value.encode(), revision) for key, value, revision in self.entries]
+        return Snapshot(0, {Range("", is_prefix=True): entries})
+
+
+def get_object_name(reference: ObjectReference) -> str:
+    if not re.fullmatch(r"[\w-]+", reference.object_id, re.ASCII):
+        raise ConfigurationError(f"{reference.object_id!r} is not a valid object ID")
+    return f"{OBJECTS_NAME}/{reference.object_id}"
+
+
+def compute_file_digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def complete_backup(directory: Path, manifest_content: bytes, digests: Mapping[str, str]) -> None:
+    """`digests` has the name of every object, and those files must be durable."""
+    replace_file(directory / MANIFEST_NAME, manifest_content)
+    digests = {MANIFEST_NAME: hashlib.sha256(manifest_content).hexdigest(), **digests}
+    lines = (f"{digest}  {name}\n" for name, digest in digests.items())
+    replace_file(directory / CHECKSUMS_NAME, "".join(lines).encode())
+
+
+@dataclass(frozen=True)
+class Backup:
+    directory: Path
+    manifest: Manifest
+    digests: dict[str, str]
+
+    def get_verified_path(self, reference: ObjectReference) -> Path:
+        return _verify_file(self.directory, get_object_name(reference), self.digests)
+
+
+def _verify_file(directory: Path, name: str, digests: Mapping[str, str]) -> Path:
+    path = directory / name
+    if not path.is_file():
+        raise ConfigurationError(f"the backup is damaged: {path} is missing")
+    if (digest := compute_file_digest(path)) != digests.get(name):
+        raise ConfigurationError(
+            f"the backup is damaged: {path} has SHA-256 {digest}, "
+            f"and {CHECKSUMS_NAME} lists {digests.get(name)}"
+        )
+    return path
+
+
+def open_backup(directory: Path) -> Backup:
+    """Verify and read the manifest. Objects are verified when their path is requested."""
+    if not (directory / CHECKSUMS_NAME).is_file():
+        raise ConfigurationError(
+            f"{directory} is not a complete backup: {CHECKSUMS_NAME} is missing"
+        )
+    lines = (directory / CHECKSUMS_NAME).read_text(errors="replace").splitlines()
+    digests = {name: digest for digest, _, name in (line.partition("  ") for line in lines)}
+    content = _verify_file(directory, MANIFEST_NAME, digests).read_bytes()
+    if (format_version := json.loads(content).get("format_version")) != FORMAT_VERSION:
+        raise ConfigurationError(
+            f"the backup in {directory} has format_version {format_version!r}; "
+            f"expected {FORMAT_VERSION}"
+        )
+    return Backup(directory, decode_json(Manifest, content), digests)

@@ -1,0 +1,153 @@
+"""Renumber a backup's rounds past every version that members may have received since, with no I/O.
+
+Without this, a restored deployment would serve older versions than members hold, and then reuse
+version numbers for other weights. Committed rounds keep their numbers and move to the archive,
+whose watermark then covers the skipped numbers. The published version and all later rounds are
+shifted together with the aggregator's state, so that every age and staleness stays the same.
+"""
+
+import json
+from dataclasses import dataclass, replace
+
+from layerfair._support.serialization import encode_json
+from layerfair.aggregation import AggregatorState
+from layerfair.config import RoundSettings
+from layerfair.coordinator.archiving import encode_rounds
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Archive,
+    ArchiveSegment,
+    Checkpoint,
+    OpenRound,
+    Publication,
+    Published,
+    RoundRecord,
+    get_archive,
+    get_record,
+    get_settings,
+)
+from layerfair.rounds.transitions import list_version_records
+from layerfair.storage.layout import ObjectReference, create_reference
+
+_NUMBERED_PREFIXES = (keys.ROUNDS, keys.REJECTIONS, keys.EVALUATIONS, keys.ADMISSIONS)
+
+
+@dataclass(frozen=True)
+class Renumbering:
+    values: dict[str, bytes]
+    """All metadata of the restored deployment."""
+    new_objects: dict[ObjectReference, bytes]
+
+
+def renumber_rounds(
+    snapshot: Snapshot,
+    checkpoint: Checkpoint,
+    configured: RoundSettings,
+    first_version: int,
+    now: float,
+) -> Renumbering:
+    """Make the published weights `first_version`, whose round is published but not committed."""
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    committed_version = get_record(snapshot, keys.COMMITTED, int)
+    offset, archive = first_version - published.version, get_archive(snapshot)
+    frames, archived_keys = encode_rounds(
+        snapshot, range(archive.watermark + 1, committed_version + 1)
+    )
+    segment = ArchiveSegment(first_version - 1, create_reference("archive", len(frames)))
+    encoded = encode_json(replace(checkpoint, state=_shift_state(checkpoint.state, offset)))
+    checkpoint_reference = create_reference("checkpoint", len(encoded))
+    restored = replace(
+        published, version=first_version, published_at=now, checkpoint=checkpoint_reference
+    )
+    values = _shift_records(snapshot, set(archived_keys), published.version, offset)
+    if committed_version == published.version:
+        # That round keeps its number and its updates. Its evaluations are of the same digest.
+        restored = replace(restored, participant_count=0)
+        values.pop(keys.build_key(keys.REJECTIONS, first_version), None)
+        values[keys.build_key(keys.ROUNDS, first_version)] = encode_json(
+            _create_restore_round(snapshot, configured, checkpoint.state, restored)
+        )
+    open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+    values |= {
+        keys.PUBLISHED: encode_json(restored),
+        keys.OPEN_ROUND: encode_json(
+            replace(open_round, number=open_round.number + offset, opened_at=now)
+        ),
+        keys.ARCHIVE: encode_json(Archive((*archive.segments, segment))),
+        **list_version_records(restored),
+    }
+    return Renumbering(values, {segment.reference: frames, checkpoint_reference: encoded})
+
+
+def _shift_records(
+    snapshot: Snapshot, archived_keys: set[str], version: int, offset: int
+) -> dict[str, bytes]:
+    """Drop the records of rounds before `version`, and shift the others."""
+    values = {}
+    for entry in snapshot.list(""):
+        key, prefix = entry.key, "".join(entry.key.partition("/")[:2])
+        if key in archived_keys or prefix == keys.DIGESTS:
+            continue
+        if prefix in _NUMBERED_PREFIXES:
+            number, separator, rest = key.removeprefix(prefix).partition("/")
+            if int(number) < version:
+                continue
+            key = keys.build_key(prefix, int(number) + offset) + separator + rest
+        values[key] = _shift_fields(prefix, entry.value, version, offset)
+    return values
+
+
+def _shift_fields(prefix: str, value: bytes, version: int, offset: int) -> bytes:
+    if prefix not in (keys.ROUNDS, keys.EVALUATIONS, keys.UPDATES, keys.ADMISSIONS):
+        return value
+    record = json.loads(value)
+    if prefix == keys.ROUNDS:
+        record["number"] += offset
+    elif prefix == keys.EVALUATIONS:
+        record["version"] += offset
+    else:
+        if record["round_number"] > version:  # It has not been aggregated yet.
+            record["base_version"] += offset
+        record["round_number"] += offset
+    return json.dumps(record).encode()
+
+
+def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
+    """As after a rollback, the restored version is its own last good version."""
+    return replace(
+        state,
+        version=state.version + offset,
+        last_good_version=state.version + offset,
+        losses={
+            member_id: replace(loss, version=loss.version + offset)
+            for member_id, loss in state.losses.items()
+        },
+        history={
+            member_id: replace(stored, base_version=stored.base_version + offset)
+            for member_id, stored in state.history.items()
+        },
+        discarded_versions=tuple(
+            (first + offset, last + offset) for first, last in state.discarded_versions
+        ),
+    )
+
+
+def _create_restore_round(
+    snapshot: Snapshot, configured: RoundSettings, state: AggregatorState, restored: Published
+) -> RoundRecord:
+    now = restored.published_at
+    publication = Publication(
+        digest=restored.model.digest,
+        published_at=now,
+        updates=(),
+        rejections={},
+        layers=(),
+        step_size=state.step.applied_size if state.step else 0.0,
+        outlier_member_ids=(),
+        restored_version=state.version,
+        restore_reason=f"an administrator restored a backup of version {state.version}",
+        timings={},
+    )
+    strategy = get_settings(snapshot, configured).strategy
+    return RoundRecord(restored.version, now, now, strategy, {}, None, (), publication)

@@ -1,0 +1,97 @@
+"""Move finished rounds from metadata to durable objects, so that metadata stays bounded."""
+
+import asyncio
+from collections import defaultdict
+
+from layerfair._support.serialization import encode_json
+from layerfair.archive.frames import ArchivedRound, encode_frame
+from layerfair.coordinator.term import Term
+from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.receipts import derive_fate
+from layerfair.rounds.records import (
+    Archive,
+    ArchiveSegment,
+    CommittedRound,
+    RoundRecord,
+    Update,
+    find_record,
+    get_archive,
+    get_record,
+    get_revisions,
+    get_settings,
+    list_evaluations,
+    list_records,
+)
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import create_reference
+from layerfair.storage.reader import read_object
+from layerfair.storage.writer import create_memory_source, write_object
+
+EVALUATION_WINDOW_ROUNDS = 32
+_MAX_SEGMENT_BYTES = 32 << 20
+# One transaction deletes a key per archived update, so a batch is limited by both of these.
+_BATCH_ROUNDS = 8
+_MAX_DELETES = MAX_TRANSACTION_OPERATIONS - 8 * _BATCH_ROUNDS
+
+
+async def archive_rounds(term: Term) -> None:
+    """Archive the oldest batch of rounds that has left the evaluation and staleness windows."""
+    basis = await term.metadata.read(keys.ARCHIVE, keys.COMMITTED, keys.SETTINGS)
+    archive, settings = get_archive(basis), get_settings(basis, term.config.rounds)
+    numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
+    window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
+    if numbers[-1] + window > (find_record(basis, keys.COMMITTED, int) or 0):
+        return
+    # Closing the evaluation window first makes the reports final. Version 0 has no round.
+    versions = range(archive.watermark, numbers.stop)
+    if not await term.commit(
+        Transaction(deletes=[keys.build_key(keys.DIGESTS, v) for v in versions])
+    ):
+        return
+    round_keys = [keys.build_key(p, n) for p in (keys.ROUNDS, keys.REJECTIONS) for n in numbers]
+    evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions]
+    snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
+    content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)
+
+    # Merging like a binary counter keeps the number of segments small.
+    segments = list(archive.segments)
+    while segments and segments[-1].reference.size <= min(
+        2 * len(content), _MAX_SEGMENT_BYTES // 2
+    ):
+        content = await read_object(term.network, segments.pop().reference) + content
+    reference = create_reference("archive", len(content))
+    async with declare_intent(term.metadata, reference) as intent:
+        await write_object(term.network, reference, create_memory_source(content))
+        transaction = Transaction(
+            get_revisions(basis, keys.ARCHIVE),
+            {
+                keys.ARCHIVE: encode_json(
+                    Archive((*segments, ArchiveSegment(numbers[-1], reference)))
+                )
+            },
+            deletes=round_keys + update_keys[:_MAX_DELETES],
+            delete_prefixes=[key_range.key for key_range in evaluations],
+        )
+        if await intent.commit(term.metadata, term.fence(transaction)):
+            # Readers ignore update keys below the watermark, and the next batch retries these.
+            for start in range(_MAX_DELETES, len(update_keys), _MAX_DELETES):
+                await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))
+
+
+def encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]:
+    """Return the rounds' frames, and the keys of all updates up to the last of these rounds."""
+    updates_by_round = defaultdict(list)
+    update_keys = []
+    for update in list_records(snapshot, keys.UPDATES, Update):
+        if update.round_number < numbers.stop:
+            updates_by_round[update.round_number].append(update)
+            update_keys.append(keys.build_key(keys.UPDATES, update.member_id, update.update_id))
+    frames = []
+    for number in numbers:
+        record = get_record(snapshot, keys.build_key(keys.ROUNDS, number), RoundRecord)
+        rejections = record.publication.rejections if record.publication else {}
+        fates = tuple(derive_fate(u, number, rejections) for u in updates_by_round[number])
+        committed = CommittedRound(record, list_evaluations(snapshot, number))
+        frames.append(encode_frame(ArchivedRound(committed, fates)))
+    return b"".join(frames), update_keys

@@ -1,0 +1,69 @@
+"""Load the provisioned members and the initial model into an empty deployment."""
+
+import asyncio
+import hashlib
+import mmap
+import time
+from dataclasses import dataclass
+from typing import Literal
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.coordinator.term import Term
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.members import list_member_records
+from layerfair.rounds.records import Identity, Member, OpenRound, Published
+from layerfair.rounds.transitions import list_version_records
+from layerfair.rpc import PeerTable
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import create_reference
+from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.writer import create_memory_source, write_object
+
+# Servers start a moment apart, and a write without one of them costs extra shards and a repair.
+_PEER_WAIT_SECONDS = 3.0
+
+
+@dataclass(frozen=True)
+class BootstrapFile:
+    format_version: Literal[1]
+    admin_credential_hash: str
+    members: dict[str, str]
+    restoring_server: str | None = None
+    """The server that loads a backup instead."""
+
+
+async def wait_for_peers(table: PeerTable) -> None:
+    deadline = time.monotonic() + _PEER_WAIT_SECONDS
+    while len(table.list_up()) < table.server_count and time.monotonic() < deadline:
+        await asyncio.sleep(0.05)
+
+
+async def bootstrap_deployment(term: Term) -> None:
+    """One transaction creates version 0, the members and round 1. Does nothing if they exist."""
+    if (await term.metadata.read(keys.PUBLISHED)).get(keys.PUBLISHED):
+        return
+    bootstrap = decode_json(BootstrapFile, term.config.bootstrap_path.read_bytes())
+    if bootstrap.restoring_server:
+        raise UnavailableError(f"{bootstrap.restoring_server} has not loaded the backup yet")
+    await wait_for_peers(term.network.table)
+    with term.config.initial_model_path.open("rb") as file:
+        content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+    digest = (await asyncio.to_thread(hashlib.sha256, content)).hexdigest()
+    reference = create_reference("model", len(content))
+    async with declare_intent(term.metadata, reference) as intent:
+        await write_object(term.network, reference, create_memory_source(content))
+        now = time.time()
+        published = Published(0, StoredModel(reference, digest), now)
+        admin_key = keys.build_key(keys.CREDENTIALS, bootstrap.admin_credential_hash)
+        puts = {
+            keys.PUBLISHED: encode_json(published),
+            keys.COMMITTED: encode_json(0),
+            keys.OPEN_ROUND: encode_json(OpenRound(1, now)),
+            admin_key: encode_json(Identity(None)),
+            **list_version_records(published),
+        }
+        for member_id, credential_hash in bootstrap.members.items():
+            puts |= list_member_records(Member(member_id, credential_hash, now))
+        await intent.commit(term.metadata, term.fence(Transaction({keys.PUBLISHED: 0}, puts)))

@@ -1,0 +1,190 @@
+"""Compute a closed round, make its results durable and publish them."""
+
+import logging
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.serialization import encode_json
+from layerfair.aggregation import (
+    AggregationSettings,
+    RoundInputs,
+    RoundOutcome,
+    RoundPlan,
+    UpdateSummary,
+    plan_round,
+)
+from layerfair.compute.assignment import COORDINATE_BYTES
+from layerfair.compute.driver import RoundJob
+from layerfair.coordinator.term import Term
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Checkpoint,
+    Publication,
+    Published,
+    RetainedVersion,
+    RoundRecord,
+    Update,
+    UpdateInput,
+    get_record,
+    list_records,
+)
+from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.transitions import publish_round
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import ObjectReference, create_reference
+from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.writer import create_memory_source, write_object
+
+logger = logging.getLogger(__name__)
+
+# One report of a loss may come from a read that raced a repair.
+_LOSS_CONFIRMATION_COUNT = 3
+_LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
+
+
+def _is_lost(term: Term, reference: ObjectReference) -> bool:
+    return term.loss_counts[reference.object_id] >= _LOSS_CONFIRMATION_COUNT
+
+
+def _summarize_updates(updates: Sequence[Update]) -> tuple[UpdateSummary, ...]:
+    return tuple(
+        UpdateSummary(u.member_id, u.loss, u.sample_count, u.base_version) for u in updates
+    )
+
+
+def _list_row_ids(
+    plan: RoundPlan, updates: Sequence[Update], checkpoint: Checkpoint, published: Published
+) -> list[str]:
+    references: dict[tuple[str, str | None], ObjectReference] = {}
+    references.update((("live", update.member_id), update.reference) for update in updates)
+    references.update((("stored", key), stored) for key, stored in checkpoint.history.items())
+    if published.direction:
+        references["direction", None] = published.direction
+    return [references[row.kind, row.member_id].object_id for row in plan.rows]
+
+
+def _list_members_with_lost_rows(
+    term: Term, updates: Sequence[Update], checkpoint: Checkpoint
+) -> set[str]:
+    rows = [*((u.member_id, u.reference) for u in updates), *checkpoint.history.items()]
+    return {member_id for member_id, reference in rows if _is_lost(term, reference)}
+
+
+async def _read_base_model(term: Term, published: Published, base_version: int) -> StoredModel:
+    if base_version == published.version:
+        return published.model
+    version_key = keys.build_key(keys.VERSIONS, base_version)
+    return get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
+
+
+def _advance_checkpoint(
+    checkpoint: Checkpoint, updates: Sequence[Update], plan: RoundPlan, outcome: RoundOutcome
+) -> Checkpoint:
+    latest = checkpoint.history | {
+        update.member_id: update.reference
+        for update in updates
+        if update.member_id not in plan.rejections
+    }
+    history = {member_id: latest[member_id] for member_id in outcome.state.stored_member_ids}
+    return Checkpoint(outcome.state, history)
+
+
+def _build_publication(
+    job: RoundJob,
+    digest: str,
+    updates: Sequence[Update],
+    plan: RoundPlan,
+    outcome: RoundOutcome,
+    lost_member_ids: set[str],
+) -> Publication:
+    return Publication(
+        digest=digest,
+        published_at=time.time(),
+        updates=tuple(
+            UpdateInput(u.member_id, u.update_id, u.base_version, u.loss, u.sample_count)
+            for u in updates
+        ),
+        rejections=plan.rejections
+        | dict.fromkeys(lost_member_ids & plan.rejections.keys(), _LOSS_REASON),
+        layers=outcome.layers,
+        step_size=outcome.step_size,
+        outlier_member_ids=outcome.outlier_member_ids,
+        restored_version=plan.base_version if plan.restore_reason else None,
+        restore_reason=plan.restore_reason,
+        timings={stage: round(seconds, 4) for stage, seconds in job.timings.items()},
+    )
+
+
+async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
+    """Have the servers cache the Gram entries that the open round would need if it closed now."""
+    admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
+    updates = list_records(await term.metadata.read(admissions), admissions.key, Update)
+    checkpoint = await term.load_checkpoint(state.published)
+    settings = AggregationSettings(strategy=state.settings.strategy)
+    plan = plan_round(settings, checkpoint.state, RoundInputs(_summarize_updates(updates)))
+    if plan.rows:
+        await job.update_grams(_list_row_ids(plan, updates, checkpoint, state.published))
+
+
+async def publish_closed_round(
+    term: Term, job: RoundJob, state: RoundState, basis: Snapshot
+) -> None:
+    """Nothing is agreed before the final transaction, so any coordinator may start over."""
+    previous, number = state.published, state.published.version + 1
+    round_key = keys.build_key(keys.ROUNDS, number)
+    admissions = keys.build_range(keys.ADMISSIONS, number)
+    snapshot = await term.metadata.read(round_key, admissions)
+    record = get_record(snapshot, round_key, RoundRecord)
+    updates = list_records(snapshot, admissions.key, Update)
+    checkpoint = await term.load_checkpoint(previous)
+    # Training continues without lost rows. Removing their members keeps the round replayable.
+    lost_member_ids = _list_members_with_lost_rows(term, updates, checkpoint)
+    removed_ids = tuple(sorted({*record.removed_member_ids, *lost_member_ids}))
+    record = replace(record, removed_member_ids=removed_ids)
+    if previous.direction and _is_lost(term, previous.direction):
+        checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
+    inputs = RoundInputs(
+        _summarize_updates(updates),
+        record.evaluations,
+        record.restore_version,
+        record.removed_member_ids,
+    )
+    plan = plan_round(AggregationSettings(strategy=record.strategy), checkpoint.state, inputs)
+    base = await _read_base_model(term, previous, plan.base_version)
+    row_ids = _list_row_ids(plan, updates, checkpoint, previous)
+    outcome, solutions = await job.solve(plan, row_ids)
+
+    next_checkpoint = _advance_checkpoint(checkpoint, updates, plan, outcome)
+    encoded = encode_json(next_checkpoint)
+    checkpoint_reference = create_reference("checkpoint", len(encoded))
+    model = create_reference("model", base.reference.size)
+    direction = create_reference("direction", term.schema.coordinate_count * COORDINATE_BYTES)
+    async with declare_intent(term.metadata, model, direction, checkpoint_reference) as intent:
+        digest, _ = await gather_or_cancel(
+            [
+                job.store_model(base, row_ids, outcome, solutions, model, direction),
+                write_object(term.network, checkpoint_reference, create_memory_source(encoded)),
+            ]
+        )
+        publication = _build_publication(job, str(digest), updates, plan, outcome, lost_member_ids)
+        published = Published(
+            version=number,
+            model=StoredModel(model, publication.digest),
+            published_at=publication.published_at,
+            participant_count=len(publication.participant_ids),
+            checkpoint=checkpoint_reference,
+            direction=direction,
+        )
+        transaction = term.fence(publish_round(basis, record, publication, published))
+        if await intent.commit(term.metadata, transaction):
+            term.cache_checkpoint(checkpoint_reference, next_checkpoint)
+            logger.info(
+                "published version %d from %d update(s) on %d server(s): %s",
+                number,
+                published.participant_count,
+                len(job.server_indexes),
+                publication.timings,
+            )

@@ -1,0 +1,125 @@
+"""Release what the metadata proves unreachable. Each server then deletes its own files."""
+
+import time
+from dataclasses import dataclass
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.coordinator.holds import evaluate_holds
+from layerfair.coordinator.term import Term
+from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Checkpoint,
+    OpenRound,
+    Published,
+    RetainedVersion,
+    Update,
+    find_record,
+    get_archive,
+    get_record,
+    get_revisions,
+    get_settings,
+    list_records,
+)
+from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
+from layerfair.storage.layout import ObjectReference
+
+_INTENT_TIMEOUT_SECONDS = 300.0
+_MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
+
+
+async def expire_versions(term: Term) -> None:
+    """Drop old versions that are neither pinned nor needed for a restore."""
+    guards = (keys.OPEN_ROUND, keys.ROLLBACK, keys.SETTINGS)
+    snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
+    published = find_record(snapshot, keys.PUBLISHED, Published)
+    if published is None:
+        return
+    required_versions = {
+        (await term.load_checkpoint(published)).state.last_good_version,
+        find_record(snapshot, keys.ROLLBACK, int),
+        get_record(snapshot, keys.OPEN_ROUND, OpenRound).restoring_version,
+    }
+    # Records are counted, not numbers, since restoring a backup skips version numbers.
+    retained_count = get_settings(snapshot, term.config.rounds).retained_versions
+    expired = [
+        keys.build_key(keys.VERSIONS, retained.version)
+        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)[:-retained_count]
+        if retained.version not in required_versions and not retained.is_pinned
+    ][:_MAX_DELETES]
+    if expired:
+        await term.commit(Transaction(get_revisions(snapshot, *guards, *expired), deletes=expired))
+
+
+async def release_objects(term: Term) -> None:
+    """An object that one snapshot shows to be unreachable never becomes reachable again."""
+    snapshot = await term.metadata.read(
+        keys.PUBLISHED,
+        keys.ARCHIVE,
+        keys.build_range(keys.VERSIONS),
+        keys.build_range(keys.ADMISSIONS),
+        keys.build_range(keys.HOLDS),
+        keys.build_range(OBJECT_PREFIX, keys_only=True),
+    )
+    if (published := find_record(snapshot, keys.PUBLISHED, Published)) is None:
+        return
+    references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
+    reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
+    held_revision, expired_holds = evaluate_holds(snapshot, time.time())
+    unreachable = [
+        entry.key
+        for entry in snapshot.list(OBJECT_PREFIX)
+        if entry.key not in reachable and entry.revision > held_revision
+    ]
+    if deletes := expired_holds + unreachable[:_MAX_DELETES]:
+        await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
+
+
+def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[ObjectReference]:
+    """`checkpoint` is that of the snapshot's published version."""
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    references = [
+        published.model.reference,
+        published.checkpoint,
+        published.direction,
+        *checkpoint.history.values(),
+        *(segment.reference for segment in get_archive(snapshot).segments),
+        *(one.model.reference for one in list_records(snapshot, keys.VERSIONS, RetainedVersion)),
+        *(update.reference for update in list_records(snapshot, keys.ADMISSIONS, Update)),
+    ]
+    return list(dict.fromkeys(filter(None, references)))
+
+
+@dataclass
+class IntentCollector:
+    """Aborts the writes of servers that died. A writer that is merely slow starts again.
+
+    The mark's revision divides old intents from new ones, and its value is the time when it was
+    written. It is in metadata so that a change of coordinator does not restart the timeout.
+    """
+
+    term: Term
+    _mark_revision: int = 0
+    _mark_seen_at: float = 0.0
+
+    async def abort_abandoned_intents(self) -> None:
+        snapshot = await self.term.metadata.read(keys.INTENT_MARK, keys.build_range(INTENT_PREFIX))
+        intents, mark = snapshot.list(INTENT_PREFIX), snapshot.get(keys.INTENT_MARK)
+        if mark is None:
+            if intents:
+                await self.term.commit(
+                    Transaction(puts={keys.INTENT_MARK: encode_json(time.time())})
+                )
+            return
+        if mark.revision != self._mark_revision:
+            self._mark_revision, self._mark_seen_at = mark.revision, time.monotonic()
+        # The monotonic age covers a mark from a server whose clock is ahead.
+        age = max(
+            time.time() - decode_json(float, mark.value), time.monotonic() - self._mark_seen_at
+        )
+        # This term's own publication may take longer than the timeout, and must be able to finish.
+        if age > _INTENT_TIMEOUT_SECONDS and not self.term.is_publishing:
+            abandoned = [entry.key for entry in intents if entry.revision < mark.revision]
+            await self.term.commit(
+                Transaction(deletes=[*abandoned, keys.INTENT_MARK][:_MAX_DELETES])
+            )

@@ -1,0 +1,131 @@
+"""Drive the rounds during one term. Clocks decide when a transition is tried, never its safety."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from layerfair._support.concurrency import gather_or_cancel, repeat_forever, wait_for_first
+from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
+from layerfair.compute.exclusions import Exclusions
+from layerfair.coordinator.archiving import archive_rounds
+from layerfair.coordinator.bootstrap import bootstrap_deployment
+from layerfair.coordinator.precomputation import Precomputer
+from layerfair.coordinator.publication import publish_closed_round
+from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
+from layerfair.coordinator.term import Term
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys, transitions
+from layerfair.rounds.schedule import RoundState, decide_action
+from layerfair.rounds.state import read_round_state
+
+_MIN_WAIT_SECONDS = 0.02
+_MAX_WAIT_SECONDS = 0.5
+_RETRY_SECONDS = 0.1
+_MAINTENANCE_SECONDS = 1.0
+# After a failed stage, heartbeats get this long to mark a dead server before the next attempt.
+_FAILURE_DETECTION_SECONDS = 0.3
+
+
+@dataclass
+class _Stopwatch:
+    """The age of an event from another server's clock, immune to later clock changes."""
+
+    event_time: float | None = None
+    started_at: float = 0.0
+
+    def measure_age(self, event_time: float) -> float:
+        if event_time != self.event_time:
+            self.event_time = event_time
+            self.started_at = time.monotonic() - max(0.0, time.time() - event_time)
+        return time.monotonic() - self.started_at
+
+
+class Coordinator:
+    def __init__(self, term: Term) -> None:
+        self.term = term
+        self._open_age = _Stopwatch()
+        self._published_age = _Stopwatch()
+        self._grams = GramMemory()
+        self._exclusions = Exclusions()
+        self._precomputer = Precomputer(term, self._create_job)
+
+    async def run(self) -> None:
+        collector = IntentCollector(self.term)
+
+        async def release_storage() -> None:
+            await expire_versions(self.term)
+            await release_objects(self.term)
+            await collector.abort_abandoned_intents()
+
+        async def archive_metadata() -> None:
+            await archive_rounds(self.term)
+
+        try:
+            await gather_or_cancel(
+                [
+                    repeat_forever(self._advance_rounds, _RETRY_SECONDS),
+                    repeat_forever(release_storage, _MAINTENANCE_SECONDS),
+                    repeat_forever(archive_metadata, _MAINTENANCE_SECONDS),
+                ]
+            )
+        finally:
+            self._precomputer.cancel_pass()
+
+    async def _advance_rounds(self) -> None:
+        term = self.term
+        await bootstrap_deployment(term)
+        while True:
+            state, basis = await read_round_state(term.metadata, term.config.rounds)
+            open_seconds = self._open_age.measure_age(state.open_round.opened_at)
+            published_seconds = self._published_age.measure_age(state.published.published_at)
+            match decide_action(state, open_seconds, published_seconds).action:
+                case "close":
+                    details = await term.metadata.read(*transitions.list_close_ranges(state))
+                    await term.commit(transitions.close_round(state, basis, details, time.time()))
+                case "commit":
+                    details = await term.metadata.read(*transitions.list_commit_ranges(state))
+                    await term.commit(transitions.commit_round(state, basis, details, time.time()))
+                case "publish":
+                    await self._publish_round(state, basis)
+                case "wait":
+                    await self._precomputer.start_pass_if_due(state, open_seconds)
+                    await self._wait_for_progress(state, basis, open_seconds, published_seconds)
+
+    async def _wait_for_progress(
+        self, state: RoundState, basis: Snapshot, open_seconds: float, published_seconds: float
+    ) -> None:
+        """Return when a timer expires, or when a key changes that the next transition awaits."""
+        prefixes, settings = [keys.SETTINGS, keys.ROLLBACK], state.settings
+        timers = [_MAX_WAIT_SECONDS, settings.round_seconds - open_seconds]
+        if open_seconds >= settings.round_seconds:
+            prefixes.append(keys.ADMISSIONS)
+        if state.committed_version < state.published.version:
+            prefixes.append(keys.EVALUATIONS)
+            timers.append(settings.evaluation_timeout - published_seconds)
+        timeout = min(seconds for seconds in timers if seconds > 0)
+        waits = (self.term.metadata.wait_for_change(p, basis.revision, timeout) for p in prefixes)
+        await asyncio.gather(wait_for_first(waits), asyncio.sleep(_MIN_WAIT_SECONDS))
+
+    def _create_job(self) -> RoundJob:
+        return create_job(self.term.control, self._grams, self._exclusions.list_excluded())
+
+    async def _publish_round(self, state: RoundState, basis: Snapshot) -> None:
+        started_at = time.monotonic()
+        await self._precomputer.wait_for_pass()  # Jobs that share `_grams` must not overlap.
+        job = self._create_job()
+        job.timings["precompute"] = time.monotonic() - started_at
+        self.term.is_publishing = True
+        try:
+            await publish_closed_round(self.term, job, state, basis)
+            self._exclusions.record_success(job.server_indexes)
+            self.term.loss_counts.clear()
+        except StageError as error:
+            if error.lost_object_ids:
+                self.term.loss_counts.update(error.lost_object_ids)
+            else:
+                self._exclusions.record_failure(job.server_indexes, error)
+            await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
+            raise
+        finally:
+            self.term.is_publishing = False
+            job.release()

@@ -1,0 +1,45 @@
+"""The state of a `FairAggregator` as one safetensors file."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from pydantic import TypeAdapter
+
+from layerfair._support.files import stage_file
+from layerfair.aggregation import AggregationSettings, AggregatorState
+from layerfair.errors import InvalidModelError
+from layerfair.tensors import ModelSchema, Weights
+from layerfair.tensors.model_file import map_weights, write_model
+
+_METADATA_KEY = "layerfair.in_process"
+
+
+@dataclass(frozen=True)
+class CheckpointHeader:
+    schema: ModelSchema
+    settings: AggregationSettings
+    state: AggregatorState
+    max_staleness: int
+    retained_version_count: int
+    retained_versions: tuple[int, ...]
+    format_version: Literal[1] = 1
+
+
+def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:
+    """Replace `path` atomically, so that a crash leaves the previous checkpoint intact."""
+    metadata = {_METADATA_KEY: TypeAdapter(CheckpointHeader).dump_json(header).decode()}
+    with stage_file(path) as temporary_path:
+        write_model(arrays, temporary_path, metadata)
+
+
+def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
+    """Return the header and read-only views of the arrays."""
+    try:
+        arrays, file_header = map_weights(path)
+        if _METADATA_KEY not in file_header.metadata:
+            raise ValueError(f"it has no {_METADATA_KEY!r} metadata")
+        header = TypeAdapter(CheckpointHeader).validate_json(file_header.metadata[_METADATA_KEY])
+    except ValueError as error:
+        raise InvalidModelError(f"cannot load aggregator checkpoint {path}: {error}") from error
+    return header, arrays

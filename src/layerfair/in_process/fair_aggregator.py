@@ -1,0 +1,322 @@
+"""Runs the steps of `layerfair.aggregation` on updates held in memory."""
+
+import os
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair import aggregation
+from layerfair._support.cpus import count_usable_cpus
+from layerfair.aggregation import (
+    AggregationSettings,
+    AggregatorState,
+    EvaluationSummary,
+    LayerReport,
+    LayerShape,
+    RoundInputs,
+    RoundOutcome,
+    RoundPlan,
+    UpdateSummary,
+)
+from layerfair.aggregation.settings import Strategy
+from layerfair.errors import ConfigurationError
+from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
+from layerfair.in_process.inputs import MemberUpdate, admit_updates, summarize_evaluations
+from layerfair.in_process.rows import (
+    DeltaView,
+    RowData,
+    RowMatrix,
+    Vector,
+    copy_row,
+)
+from layerfair.in_process.threads import MapFunction, open_thread_pool
+from layerfair.protocol.evaluation import Evaluation
+from layerfair.tensors import Weights, apply_step, build_schema
+from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE, check_delta_values
+
+Evaluations = Mapping[str, Evaluation | EvaluationSummary]
+
+_MAX_RETAINED_VERSIONS = 144
+_RETAINED_BYTES = 2**29
+# Below this model size, contention for the GIL costs more than threads gain.
+_MIN_THREADED_COORDINATES = 200_000
+
+
+@dataclass(frozen=True)
+class LayerResult(LayerReport):
+    tensor_names: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class AggregationResult:
+    weights: Weights
+    version: int
+    layers: tuple[LayerResult, ...]
+    rejections: dict[str, str]
+    evaluation_rejections: dict[str, str]
+    step_size: float
+    outlier_member_ids: tuple[str, ...]
+    # The version that the step was added to. `restore_reason` says why it is not the latest.
+    base_version: int
+    restore_reason: str | None
+
+
+class FairAggregator:
+    """Turns each round's updates into the next model. It never modifies its inputs.
+
+    `layers` maps a layer name to glob patterns of tensor names, and `buffers` lists patterns of
+    non-trainable tensors; see `build_schema`. The last `retained_version_count` versions can be
+    restored (default: 144, or as many as fit in 512 MiB). Memory holds one float32 copy of each
+    member's last update. An instance is not thread-safe.
+    """
+
+    def __init__(
+        self,
+        initial_weights: Mapping[str, NDArray[Any]],
+        *,
+        settings: AggregationSettings | None = None,
+        strategy: Strategy | None = None,
+        layers: Mapping[str, Sequence[str]] | None = None,
+        buffers: Sequence[str] = (),
+        tied_names: Sequence[Sequence[str]] | None = None,
+        max_staleness: int = 6,
+        retained_version_count: int | None = None,
+        thread_count: int | None = None,
+        # False keeps references to the deltas as history, which saves their size in memory and
+        # the time to allocate it (journal/in-process-aggregator.md). Copying is the default
+        # because a caller that reuses its arrays would corrupt the history. Pass False when the
+        # deltas are never modified after `aggregate`.
+        copy_updates: bool = True,
+    ) -> None:
+        self.schema = build_schema(initial_weights, layers, buffers, tied_names)
+        self.settings = settings or AggregationSettings()
+        if strategy is not None:
+            self.settings = replace(self.settings, strategy=strategy)
+        if retained_version_count is None:
+            model_bytes = sum(array.nbytes for array in initial_weights.values())
+            retained_version_count = min(_MAX_RETAINED_VERSIONS, _RETAINED_BYTES // model_bytes + 1)
+        if thread_count is None:
+            is_large = self.schema.coordinate_count >= _MIN_THREADED_COORDINATES
+            thread_count = count_usable_cpus() if is_large else 1
+        self._max_staleness = _validate_count("max_staleness", max_staleness, 0)
+        self._retained_count = _validate_count("retained_version_count", retained_version_count, 1)
+        self._thread_count = _validate_count("thread_count", thread_count, 1)
+        self.state = AggregatorState()
+        self._versions = {0: _copy_weights(initial_weights)}
+        self._copy_updates = copy_updates
+        # Each member's stored update, and the previous direction under the key None.
+        self._stored_rows: dict[str | None, RowData] = {}
+
+    @property
+    def version(self) -> int:
+        return self.state.version
+
+    @property
+    def weights(self) -> Weights:
+        """A copy of the latest version."""
+        return _copy_weights(self._versions[self.version])
+
+    def aggregate(
+        self,
+        updates: Iterable[MemberUpdate],
+        evaluations: Evaluations | None = None,
+        *,
+        restore_version: int | None = None,
+        removed_member_ids: Iterable[str] = (),
+    ) -> AggregationResult:
+        """Run one round. Members without an update are absent; invalid updates are rejected.
+
+        A member's later update supersedes its earlier one. `evaluations` are of the latest
+        version. `restore_version` republishes those weights and rejects every update.
+        """
+        update_list = list(updates)
+
+        def read_delta(index: int) -> RowData:
+            return DeltaView(self.schema, update_list[index].delta)
+
+        return self._run_round(
+            update_list, read_delta, evaluations, restore_version, removed_member_ids
+        )
+
+    def aggregate_matrix(
+        self,
+        updates: Sequence[UpdateSummary],
+        deltas: NDArray[np.float32],
+        evaluations: Evaluations | None = None,
+    ) -> AggregationResult:
+        """Like `aggregate`, with `deltas[i]` the flat delta of `updates[i]`, which is faster.
+
+        The columns are the coordinates of `schema.tensors`: tensors sorted by name.
+        """
+        shape = (len(updates), self.schema.coordinate_count)
+        if deltas.shape != shape or deltas.dtype != np.float32:
+            raise ValueError(
+                f"deltas must be float32 of shape {shape}, received {deltas.dtype} {deltas.shape}"
+            )
+        is_valid = np.maximum(deltas.max(axis=1), -deltas.min(axis=1)) <= MAX_DELTA_MAGNITUDE
+
+        def read_delta(index: int) -> RowData:
+            row: Vector = deltas[index]
+            if not is_valid[index]:
+                for tensor in self.schema.tensors:
+                    check_delta_values(tensor.name, row[tensor.start : tensor.stop])
+            return row
+
+        return self._run_round(updates, read_delta, evaluations, None, ())
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the settings, retained versions, optimizer state and history to one file."""
+        arrays = {
+            f"versions/{version}/{name}": array
+            for version, weights in self._versions.items()
+            for name, array in weights.items()
+        }
+        columns = slice(0, self.schema.coordinate_count)
+        arrays |= {_get_row_key(key): row[columns] for key, row in self._stored_rows.items()}
+        header = CheckpointHeader(
+            self.schema,
+            self.settings,
+            self.state,
+            self._max_staleness,
+            self._retained_count,
+            tuple(self._versions),
+        )
+        write_checkpoint(Path(path), header, arrays)
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str], *, thread_count: int | None = None) -> Self:
+        """Return an aggregator that continues exactly where the one passed to `save` was."""
+        header, arrays = read_checkpoint(Path(path))
+        versions = {
+            version: {
+                t.name: arrays[f"versions/{version}/{t.name}"].copy() for t in header.schema.tensors
+            }
+            for version in header.retained_versions
+        }
+        aggregator = cls(
+            versions[header.state.version],
+            settings=header.settings,
+            max_staleness=header.max_staleness,
+            retained_version_count=header.retained_version_count,
+            thread_count=thread_count,
+        )
+        aggregator.schema, aggregator.state = header.schema, header.state
+        aggregator._versions = versions
+        keys = [*header.state.stored_member_ids, *[None] * header.state.has_direction]
+        aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
+        return aggregator
+
+    def _run_round(
+        self,
+        updates: Sequence[MemberUpdate | UpdateSummary],
+        read_delta: Callable[[int], RowData],
+        evaluations: Evaluations | None,
+        restore_version: int | None,
+        removed_member_ids: Iterable[str],
+    ) -> AggregationResult:
+        if restore_version is not None and restore_version not in self._versions:
+            raise ValueError(
+                f"restore_version={restore_version!r} is not retained; versions "
+                f"{min(self._versions)} to {self.version} are (see retained_version_count)"
+            )
+        if isinstance(removed_member_ids, str):
+            removed_member_ids = [removed_member_ids]
+        evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
+        with open_thread_pool(self._thread_count) as map_tasks:
+            summaries, live_rows, rejections = admit_updates(
+                updates, read_delta, self.version, self._max_staleness, map_tasks
+            )
+            inputs = RoundInputs(
+                summaries,
+                evaluation_summaries,
+                None if restore_version is None else int(restore_version),
+                tuple(removed_member_ids),
+            )
+            plan = aggregation.plan_round(self.settings, self.state, inputs)
+            rows = [
+                (live_rows if row.kind == "live" else self._stored_rows)[row.member_id]
+                for row in plan.rows
+            ]
+            outcome, direction = self._solve_round(plan, rows, map_tasks)
+            weights = self._apply_direction(plan, outcome, direction)
+            self._store_history(plan, outcome.state, live_rows, map_tasks)
+
+        self._stored_rows[None] = direction
+        self.state = outcome.state
+        first_retained = min(self.version - self._retained_count + 1, self.state.last_good_version)
+        self._versions = {v: old for v, old in self._versions.items() if v >= first_retained}
+        self._versions[self.version] = weights
+        return AggregationResult(
+            weights=self.weights,
+            version=self.version,
+            layers=tuple(self._describe_layer(report) for report in outcome.layers),
+            rejections=rejections | plan.rejections,
+            evaluation_rejections=evaluation_rejections,
+            step_size=outcome.step_size,
+            outlier_member_ids=outcome.outlier_member_ids,
+            base_version=plan.base_version,
+            restore_reason=plan.restore_reason,
+        )
+
+    def _store_history(
+        self,
+        plan: RoundPlan,
+        state: AggregatorState,
+        live_rows: Mapping[str | None, RowData],
+        map_tasks: MapFunction,
+    ) -> None:
+        new_ids = [update.member_id for update in plan.updates if update.member_id in state.history]
+        new_rows: Iterable[RowData] = [live_rows[member_id] for member_id in new_ids]
+        if self._copy_updates:
+            new_rows = map_tasks(copy_row, new_rows, map(self._stored_rows.get, new_ids))
+        rows = self._stored_rows | dict(zip(new_ids, new_rows, strict=True))
+        self._stored_rows = {member_id: rows[member_id] for member_id in state.history}
+
+    def _solve_round(
+        self, plan: RoundPlan, rows: Sequence[RowData], map_tasks: MapFunction
+    ) -> tuple[RoundOutcome, Vector]:
+        shapes = [LayerShape(item.name, item.size, item.is_buffer) for item in self.schema.layers]
+        matrix = RowMatrix(self.schema, rows, map_tasks)
+        grams = matrix.compute_grams()
+        assessment = aggregation.assess_round(plan, aggregation.summarize_layers(shapes, grams))
+        # A solve is many short NumPy calls, which threads made up to 15x slower.
+        solutions = []
+        for indices in aggregation.partition_layers(shapes, len(rows)):
+            part = slice(indices.start, indices.stop)
+            solutions += aggregation.solve_layers(plan, assessment, shapes[part], grams[part])
+        direction = matrix.compute_direction([solution.coefficients for solution in solutions])
+        return aggregation.finish_round(plan, assessment, solutions), direction
+
+    def _apply_direction(
+        self, plan: RoundPlan, outcome: RoundOutcome, direction: Vector
+    ) -> Weights:
+        weights = {}
+        for name, base in self._versions[plan.base_version].items():
+            tensor = self.schema.tensor_by_name[name]
+            step = outcome.steps[tensor.layer_index]
+            values = apply_step(tensor, base.ravel(), direction[tensor.start : tensor.stop], step)
+            weights[name] = values.reshape(tensor.shape)
+        return weights
+
+    def _describe_layer(self, report: LayerReport) -> LayerResult:
+        layers = [layer for layer in self.schema.layers if layer.name in report.layer_names]
+        tensor_names = tuple(name for layer in layers for name in layer.tensor_names)
+        return LayerResult(**vars(report), tensor_names=tensor_names)
+
+
+def _copy_weights(weights: Mapping[str, NDArray[Any]]) -> Weights:
+    return {name: np.array(array, order="C") for name, array in weights.items()}
+
+
+def _get_row_key(member_id: str | None) -> str:
+    return "direction" if member_id is None else f"history/{member_id}"
+
+
+def _validate_count(name: str, value: int, minimum: int) -> int:
+    if not isinstance(value, int) or value < minimum:
+        raise ConfigurationError(f"{name} must be an integer >= {minimum}, received {value!r}")
+    return value

@@ -1,0 +1,108 @@
+"""Validation of the inputs of `FairAggregator`, as the server's admission does it."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from numbers import Integral
+from typing import Any
+
+from layerfair.aggregation import EvaluationSummary, UpdateSummary
+from layerfair.errors import InvalidUpdateError
+from layerfair.in_process.rows import RowData
+from layerfair.in_process.threads import MapFunction
+from layerfair.protocol.evaluation import (
+    Evaluation,
+    validate_evaluation,
+    validate_loss,
+    validate_sample_count,
+)
+
+
+@dataclass(frozen=True)
+class MemberUpdate:
+    """`delta` is trained minus base weights, and `loss` is measured on the base weights.
+
+    `base_version` defaults to the latest version.
+    """
+
+    member_id: str
+    delta: Mapping[str, Any]
+    loss: float
+    sample_count: int
+    base_version: int | None = None
+
+
+def admit_updates(
+    updates: Sequence[MemberUpdate | UpdateSummary],
+    read_delta: Callable[[int], RowData],
+    latest_version: int,
+    max_staleness: int,
+    map_tasks: MapFunction,
+) -> tuple[tuple[UpdateSummary, ...], dict[str | None, RowData], dict[str, str]]:
+    """Return the valid updates' summaries and rows, and the reasons for the others.
+
+    `read_delta(index)` returns the row of `updates[index]`, or raises InvalidUpdateError.
+    """
+
+    def validate_update(index: int) -> tuple[UpdateSummary, RowData] | str:
+        try:
+            return _summarize_update(updates[index], latest_version, max_staleness), read_delta(
+                index
+            )
+        except InvalidUpdateError as error:
+            return str(error)
+
+    summaries, rows, rejections = {}, {}, {}
+    for update, result in zip(
+        updates, map_tasks(validate_update, range(len(updates))), strict=True
+    ):
+        if isinstance(result, str):
+            rejections[str(update.member_id)] = result
+            continue
+        if update.member_id in summaries:
+            rejections[update.member_id] = "superseded by a later update of the same member"
+        summaries[update.member_id], rows[result[0].member_id] = result
+    return tuple(summaries.values()), rows, rejections
+
+
+def _summarize_update(
+    update: MemberUpdate | UpdateSummary, latest_version: int, max_staleness: int
+) -> UpdateSummary:
+    """Return the update's scalars as built-in types, or raise InvalidUpdateError."""
+    _validate_member_id(update.member_id)
+    base_version = latest_version if update.base_version is None else update.base_version
+    oldest_version = max(0, latest_version - max_staleness)
+    is_integer = isinstance(base_version, Integral) and not isinstance(base_version, bool)
+    if not (is_integer and oldest_version <= base_version <= latest_version):
+        raise InvalidUpdateError(
+            f"base_version must be an integer from {oldest_version} to {latest_version} "
+            f"(max_staleness={max_staleness}), received {base_version!r:.80}"
+        )
+    return UpdateSummary(
+        str(update.member_id),
+        validate_loss(update.loss),
+        validate_sample_count(update.sample_count),
+        int(base_version),
+    )
+
+
+def summarize_evaluations(
+    evaluations: Mapping[str, Evaluation | EvaluationSummary],
+) -> tuple[dict[str, EvaluationSummary], dict[str, str]]:
+    """Return (valid evaluations, reasons for the invalid ones), both by member ID."""
+    summaries, rejections = {}, {}
+    for member_id, evaluation in evaluations.items():
+        if isinstance(evaluation, EvaluationSummary):
+            evaluation = Evaluation(evaluation.loss, evaluation.accuracy, evaluation.sample_count)
+        try:
+            _validate_member_id(member_id)
+            valid = validate_evaluation(evaluation)
+        except InvalidUpdateError as error:
+            rejections[member_id] = str(error)
+        else:
+            summaries[member_id] = EvaluationSummary(valid.loss, valid.accuracy, valid.sample_count)
+    return summaries, rejections
+
+
+def _validate_member_id(member_id: object) -> None:
+    if not isinstance(member_id, str) or not member_id:
+        raise InvalidUpdateError(f"member_id must be a non-empty str, received {member_id!r:.80}")

@@ -1,0 +1,1 @@
+"""The definitions that clients and servers share."""

@@ -1,0 +1,79 @@
+"""Bound how long a slow minority of servers can delay an operation."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from typing import TypeVar
+
+from layerfair.errors import UnavailableError
+from layerfair.rpc.table import PeerTable
+
+T = TypeVar("T")
+
+# When the majority is itself slow, the cluster is loaded, and dropping a server adds load.
+_HEDGE_FACTOR = 4
+
+
+class HedgeTimeoutError(UnavailableError):
+    """A server took far longer than the others."""
+
+
+async def call_with_duplicate(call: Callable[[], Awaitable[T]], delay_seconds: float) -> T:
+    """Make a second call if the first takes `delay_seconds`, and return the first success."""
+    tasks = {asyncio.ensure_future(call())}
+    try:
+        if not (await asyncio.wait(tasks, timeout=delay_seconds))[0]:
+            tasks.add(asyncio.ensure_future(call()))
+        while True:
+            task = (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop()
+            tasks.remove(task)
+            if not tasks or task.exception() is None:
+                return task.result()
+    finally:
+        for task in tasks:
+            if not task.cancel():
+                task.exception()  # Marks a failure as retrieved.
+
+
+async def gather_with_hedge(
+    table: PeerTable,
+    calls: Mapping[int, Awaitable[T]],
+    required_count: int,
+    min_hedge_seconds: float,
+    stop_on_error: bool = False,
+) -> tuple[dict[int, T], dict[int, Exception]]:
+    """Await one call per server, and return the results and the errors by server index.
+
+    Once `required_count` calls have succeeded, the others get a bounded time to finish. A server
+    that exceeds it is marked slow.
+    """
+    started_at = time.monotonic()
+    pending = {asyncio.ensure_future(call): index for index, call in calls.items()}
+    results: dict[int, T] = {}
+    errors: dict[int, Exception] = {}
+    deadline = None
+    try:
+        while pending and not (errors and stop_on_error):
+            now = time.monotonic()
+            if deadline is None and len(results) >= required_count:
+                deadline = now + max(min_hedge_seconds, _HEDGE_FACTOR * (now - started_at))
+            finished, _ = await asyncio.wait(
+                pending,
+                timeout=None if deadline is None else deadline - now,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            for task in finished:
+                index = pending.pop(task)
+                try:
+                    results[index] = task.result()
+                except (UnavailableError, OSError) as error:
+                    errors[index] = error
+            if not finished:
+                for index in pending.values():
+                    table.mark_slow(index)
+                    errors[index] = HedgeTimeoutError(f"server-{index + 1} exceeded the hedge time")
+                break
+    finally:
+        for task in pending:
+            task.cancel()
+    return results, errors

@@ -1,0 +1,140 @@
+"""Admit a durable update to whichever round is open, at most once per update ID."""
+
+from dataclasses import dataclass, replace
+
+from layerfair._support.serialization import encode_json
+from layerfair.archive.lookup import Ledger, list_fate_keys
+from layerfair.config import RoundSettings
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
+from layerfair.rounds.members import create_authentication_error
+from layerfair.rounds.receipts import UpdateFate
+from layerfair.rounds.records import (
+    OpenRound,
+    Receipt,
+    Update,
+    find_record,
+    get_record,
+    get_revisions,
+    get_settings,
+)
+from layerfair.storage.catalog import Intent
+from layerfair.storage.layout import ObjectReference
+
+# Every update leaves a receipt in metadata until its round is archived, also when superseded.
+MAX_UPDATES_PER_ROUND = 100
+
+
+@dataclass(frozen=True)
+class _Admission(Update):
+    update_count: int = 1
+    """How many of the member's updates this round has admitted, this one included."""
+
+
+@dataclass(frozen=True)
+class Submission:
+    update_id: str
+    base: BoundEvaluation
+    credential_key: str
+    configured_settings: RoundSettings
+
+    def list_keys(self) -> list[str]:
+        return [
+            *list_fate_keys(self.base.member_id, self.update_id),
+            *self.base.list_keys(),
+            self.credential_key,
+            keys.OPEN_ROUND,
+            keys.SETTINGS,
+        ]
+
+    def get_admission_key(self, snapshot: Snapshot) -> str:
+        number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+        return keys.build_key(keys.ADMISSIONS, number, self.base.member_id)
+
+
+def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
+    """Raise if a new update would be refused. Return the writes of its evaluation."""
+    if snapshot.get(submission.credential_key) is None:
+        raise create_authentication_error()
+    version = submission.base.version
+    staleness = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number - 1 - version
+    max_staleness = get_settings(snapshot, submission.configured_settings).max_staleness
+    if staleness > max_staleness:
+        raise RequestError(
+            "stale_update",
+            f"base version {version} is {staleness} version(s) old, and max_staleness is "
+            f"{max_staleness}; fetch the latest model and train again",
+        )
+    return plan_evaluation(snapshot, submission.base)
+
+
+def plan_admission(
+    snapshot: Snapshot, submission: Submission, content_digest: str, reference: ObjectReference
+) -> Transaction:
+    """Comparing the archive key fails the admission if a duplicate was archived meanwhile."""
+    evaluation_writes, base = check_admissible(snapshot, submission), submission.base
+    update = Update(
+        member_id=base.member_id,
+        update_id=submission.update_id,
+        base_version=base.version,
+        loss=base.evaluation.loss,
+        sample_count=base.evaluation.sample_count,
+        round_number=get_record(snapshot, keys.OPEN_ROUND, OpenRound).number,
+        content_digest=content_digest,
+        reference=reference,
+    )
+    update_key = keys.build_key(keys.UPDATES, base.member_id, submission.update_id)
+    admission_key = submission.get_admission_key(snapshot)
+    puts = dict.fromkeys((update_key, admission_key), encode_json(update))
+    if previous := find_record(snapshot, admission_key, _Admission):
+        if previous.update_count >= MAX_UPDATES_PER_ROUND:
+            raise RequestError(
+                "rate_limited",
+                f"round {update.round_number} has admitted {MAX_UPDATES_PER_ROUND} updates of "
+                "this member, which is the limit; the next round accepts more",
+            )
+        admission = _Admission(**vars(update), update_count=previous.update_count + 1)
+        puts[admission_key] = encode_json(admission)
+        previous_key = keys.build_key(keys.UPDATES, base.member_id, previous.update_id)
+        puts[previous_key] = encode_json(replace(previous, superseded_by=update.update_id))
+    guards = (update_key, admission_key, keys.OPEN_ROUND, keys.ARCHIVE, submission.credential_key)
+    return Transaction(
+        {**get_revisions(snapshot, *guards), **evaluation_writes.expected_revisions},
+        {**puts, **evaluation_writes.puts},
+    )
+
+
+def match_duplicate(fate: UpdateFate, content_digest: str) -> Receipt:
+    if fate.content_digest != content_digest:
+        raise RequestError(
+            "update_id_conflict",
+            f"update_id {fate.receipt.update_id!r} was admitted to round "
+            f"{fate.receipt.round_number} with other weights, base version or evaluation",
+        )
+    return fate.receipt
+
+
+async def admit_update(
+    ledger: Ledger, submission: Submission, snapshot: Snapshot, content_digest: str, intent: Intent
+) -> Receipt | None:
+    """Return the receipt, or None if the intent was aborted and the object must be written again.
+
+    `snapshot` is an earlier read of `list_keys` in which the update ID was unused. It need not be
+    current or hold the admission key, since the transaction compares everything that matters.
+    """
+    while True:
+        transaction = plan_admission(snapshot, submission, content_digest, intent.references[0])
+        if await intent.commit(ledger.metadata, transaction):
+            number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+            return Receipt(submission.update_id, "pending", number)
+        snapshot = await ledger.metadata.read(
+            *submission.list_keys(), *intent.keys, submission.get_admission_key(snapshot)
+        )
+        if fate := await ledger.find_fate(
+            submission.base.member_id, submission.update_id, snapshot
+        ):
+            return match_duplicate(fate, content_digest)
+        if snapshot.get(intent.keys[0]) is None:
+            return None

@@ -1,0 +1,216 @@
+"""The administrator's routes for settings, members, model versions and the audit log."""
+
+import re
+import uuid
+from typing import Annotated, TypeVar
+
+from aiohttp import web
+from pydantic import AfterValidator, BaseModel, ConfigDict, Field
+
+from layerfair.admin_actions import administration, enrollment
+from layerfair.admin_actions.audit import (
+    Action,
+    Origin,
+    apply_action,
+    get_entry_count,
+    list_audit_entries,
+)
+from layerfair.config import parse_settings
+from layerfair.errors import RequestError
+from layerfair.protocol.kit import validate_member_id
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Member,
+    Published,
+    RetainedVersion,
+    StoredEvaluation,
+    get_overrides,
+    get_record,
+    get_settings,
+    list_records,
+)
+from layerfair.server.api.access import CALLER
+from layerfair.server.api.downloads import send_model
+from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
+from layerfair.server.node import NODE
+
+MAX_AUDIT_ENTRY_COUNT = 1000
+routes = web.RouteTableDef()
+
+# Member IDs travel in bodies, because URL normalization would change the IDs "." and "..".
+MemberId = Annotated[str, AfterValidator(validate_member_id)]
+CredentialHash = Annotated[str, Field(pattern="^[0-9a-f]{64}$")]
+
+
+class _Body(BaseModel):
+    model_config = ConfigDict(extra="forbid", strict=True)
+
+
+class _MemberBody(_Body):
+    member_id: MemberId
+
+
+class _CredentialBody(_MemberBody):
+    credential_hash: CredentialHash
+
+
+class _AdministratorBody(_Body):
+    credential_hash: CredentialHash
+
+
+class _EnrollmentBody(_Body):
+    members: list[_CredentialBody]
+
+
+class _RollbackBody(_Body):
+    version: int = Field(ge=0, lt=10**12)
+
+
+BodyType = TypeVar("BodyType", bound=_Body)
+
+
+async def _read_body(request: web.Request, body_type: type[BodyType]) -> BodyType:
+    return parse_settings(body_type, await read_json_object(request), "invalid body")
+
+
+def parse_token(name: str, text: str) -> str:
+    if not re.fullmatch(r"[A-Za-z0-9_-]{1,64}", text):
+        raise RequestError(
+            "invalid_request",
+            f"{name} must be 1 to 64 letters, digits, '-' or '_', received {text!r:.80}",
+        )
+    return text
+
+
+async def _apply_action(request: web.Request, action: Action) -> web.Response:
+    request_id = parse_token("request_id", request.query.get("request_id", uuid.uuid4().hex))
+    await apply_action(request.app[NODE].metadata, action, Origin(request_id, request.remote))
+    return web.Response(status=204)
+
+
+def _get_version(request: web.Request) -> int:
+    return parse_integer("version", request.match_info["version"])
+
+
+@routes.get("/v1/admin/settings")
+async def get_live_settings(request: web.Request) -> web.Response:
+    node = request.app[NODE]
+    snapshot = await node.metadata.read(keys.SETTINGS)
+    settings = get_settings(snapshot, node.config.rounds).model_dump()
+    return web.json_response({"settings": settings, "overrides": get_overrides(snapshot)})
+
+
+@routes.patch("/v1/admin/settings")
+async def patch_settings(request: web.Request) -> web.StreamResponse:
+    configured, patch = request.app[NODE].config.rounds, await read_json_object(request)
+    await _apply_action(request, administration.change_settings(configured, patch))
+    return await get_live_settings(request)
+
+
+@routes.get("/v1/admin/members")
+async def list_members(request: web.Request) -> web.Response:
+    snapshot = await request.app[NODE].metadata.read(
+        keys.PUBLISHED,
+        keys.AUDIT_COUNT,
+        keys.build_range(keys.MEMBERS),
+        keys.build_range(keys.LATEST_EVALUATIONS),
+    )
+    latest = {
+        one.member_id: {"last_known_version": one.version, "last_known_accuracy": one.accuracy}
+        for one in list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+    }
+    unknown = {"last_known_version": None, "last_known_accuracy": None}
+    members = sorted(list_records(snapshot, keys.MEMBERS, Member), key=lambda one: one.member_id)
+    return web.json_response(
+        {
+            "members": [vars(one) | latest.get(one.member_id, unknown) for one in members],
+            "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
+            "audit_entry_count": get_entry_count(snapshot),
+        }
+    )
+
+
+@routes.post("/v1/admin/members")
+async def add_members(request: web.Request) -> web.Response:
+    credential_hashes: dict[str, str] = {}
+    for member in (await _read_body(request, _EnrollmentBody)).members:
+        if member.member_id in credential_hashes:
+            raise RequestError("invalid_request", f"member {member.member_id!r} is listed twice")
+        credential_hashes[member.member_id] = member.credential_hash
+    return await _apply_action(request, enrollment.add_members(credential_hashes))
+
+
+@routes.post("/v1/admin/members/rotate")
+async def rotate_credential(request: web.Request) -> web.Response:
+    body = await _read_body(request, _CredentialBody)
+    action = enrollment.rotate_credential(body.member_id, body.credential_hash)
+    return await _apply_action(request, action)
+
+
+@routes.post("/v1/admin/members/revoke")
+async def revoke_member(request: web.Request) -> web.Response:
+    body = await _read_body(request, _MemberBody)
+    return await _apply_action(request, enrollment.revoke_member(body.member_id))
+
+
+@routes.put("/v1/admin/credential")
+async def rotate_administrator_credential(request: web.Request) -> web.Response:
+    credential_hash = (await _read_body(request, _AdministratorBody)).credential_hash
+    action = enrollment.rotate_administrator_credential(
+        request[CALLER].credential_key, credential_hash
+    )
+    return await _apply_action(request, action)
+
+
+@routes.get("/v1/admin/versions")
+async def list_versions(request: web.Request) -> web.Response:
+    snapshot = await request.app[NODE].metadata.read(keys.build_range(keys.VERSIONS))
+    versions = [
+        {
+            "version": retained.version,
+            "digest": retained.model.digest,
+            "size_bytes": retained.model.reference.size,
+            "published_at": retained.published_at,
+            "is_pinned": retained.is_pinned,
+        }
+        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)
+    ]
+    return web.json_response({"versions": versions})
+
+
+@routes.get("/v1/admin/versions/{version}/model", allow_head=False)
+async def export_model(request: web.Request) -> web.StreamResponse:
+    version, offset = _get_version(request), get_query_integer(request, "offset") or 0
+    snapshot = await request.app[NODE].metadata.read(*administration.list_version_keys(version))
+    retained = administration.get_retained_version(snapshot, version)
+    if offset >= (size := retained.model.reference.size):
+        raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
+    return await send_model(request, retained, range(offset, size) if offset else None)
+
+
+@routes.put("/v1/admin/versions/{version}/pin")
+@routes.delete("/v1/admin/versions/{version}/pin")
+async def set_pinned(request: web.Request) -> web.Response:
+    action = administration.set_pinned(_get_version(request), request.method == "PUT")
+    return await _apply_action(request, action)
+
+
+@routes.post("/v1/admin/rollback")
+async def request_rollback(request: web.Request) -> web.Response:
+    if "request_id" not in request.query:
+        raise RequestError(
+            "invalid_request", "request_id is required, so that a retry does not roll back twice"
+        )
+    body = await _read_body(request, _RollbackBody)
+    return await _apply_action(request, administration.request_rollback(body.version))
+
+
+@routes.get("/v1/admin/audit")
+async def list_audit_log(request: web.Request) -> web.Response:
+    limit = get_query_integer(request, "limit", MAX_AUDIT_ENTRY_COUNT)
+    entries = await list_audit_entries(
+        request.app[NODE].metadata,
+        get_query_integer(request, "first_number"),
+        MAX_AUDIT_ENTRY_COUNT if limit is None else limit,
+    )
+    return web.json_response({"entries": [vars(entry) for entry in entries]})

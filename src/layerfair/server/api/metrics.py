@@ -1,0 +1,154 @@
+"""Prometheus metrics. No label grows with the members, the rounds or the requests."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from aiohttp import web
+from prometheus_client import generate_latest
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
+from prometheus_client.utils import floatToGoString
+
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, get_record
+from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
+from layerfair.server.api.status import read_status
+from layerfair.server.node import NODE, Node
+from layerfair.tls.certificates import read_expiry_time
+
+_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+_STATUS_GAUGES = {
+    "published_version": ("published_version", "The latest published version."),
+    "committed_version": ("committed_version", "The last committed round."),
+    "open_round_updates": ("update_count", "Members with an update in the open round."),
+    "members": ("member_count", "Enrolled members."),
+}
+_REPORT_GAUGES = {
+    "fairness_score": ("fairness_score", "Jain's index over the members' accuracies."),
+    "worst_decile_accuracy": ("worst_decile_accuracy", "Mean accuracy of the worst 10%."),
+    "mean_accuracy": ("mean_accuracy", "Mean accuracy of the members."),
+    "largest_members_accuracy": ("largest_members_accuracy", "Mean accuracy of the five largest."),
+    "coverage_ratio": ("coverage", "Share of the members that evaluated the version."),
+    "round_updates": ("update_count", "Updates in the last committed round."),
+    "step_size": ("step_size", "Step size of the last committed round."),
+    "committed_timestamp_seconds": ("committed_at", "When the last round was committed."),
+}
+routes = web.RouteTableDef()
+
+
+@dataclass(frozen=True)
+class _Scrape:
+    metrics: list[Metric]
+
+    def collect(self) -> list[Metric]:
+        return self.metrics
+
+
+def _create_gauge(name: str, description: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"layerfair_{name}", description, value=value)
+
+
+def _create_labelled_gauge(
+    name: str, description: str, label: str, values: Mapping[str, float]
+) -> Metric:
+    gauge = GaugeMetricFamily(f"layerfair_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        gauge.add_metric([label_value], value)
+    return gauge
+
+
+def _list_round_metrics(status: dict[str, Any], published: Published) -> Iterator[Metric]:
+    for name, (field, description) in _STATUS_GAUGES.items():
+        yield _create_gauge(name, description, status[field])
+    settings = status["settings"]
+    yield _create_gauge("paused", "1 while training is paused.", settings["paused"])
+    yield _create_gauge("round_seconds", "The round_seconds setting.", settings["round_seconds"])
+    yield _create_gauge(
+        "published_timestamp_seconds",
+        "When the latest version was published.",
+        published.published_at,
+    )
+
+
+def _list_report_metrics(summary: dict[str, Any]) -> Iterator[Metric]:
+    for name, (field, description) in _REPORT_GAUGES.items():
+        yield _create_gauge(name, description, summary[field])
+    is_restore = summary["restored_version"] is not None
+    yield _create_gauge("round_restored", "1 if that round restored earlier weights.", is_restore)
+    yield _create_gauge(
+        "close_to_publish_seconds",
+        "Time from the close of the last committed round until its version was published.",
+        summary["published_at"] - summary["closed_at"],
+    )
+    yield _create_labelled_gauge(
+        "stage_seconds", "Duration of each stage of that round.", "stage", summary["timings"]
+    )
+
+
+def _list_server_metrics(node: Node, status: dict[str, Any]) -> Iterator[Metric]:
+    servers, config = status["servers"], node.config
+    own = servers[config.server_index]
+    yield _create_labelled_gauge(
+        "peer_up",
+        "1 if the server answers this server's heartbeats.",
+        "peer",
+        {server["name"]: server["state"] != "down" for server in servers},
+    )
+    healthy_count = sum(server["state"] == "healthy" for server in servers)
+    for name, description, value in (
+        ("servers", "Configured servers.", len(servers)),
+        ("healthy_servers", "Servers that are up and repaired.", healthy_count),
+        ("coordinator", "1 if this server coordinates.", status["coordinator"] == own["name"]),
+        ("free_disk_bytes", "Free space for this server's data.", own["free_disk_bytes"]),
+        ("reserved_disk_bytes", "Free space below which uploads fail.", node.reserved_bytes),
+        ("missing_shards", "Shards that this server must rebuild.", own["missing_shard_count"]),
+        ("metadata_bytes", "Space in use in the metadata database.", own["metadata_bytes"]),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "When this server's certificate expires.",
+            read_expiry_time(config.identity_path).timestamp(),
+        ),
+    ):
+        yield _create_gauge(name, description, value)
+
+
+def _list_request_metrics(counters: RequestCounters) -> Iterator[Metric]:
+    totals = counters.sum_workers()
+    requests = CounterMetricFamily(
+        "layerfair_requests", "API requests by error code, or ok.", labels=["code"]
+    )
+    for code, count in zip(CODES, totals["requests"], strict=True):
+        requests.add_metric([code], count)
+    yield requests
+    yield CounterMetricFamily(
+        "layerfair_update_bytes", "Bytes of acknowledged uploads.", totals["update_bytes"][0]
+    )
+    bounds = map(floatToGoString, LATENCY_BOUNDS)
+    yield HistogramMetricFamily(
+        "layerfair_acknowledgement_seconds",
+        "Time from reading an update's last byte until its acknowledgement.",
+        buckets=list(zip(bounds, totals["latency_buckets"].cumsum(), strict=True)),
+        sum_value=totals["latency_sum"][0],
+    )
+
+
+@routes.get("/metrics")
+async def get_metrics(request: web.Request) -> web.Response:
+    node = request.app[NODE]
+    status = await read_status(node, None)
+    published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
+    metrics = [
+        *_list_round_metrics(status, published),
+        *_list_server_metrics(node, status),
+        *_list_request_metrics(request.app[COUNTERS]),
+    ]
+    if number := status["committed_version"]:
+        for summary in await node.ledger.list_summaries(range(number, number + 1), None):
+            metrics += _list_report_metrics(summary.fields)
+    body = generate_latest(_Scrape(metrics))
+    return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})

@@ -1,0 +1,243 @@
+"""The API's operations, for the OpenAPI description. A test compares them with the routes."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Literal
+
+from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
+from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
+from layerfair.server.api.downloads import MAX_WAIT_SECONDS
+from layerfair.server.api.openapi_schemas import (
+    COUNT,
+    DIGEST,
+    MEMBER_ID,
+    NUMBER,
+    STRING,
+    TOKEN,
+    Schema,
+    create_array,
+    create_object,
+    refer_to,
+)
+from layerfair.server.api.reports import MAX_SUMMARY_COUNT
+
+Content = Mapping[str, Schema]
+"""Schemas by media type."""
+
+
+@dataclass(frozen=True)
+class Parameter:
+    location: Literal["query", "header"]
+    name: str
+    schema: Schema
+    description: str
+    is_required: bool = False
+
+
+@dataclass(frozen=True)
+class Operation:
+    route: str
+    name: str
+    role: Literal["public", "any credential", "member", "administrator"]
+    summary: str
+    responses: Mapping[int, Content]
+    error_codes: Sequence[str] = ()
+    """Besides those that follow from the role and from having a JSON body."""
+    parameters: Sequence[Parameter] = ()
+    body: Content = field(default_factory=dict)
+    response_headers: Mapping[str, Schema] = field(default_factory=dict)
+
+
+def _as_json(schema: Schema | str) -> Content:
+    return {"application/json": refer_to(schema) if isinstance(schema, str) else schema}
+
+
+def _as_list(field_name: str, item_name: str, **other_fields: Schema) -> Content:
+    return _as_json(create_object({field_name: create_array(refer_to(item_name)), **other_fields}))
+
+
+_TEXT: Content = {"text/plain": STRING}
+_BINARY: Content = {"application/octet-stream": {}}
+_NO_CONTENT: Mapping[int, Content] = {204: {}}
+_UPLOAD_ID = {"type": "string", "pattern": "^[A-Za-z0-9_-]{16,64}$"}
+_MODEL_HEADERS = {"Layerfair-Version": COUNT, "Layerfair-Digest": DIGEST, "ETag": STRING}
+_REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
+_OFFSET = Parameter("query", "offset", COUNT, "The first byte to send.")
+
+PATH_PARAMETERS: dict[str, Schema] = {
+    "version": COUNT,
+    "update_id": {"type": "string", "minLength": 1, "maxLength": MAX_UPDATE_ID_LENGTH},
+    "upload_id": _UPLOAD_ID,
+    "round_number": {"type": "string", "pattern": "^([0-9]+|latest)$"},
+    "backup_id": TOKEN,
+    "object_id": TOKEN,
+}
+
+_MEMBER_OPERATIONS = (
+    Operation("GET /healthz", "getHealth", "public", "Check that the process runs", {200: _TEXT}),
+    Operation(
+        "GET /readyz", "getReadiness", "public",
+        "Check that this server reaches a majority and has caught up",
+        {200: _TEXT}, ["unavailable"],
+        response_headers={"Layerfair-Reachable-Servers": STRING},
+    ),
+    Operation(
+        "GET /v1/openapi.json", "getDescription", "public", "Get this description",
+        {200: _as_json({"type": "object"})},
+    ),
+    Operation(
+        "GET /v1/status", "getStatus", "any credential",
+        "Get the state of the rounds and the servers", {200: _as_json("Status")},
+    ),
+    Operation(
+        "GET /v1/model", "getModel", "any credential",
+        "Download the latest version as a safetensors file, or 204 if none is above after_version",
+        {200: _BINARY, 206: _BINARY, 204: {}}, ["model_superseded", "invalid_range"],
+        [
+            Parameter("query", "after_version", COUNT, "Require a version above this one."),
+            Parameter(
+                "query", "wait", NUMBER | {"minimum": 0, "maximum": MAX_WAIT_SECONDS},
+                "Seconds to wait for such a version.",
+            ),
+            Parameter("header", "Range", STRING, "bytes=OFFSET- resumes. It needs If-Match."),
+            Parameter("header", "If-Match", STRING, "The quoted digest of the resumed download."),
+        ],
+        response_headers=_MODEL_HEADERS,
+    ),
+    Operation(
+        "PUT /v1/evaluations/{version}", "putEvaluation", "member",
+        "Send an evaluation of a version; the first one stands",
+        _NO_CONTENT, ["invalid_update", "evaluation_window_closed"], body=_as_json("Evaluation"),
+    ),
+    Operation(
+        "PUT /v1/updates/{update_id}", "putUpdate", "member",
+        "Submit trained minus base weights as a safetensors file; 200 is the acknowledgement",
+        {200: _as_json("Receipt")},
+        [
+            "invalid_update", "update_id_conflict", "stale_update", "upload_offset_mismatch",
+            "evaluation_window_closed", "length_required", "insufficient_storage",
+        ],
+        [
+            Parameter("header", "Layerfair-Base-Version", COUNT, "The trained version.", True),
+            Parameter(
+                "header", "Layerfair-Evaluation", STRING,
+                "The Evaluation of that version, as JSON on one line.", True,
+            ),
+            Parameter("header", "Layerfair-Upload-Id", _UPLOAD_ID, "Makes the upload resumable."),
+            Parameter("header", "Layerfair-Upload-Offset", COUNT, "Where this body starts."),
+        ],
+        _BINARY,
+    ),
+    Operation(
+        "GET /v1/updates/{update_id}", "getReceipt", "member", "Get an update's receipt",
+        {200: _as_json("Receipt")}, ["update_not_found"],
+    ),
+    Operation(
+        "GET /v1/uploads/{upload_id}", "getUploadOffset", "member",
+        "Get the byte count that this server holds of an upload",
+        {200: _as_json(create_object({"offset": COUNT}))},
+    ),
+    Operation(
+        "GET /v1/reports/{round_number}", "getReport", "any credential",
+        "Get a committed round's report",
+        {200: {**_as_json("Report"), "text/csv": STRING}}, ["report_not_found"],
+        [
+            Parameter("query", "revision", COUNT, "By default, the latest."),
+            Parameter("query", "format", {"enum": ["json", "csv"]}, "By default, json."),
+        ],
+    ),
+    Operation(
+        "GET /v1/report-summaries", "listReportSummaries", "any credential",
+        "List the scalar fields of reports", {200: _as_list("summaries", "Summary")}, [],
+        [
+            Parameter("query", "first_round", COUNT, "By default, the latest rounds are listed."),
+            Parameter("query", "limit", COUNT | {"maximum": MAX_SUMMARY_COUNT}, "Round count."),
+        ],
+    ),
+)  # fmt: skip
+
+_ADMINISTRATOR_OPERATIONS = (
+    Operation("GET /metrics", "getMetrics", "administrator", "Scrape metrics", {200: _TEXT}),
+    Operation(
+        "GET /v1/admin/settings", "getSettings", "administrator", "Get the round settings",
+        {200: _as_json("SettingsState")},
+    ),
+    Operation(
+        "PATCH /v1/admin/settings", "patchSettings", "administrator",
+        "Override round settings; null drops an override",
+        {200: _as_json("SettingsState")}, ["conflict"], [_REQUEST_ID], _as_json("SettingsPatch"),
+    ),
+    Operation(
+        "GET /v1/admin/members", "listMembers", "administrator", "List the members",
+        {200: _as_list("members", "Member", published_version=COUNT, audit_entry_count=COUNT)},
+    ),
+    Operation(
+        "POST /v1/admin/members", "addMembers", "administrator",
+        "Enroll all of these members or none, with the hashes of their credentials",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_list("members", "Credential"),
+    ),
+    Operation(
+        "POST /v1/admin/members/rotate", "rotateCredential", "administrator",
+        "Replace a member's credential",
+        _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID], _as_json("Credential"),
+    ),
+    Operation(
+        "POST /v1/admin/members/revoke", "revokeMember", "administrator", "Revoke a member",
+        _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
+        _as_json(create_object({"member_id": MEMBER_ID})),
+    ),
+    Operation(
+        "PUT /v1/admin/credential", "rotateAdministratorCredential", "administrator",
+        "Replace the administrator's own credential",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID],
+        _as_json(create_object({"credential_hash": DIGEST})),
+    ),
+    Operation(
+        "GET /v1/admin/versions", "listVersions", "administrator", "List the retained versions",
+        {200: _as_list("versions", "Version")},
+    ),
+    Operation(
+        "GET /v1/admin/versions/{version}/model", "exportModel", "administrator",
+        "Download a retained version", {200: _BINARY, 206: _BINARY},
+        ["not_found", "invalid_range"], [_OFFSET], response_headers=_MODEL_HEADERS,
+    ),
+    Operation(
+        "PUT /v1/admin/versions/{version}/pin", "pinVersion", "administrator",
+        "Exempt a version from expiry", _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
+    ),
+    Operation(
+        "DELETE /v1/admin/versions/{version}/pin", "unpinVersion", "administrator",
+        "Let a version expire", _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
+    ),
+    Operation(
+        "POST /v1/admin/rollback", "requestRollback", "administrator",
+        "Close the open round and publish a retained version's weights as its version",
+        _NO_CONTENT, ["not_found", "conflict"],
+        [Parameter("query", "request_id", TOKEN, _REQUEST_ID.description, True)],
+        _as_json(create_object({"version": COUNT})),
+    ),
+    Operation(
+        "GET /v1/admin/audit", "listAuditEntries", "administrator", "Read the audit log",
+        {200: _as_list("entries", "AuditEntry")}, [],
+        [
+            Parameter("query", "first_number", COUNT, "By default, the latest entries are listed."),
+            Parameter("query", "limit", COUNT | {"maximum": MAX_AUDIT_ENTRY_COUNT}, "Entry count."),
+        ],
+    ),
+    Operation(
+        "PUT /v1/admin/backups/{backup_id}", "startBackup", "administrator",
+        "Take a snapshot of the metadata, and hold its objects",
+        {200: _as_json("BackupManifest")}, ["conflict"],
+    ),
+    Operation(
+        "GET /v1/admin/backups/{backup_id}/objects/{object_id}", "getBackupObject",
+        "administrator", "Download an object, and renew the hold",
+        {200: _BINARY}, ["not_found", "invalid_range"], [_OFFSET],
+    ),
+    Operation(
+        "DELETE /v1/admin/backups/{backup_id}", "endBackup", "administrator", "Release the hold",
+        _NO_CONTENT,
+    ),
+)  # fmt: skip
+
+OPERATIONS = _MEMBER_OPERATIONS + _ADMINISTRATOR_OPERATIONS

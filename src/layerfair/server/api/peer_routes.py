@@ -1,0 +1,97 @@
+"""The routes between servers. Their listeners require a certificate of the deployment's CA."""
+
+import asyncio
+import errno
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.compute import messages
+from layerfair.compute.assignment import get_vector_layout
+from layerfair.compute.gram_service import GramService
+from layerfair.compute.model_service import ModelService
+from layerfair.compute.tasks import read_direction_chunks
+from layerfair.errors import UnavailableError
+from layerfair.server.node import Node
+from layerfair.storage import network
+from layerfair.storage.codec import Buffer
+from layerfair.storage.reader import ObjectLostError
+from layerfair.storage.shards import RecordAddress, ShardWrite
+
+T = TypeVar("T")
+_MAX_BODY_BYTES = 256 << 20
+
+
+@web.middleware
+async def _report_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except ObjectLostError as error:
+        return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
+    except (UnavailableError, OSError) as error:
+        is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
+        return web.Response(status=507 if is_disk_full else 503, text=str(error))
+
+
+def create_route(
+    path: str, message_type: type[T], call: Callable[[T], Awaitable[Buffer]]
+) -> web.RouteDef:
+    async def handle(request: web.Request) -> web.Response:
+        return web.Response(body=await call(decode_json(message_type, await request.read())))
+
+    return web.post(path, handle)
+
+
+def _create_application(routes: list[web.RouteDef]) -> web.Application:
+    application = web.Application(middlewares=[_report_failures], client_max_size=_MAX_BODY_BYTES)
+    application.add_routes(routes)
+    return application
+
+
+def create_peer_application(node: Node) -> web.Application:
+    """Bulk data, served by every HTTP worker."""
+    store, layout = node.network.local, get_vector_layout(node.schema, node.table.server_count)
+
+    async def append_records(request: web.Request) -> web.Response:
+        write = decode_json(ShardWrite, request.query["write"].encode())
+        await asyncio.to_thread(store.append, write, await request.content.read())
+        return web.Response()
+
+    async def read_records(addresses: list[RecordAddress]) -> Buffer:
+        return await asyncio.to_thread(store.read_records, addresses)
+
+    async def list_shards(query: network.ShardQuery) -> Buffer:
+        return encode_json(await asyncio.to_thread(network.answer_query, store, query))
+
+    async def read_direction(request: messages.DirectionRequest) -> Buffer:
+        return await asyncio.to_thread(read_direction_chunks, node.scratch, layout, request)
+
+    return _create_application(
+        [
+            web.post(network.APPEND_PATH, append_records),
+            create_route(network.READ_PATH, list[RecordAddress], read_records),
+            create_route(network.LIST_PATH, network.ShardQuery, list_shards),
+            create_route(messages.DIRECTION_PATH, messages.DirectionRequest, read_direction),
+        ]
+    )
+
+
+def create_control_application(
+    grams: GramService, models: ModelService, heartbeat: web.RouteDef
+) -> web.Application:
+    """The stages of a round, served by the one process that holds their state."""
+    return _create_application(
+        [
+            heartbeat,
+            create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
+            create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
+            create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
+            create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
+            create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
+            create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
+            create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
+        ]
+    )

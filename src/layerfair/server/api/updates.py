@@ -1,0 +1,108 @@
+"""The routes that members write to: updates, their receipts, and evaluations."""
+
+from aiohttp import web
+
+from layerfair._support.concurrency import PrioritySemaphore
+from layerfair.errors import RequestError
+from layerfair.rounds.evaluations import record_evaluation
+from layerfair.server.admission import Submission, check_admissible, match_duplicate
+from layerfair.server.api.access import CALLER, get_member_id
+from layerfair.server.api.parsing import (
+    parse_evaluation,
+    parse_integer,
+    parse_json_object,
+    parse_update_id,
+    read_json_object,
+)
+from layerfair.server.ingest import UpdateStream, ingest_update, open_update_file
+from layerfair.server.node import NODE
+from layerfair.server.spool import get_upload_path, get_upload_size, open_spool
+from layerfair.tensors.update_file import get_max_file_size
+
+INGEST_SLOTS = web.AppKey("ingest_slots", PrioritySemaphore)
+# aiohttp's default pattern for a path parameter excludes braces.
+_UPDATE_PATH = "/v1/updates/{update_id:[^/]+}"
+routes = web.RouteTableDef()
+
+
+def _parse_submission(request: web.Request) -> Submission:
+    member_id, headers = get_member_id(request), request.headers
+    version = parse_integer("Layerfair-Base-Version", headers.get("Layerfair-Base-Version"))
+    document = parse_json_object("Layerfair-Evaluation", headers.get("Layerfair-Evaluation"))
+    return Submission(
+        update_id=parse_update_id(request.match_info["update_id"]),
+        base=parse_evaluation(member_id, version, document),
+        credential_key=request[CALLER].credential_key,
+        configured_settings=request.app[NODE].config.rounds,
+    )
+
+
+def _parse_extent(request: web.Request) -> tuple[int, int]:
+    """Return the body's offset in the file, and the size of the whole file."""
+    text = request.headers.get("Layerfair-Upload-Offset", "0")
+    offset = parse_integer("Layerfair-Upload-Offset", text)
+    if request.content_length is None:
+        raise RequestError("length_required", "an upload needs a Content-Length header")
+    size, limit = offset + request.content_length, get_max_file_size(request.app[NODE].schema)
+    if size > limit:
+        raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
+    return offset, size
+
+
+@routes.put(_UPDATE_PATH)
+async def put_update(request: web.Request) -> web.Response:
+    node, submission = request.app[NODE], _parse_submission(request)
+    member_id, (offset, size) = submission.base.member_id, _parse_extent(request)
+    upload_id = request.headers.get("Layerfair-Upload-Id")
+    path = (
+        None if upload_id is None else get_upload_path(node.scratch.uploads, member_id, upload_id)
+    )
+
+    # A duplicate gets its receipt however stale it has become, and however full the disk is.
+    snapshot = await node.metadata.read(*submission.list_keys())
+    fate = await node.ledger.find_fate(member_id, submission.update_id, snapshot)
+    if fate is None:
+        check_admissible(snapshot, submission)
+        if node.network.local.get_free_bytes() < node.reserved_bytes + size:
+            raise RequestError(
+                "insufficient_storage", f"{node.config.address.name} is out of disk space"
+            )
+
+    with open_spool(node.scratch.uploads, path, request.content, offset, size) as spool:
+        file = await open_update_file(node, spool)
+        stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
+        if fate is None:
+            receipt = await ingest_update(node, submission, snapshot, spool, stream, offset > 0)
+        else:
+            digest = await stream.compute_digest(node)
+            # Receiving the body may have taken minutes, in which the receipt can have changed.
+            fate = await node.ledger.find_fate(member_id, submission.update_id) or fate
+            receipt = match_duplicate(fate, digest)
+    return web.json_response(vars(receipt))
+
+
+@routes.get(_UPDATE_PATH)
+async def get_receipt(request: web.Request) -> web.Response:
+    member_id, update_id = get_member_id(request), parse_update_id(request.match_info["update_id"])
+    fate = await request.app[NODE].ledger.find_fate(member_id, update_id)
+    if fate is None:
+        raise RequestError("update_not_found", f"update_id {update_id!r} has not been admitted")
+    return web.json_response(vars(fate.receipt))
+
+
+@routes.get("/v1/uploads/{upload_id}")
+async def get_upload_offset(request: web.Request) -> web.Response:
+    directory = request.app[NODE].scratch.uploads
+    path = get_upload_path(directory, get_member_id(request), request.match_info["upload_id"])
+    return web.json_response({"offset": get_upload_size(path)})
+
+
+@routes.put("/v1/evaluations/{version}")
+async def put_evaluation(request: web.Request) -> web.Response:
+    member_id, version = (
+        get_member_id(request),
+        parse_integer("version", request.match_info["version"]),
+    )
+    bound = parse_evaluation(member_id, version, await read_json_object(request))
+    await record_evaluation(request.app[NODE].metadata, bound, request[CALLER].credential_key)
+    return web.Response(status=204)

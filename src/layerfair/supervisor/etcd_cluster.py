@@ -1,0 +1,106 @@
+"""The `cluster/` keys and the membership calls, through any one etcd member."""
+
+from dataclasses import dataclass
+
+from pydantic import TypeAdapter
+
+from layerfair.config import ServerAddress
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Range, Transaction
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.supervisor.disk import DiskRecord, Position
+from layerfair.supervisor.membership import Member, Membership, Removal
+
+POSITIONS_PREFIX = "cluster/positions/"
+ADDRESSES_PREFIX = "cluster/addresses/"
+REMOVAL_KEY = "cluster/removal"
+BARRIER_KEY = "cluster/barrier"
+
+_POSITION_ADAPTER = TypeAdapter(Position)
+
+
+@dataclass(frozen=True)
+class ClusterState:
+    revision: int
+    key_revisions: dict[str, int]
+    positions: dict[str, Position]
+    addresses: list[ServerAddress]
+    """Only those of replaced machines."""
+
+
+async def read_cluster_state(store: EtcdStore) -> ClusterState:
+    snapshot = await store.read(Range("cluster/", is_prefix=True))
+    positions = {
+        entry.key.removeprefix(POSITIONS_PREFIX): _POSITION_ADAPTER.validate_json(entry.value)
+        for entry in snapshot.list(POSITIONS_PREFIX)
+    }
+    addresses = [
+        ServerAddress.model_validate_json(entry.value) for entry in snapshot.list(ADDRESSES_PREFIX)
+    ]
+    key_revisions = {entry.key: entry.revision for entry in snapshot.list("")}
+    return ClusterState(snapshot.revision, key_revisions, positions, addresses)
+
+
+async def publish_position(store: EtcdStore, state: ClusterState, record: DiskRecord) -> None:
+    """The comparison keeps a delayed request from moving the position backward."""
+    key = POSITIONS_PREFIX + record.server_name
+    puts = {key: _POSITION_ADAPTER.dump_json(record.position)}
+    await store.commit(Transaction({key: state.key_revisions.get(key, 0)}, puts))
+
+
+async def publish_address(store: EtcdStore, address: ServerAddress) -> None:
+    """Record `address`, unless that generation or a later one is recorded."""
+    key = ADDRESSES_PREFIX + address.name
+    entry = (await store.read(key)).get(key)
+    recorded_generation = ServerAddress.model_validate_json(entry.value).generation if entry else 0
+    if address.generation > recorded_generation:
+        puts = {key: address.model_dump_json().encode()}
+        if await store.commit(Transaction({key: entry.revision if entry else 0}, puts)) is None:
+            raise UnavailableError(f"{key} was changed concurrently")
+
+
+async def commit_barrier(store: EtcdStore) -> None:
+    """Commit one write, after which a quorum of running members holds every earlier write."""
+    await store.commit(Transaction(puts={BARRIER_KEY: b""}))
+
+
+async def read_membership(store: EtcdStore) -> Membership:
+    # etcd 3.4 lists members from local state. The linearizable read before it makes the member
+    # apply every committed change first.
+    entry = (await store.read(REMOVAL_KEY)).get(REMOVAL_KEY)
+    reply = await store.gateway.call("cluster/member/list", {})
+    members = tuple(
+        Member(int(item["ID"]), item["peerURLs"][0], "isLearner" in item, "clientURLs" in item)
+        for item in reply["members"]
+    )
+    if entry is None:
+        return Membership(members, None, 0)
+    return Membership(members, Removal.model_validate_json(entry.value), entry.revision)
+
+
+async def announce_removal(store: EtcdStore, membership: Membership, removal: Removal) -> None:
+    """Announce `removal`, unless another was announced since `membership` was read."""
+    puts = {REMOVAL_KEY: removal.model_dump_json().encode()}
+    await store.commit(Transaction({REMOVAL_KEY: membership.removal_revision}, puts))
+
+
+async def remove_member(store: EtcdStore, member_id: int) -> None:
+    await store.gateway.call("cluster/member/remove", {"ID": str(member_id)})
+
+
+async def add_member(store: EtcdStore, peer_url: str, is_learner: bool) -> int:
+    body = {"peerURLs": [peer_url], "isLearner": is_learner}
+    return int((await store.gateway.call("cluster/member/add", body))["member"]["ID"])
+
+
+async def promote_member(store: EtcdStore, member_id: int) -> None:
+    await store.gateway.call("cluster/member/promote", {"ID": str(member_id)})
+
+
+async def read_member_status(store: EtcdStore) -> tuple[int, bool]:
+    """Return the member's own ID and whether it is a learner.
+
+    etcd serves this only after applying its own start-up entry, that is, once it has caught up.
+    """
+    status = await store.gateway.call("maintenance/status", {})
+    return int(status["header"]["member_id"]), "isLearner" in status

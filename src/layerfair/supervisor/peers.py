@@ -1,0 +1,145 @@
+"""Communication between supervisors, which works while etcd has no quorum."""
+
+import asyncio
+import random
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
+from typing import Literal
+
+import aiohttp
+from aiohttp import web
+from pydantic import BaseModel, ValidationError
+
+from layerfair._support.files import replace_file
+from layerfair.config import AddressFile, ServerAddress, ServerConfig, format_url, merge_addresses
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.gateway import EtcdGateway
+from layerfair.supervisor.disk import DiskRecord
+from layerfair.tls.contexts import create_peer_client_context, create_peer_server_context
+
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
+HASH_TIMEOUT = aiohttp.ClientTimeout(total=30, connect=1.5)
+
+
+class PeerReport(BaseModel):
+    format_version: Literal[1] = 1
+    server_name: str
+    record: DiskRecord | None
+    is_etcd_running: bool
+    replaced_addresses: list[ServerAddress]
+
+    @property
+    def is_voting(self) -> bool:
+        return self.is_etcd_running and self.record is not None and self.record.is_voter
+
+
+@asynccontextmanager
+async def serve_report(
+    config: ServerConfig, get_report: Callable[[], PeerReport]
+) -> AsyncIterator[None]:
+    async def handle_request(_: web.BaseRequest) -> web.Response:
+        return web.json_response(text=get_report().model_dump_json())
+
+    runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
+    await runner.setup()
+    host, port = config.listen_host, config.address.supervisor_port
+    try:
+        try:
+            context = create_peer_server_context(config)
+            await web.TCPSite(runner, host, port, ssl_context=context).start()
+        except OSError as error:
+            raise ConfigurationError(f"cannot listen on supervisor_port {port}: {error}") from error
+        yield
+    finally:
+        await runner.cleanup()
+
+
+class Peers:
+    """The other servers: their current addresses, their reports and their etcd members."""
+
+    def __init__(self, config: ServerConfig) -> None:
+        self.servers = config.servers
+        self._config = config
+        self._context = create_peer_client_context(config)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._context), timeout=REQUEST_TIMEOUT
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def list_others(self) -> list[ServerAddress]:
+        return [server for server in self.servers if server.name != self._config.address.name]
+
+    def list_replaced_addresses(self) -> list[ServerAddress]:
+        return [server for server in self.servers if server.generation > 0]
+
+    def learn_addresses(self, addresses: Iterable[ServerAddress]) -> None:
+        """Adopt newer addresses. Raises ConfigurationError if this machine has been replaced."""
+        servers = merge_addresses(self.servers, addresses)
+        if servers != self.servers:
+            content = AddressFile(servers=tuple(item for item in servers if item.generation > 0))
+            replace_file(self._config.addresses_path, content.model_dump_json().encode())
+            self.servers = servers
+        successor = self.servers[self._config.server_index]
+        if successor.generation > self._config.address.generation:
+            raise ConfigurationError(
+                f"{successor.name} was replaced by the machine at {successor.url} (generation "
+                f"{successor.generation}), so {self._config.directory} must not run again"
+            )
+
+    async def fetch_reports(self) -> dict[str, PeerReport]:
+        """Return the report of every reachable peer, by name."""
+        replies = await asyncio.gather(*map(self._fetch_report, self.list_others()))
+        reports = {report.server_name: report for report in replies if report is not None}
+        self.learn_addresses(item for r in reports.values() for item in r.replaced_addresses)
+        return reports
+
+    @asynccontextmanager
+    async def connect_to_voter(self, reports: dict[str, PeerReport]) -> AsyncIterator[EtcdStore]:
+        """Pick at random, so that a retry is likely to avoid a voter that is cut off."""
+        voters = [s for s in self.list_others() if s.name in reports and reports[s.name].is_voting]
+        if not voters:
+            raise UnavailableError("no other server with a running etcd member is reachable")
+        voter = random.choice(voters)
+        store = EtcdStore(
+            EtcdGateway(format_url(voter.host, voter.etcd_client_port), self._context)
+        )
+        try:
+            yield store
+        finally:
+            await store.close()
+
+    async def fetch_listed_ids(self, peer_url: str) -> set[int | None]:
+        """Return the IDs that reachable etcd members give to `peer_url`; None where unlisted."""
+        listed_ids: set[int | None] = set()
+
+        async def fetch_listed_id(server: ServerAddress) -> None:
+            with suppress(aiohttp.ClientError, OSError, ValueError):
+                async with self._session.get(f"{server.etcd_peer_url}/members") as response:
+                    members = await response.json() or ()  # null while the member starts.
+                ids = (member["id"] for member in members if peer_url in member["peerURLs"])
+                listed_ids.add(next(ids, None))
+
+        await asyncio.gather(*map(fetch_listed_id, self.list_others()))
+        return listed_ids
+
+    async def fetch_database_hash(
+        self, server: ServerAddress, revision: int
+    ) -> tuple[int, int] | None:
+        """Return the hash of the keys up to `revision`, with the compaction that it starts at."""
+        url, body = f"{server.etcd_peer_url}/members/hashkv", {"revision": revision}
+        try:
+            async with self._session.get(url, json=body, timeout=HASH_TIMEOUT) as response:
+                reply = await response.json()
+        except (aiohttp.ClientError, OSError, ValueError):
+            return None
+        return reply.get("hash", 0), reply.get("compact_revision", 0)
+
+    async def _fetch_report(self, server: ServerAddress) -> PeerReport | None:
+        try:
+            async with self._session.get(format_url(server.host, server.supervisor_port)) as reply:
+                return PeerReport.model_validate_json(await reply.read())
+        except (aiohttp.ClientError, OSError, ValidationError):
+            return None

@@ -1,0 +1,32 @@
+"""Start-up checks of a server directory. They change nothing."""
+
+import os
+from datetime import UTC, datetime
+
+from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError
+from layerfair.supervisor.etcd_process import find_etcd
+from layerfair.supervisor.standalone import check_database
+from layerfair.tls.certificates import read_expiry_time
+from layerfair.tls.contexts import create_api_context
+
+
+def check_server_directory(config: ServerConfig) -> None:
+    for path in (config.initial_model_path, config.schema_path, config.bootstrap_path):
+        if not path.is_file():
+            raise ConfigurationError(f"{path} is missing; copy the whole server directory")
+    if config.bootstrap_marker_path.exists() and not os.access(config.directory, os.W_OK):
+        raise ConfigurationError(
+            f"{config.directory} must be writable for the first start, "
+            f"which deletes {config.bootstrap_marker_path.name}"
+        )
+    create_api_context(config)
+    if (expiry_time := read_expiry_time(config.identity_path)) < datetime.now(UTC):
+        raise ConfigurationError(
+            f"{config.identity_path} expired on {expiry_time:%Y-%m-%d}; "
+            "run `layerfair cluster renew-certificates`"
+        )
+    if len(config.servers) > 1:
+        find_etcd(config.etcd_executable)
+    else:
+        check_database(config)

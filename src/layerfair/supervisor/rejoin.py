@@ -1,0 +1,146 @@
+"""Replaces this server's etcd member by a new one, through the members of other servers."""
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass
+
+from layerfair.config import ServerConfig
+from layerfair.errors import UnavailableError
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.supervisor import etcd_cluster
+from layerfair.supervisor.disk import DiskRecord, Position
+from layerfair.supervisor.membership import (
+    AddLearner,
+    AddPlaceholder,
+    AnnounceRemoval,
+    Membership,
+    Removal,
+    RemoveMember,
+    Wait,
+    plan_rejoin_step,
+)
+from layerfair.supervisor.peers import PeerReport, Peers
+from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
+
+UNREACHABLE_ANNOUNCER_TIMEOUT_SECONDS = 5.0
+SLOW_ANNOUNCER_TIMEOUT_SECONDS = 300.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Learner:
+    record: DiskRecord
+    peer_urls: dict[str, str]
+    """The member list that etcd needs for its first start, by name."""
+
+
+class _StallDetector:
+    """Guesses whether the server that announced the latest removal has stopped rejoining."""
+
+    def __init__(self) -> None:
+        self._announcer_name: str | None = None
+        self._announcement_time = self._contact_time = 0.0
+
+    def record_observation(self, membership: Membership, reports: dict[str, PeerReport]) -> None:
+        now = time.monotonic()
+        announcer_name = membership.removal.announcer_name if membership.removal else ""
+        if announcer_name != self._announcer_name:
+            self._announcer_name = announcer_name
+            self._announcement_time = self._contact_time = now
+        report = reports.get(announcer_name)
+        if report is not None and not report.is_voting:
+            self._contact_time = now
+
+    def is_stalled(self) -> bool:
+        now = time.monotonic()
+        return (
+            now - self._contact_time > UNREACHABLE_ANNOUNCER_TIMEOUT_SECONDS
+            or now - self._announcement_time > SLOW_ANNOUNCER_TIMEOUT_SECONDS
+        )
+
+
+async def _advance_rejoin(
+    config: ServerConfig,
+    peers: Peers,
+    store: EtcdStore,
+    reports: dict[str, PeerReport],
+    stall_detector: _StallDetector,
+) -> Learner:
+    """Run steps until the learner is added. Raises UnavailableError when one must be retried."""
+    address = config.address
+    await etcd_cluster.publish_address(store, address)
+    while True:
+        state = await etcd_cluster.read_cluster_state(store)
+        peers.learn_addresses(state.addresses)
+        membership = await etcd_cluster.read_membership(store)
+        stall_detector.record_observation(membership, reports)
+        step = plan_rejoin_step(membership, peers.servers, address, stall_detector.is_stalled())
+        if isinstance(step, Wait):
+            raise UnavailableError("another server is rejoining")
+        logger.info("rejoin: %s", step)
+        match step:
+            case AnnounceRemoval(member_id):
+                removal = Removal(member_id=member_id, announcer_name=address.name)
+                await etcd_cluster.announce_removal(store, membership, removal)
+            case RemoveMember(member_id):
+                await etcd_cluster.remove_member(store, member_id)
+            case AddPlaceholder(peer_url):
+                await etcd_cluster.add_member(store, peer_url, is_learner=False)
+            case AddLearner():
+                member_id = await etcd_cluster.add_member(store, address.etcd_peer_url, True)
+                record = DiskRecord(
+                    server_name=address.name,
+                    position=Position(join_revision=state.revision),
+                    member_id=member_id,
+                    is_voter=False,
+                    observed_positions=state.positions,
+                )
+                peer_urls = {f"{item.member_id:x}": item.peer_url for item in membership.members}
+                return Learner(record, peer_urls | {address.name: address.etcd_peer_url})
+
+
+async def _wait_until_listed(config: ServerConfig, peers: Peers, member_id: int | None) -> None:
+    """Wait until every reachable member lists the learner.
+
+    A starting etcd takes its ID from the first member that answers. One that lags would hand out
+    the old ID, which must never run on an empty disk.
+    """
+    peer_url = config.address.etcd_peer_url
+    deadline = time.monotonic() + UNREACHABLE_ANNOUNCER_TIMEOUT_SECONDS
+    while await peers.fetch_listed_ids(peer_url) != {member_id}:
+        if time.monotonic() > deadline:
+            raise UnavailableError("a reachable etcd member has not applied the new member list")
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+
+async def add_learner(config: ServerConfig, peers: Peers) -> Learner:
+    """Remove this server's old member and add a learner. Waits for a quorum of other servers."""
+    wait_log = WaitLog("rejoin, which needs a majority of servers with intact disks")
+    stall_detector = _StallDetector()
+    while True:
+        reports = await peers.fetch_reports()
+        try:
+            async with peers.connect_to_voter(reports) as store:
+                learner = await _advance_rejoin(config, peers, store, reports, stall_detector)
+            await _wait_until_listed(config, peers, learner.record.member_id)
+            return learner
+        except UnavailableError as error:
+            wait_log.report(error)
+        await asyncio.sleep(2 * RETRY_DELAY_SECONDS)
+
+
+async def promote_learner(peers: Peers, local_store: EtcdStore, member_id: int) -> bool:
+    """Wait until the local member has caught up and is a voter. False if it is not `member_id`."""
+    wait_log = WaitLog("become a voter")
+    while True:
+        try:
+            local_member_id, is_learner = await etcd_cluster.read_member_status(local_store)
+            if local_member_id != member_id or not is_learner:
+                return local_member_id == member_id
+            async with peers.connect_to_voter(await peers.fetch_reports()) as store:
+                await etcd_cluster.promote_member(store, member_id)
+        except UnavailableError as error:
+            wait_log.report(error)
+        await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -1,0 +1,228 @@
+"""Keeps a server's metadata backend running. See docs/metadata-recovery.md."""
+
+import asyncio
+import logging
+import shutil
+import signal
+import subprocess
+import time
+from typing import NoReturn
+
+from pydantic import ValidationError
+
+from layerfair._support.sockets import listen_on_port
+from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.supervisor import disk, etcd_cluster
+from layerfair.supervisor.disk import DiskRecord, Position
+from layerfair.supervisor.disk_check import find_disk_fault
+from layerfair.supervisor.etcd_process import (
+    find_etcd,
+    get_peer_listen_port,
+    has_raft_log,
+    run_etcd,
+)
+from layerfair.supervisor.peers import PeerReport, Peers, serve_report
+from layerfair.supervisor.rejoin import add_learner, promote_learner
+from layerfair.supervisor.scrub import wait_for_corruption
+from layerfair.supervisor.standalone import prepare_database
+from layerfair.supervisor.stores import open_local_etcd
+from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
+from layerfair.tls.certificates import warn_before_expiry
+
+RECORD_INTERVAL_SECONDS = 0.5
+STABLE_RUN_SECONDS = 60.0
+MAX_CONSECUTIVE_FAILURES = 3
+# Doubles after each expiry, so that a large database on a slow link eventually has enough time.
+FIRST_PROMOTION_TIMEOUT_SECONDS = 45.0
+MAX_RESTART_DELAY_SECONDS = 5.0
+MIN_FREE_DISK_BYTES = 128 * 2**20  # etcd preallocates two log segments of 64 MB.
+# An operator or the out-of-memory killer ended etcd, which says nothing about its disk.
+_EXTERNAL_EXIT_STATUSES = (-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT)
+
+logger = logging.getLogger(__name__)
+
+
+class _Supervisor:
+    def __init__(self, config: ServerConfig, peers: Peers) -> None:
+        self._config = config
+        self._peers = peers
+        self._record = disk.load_record(config)
+        self._is_etcd_running = False
+        self._failure_count = 0
+        self._is_corrupt = False
+        self._has_promotion_timed_out = False
+        self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
+
+    def get_report(self) -> PeerReport:
+        return PeerReport(
+            server_name=self._config.address.name,
+            record=self._record,
+            is_etcd_running=self._is_etcd_running,
+            replaced_addresses=self._peers.list_replaced_addresses(),
+        )
+
+    async def run(self) -> NoReturn:
+        restart_count = 0
+        while True:
+            start_time = time.monotonic()
+            try:
+                await self._run_member()
+            except OSError as error:  # A full disk, for example, which may be freed.
+                logger.error("cannot run etcd: %s", error)
+            is_stable = time.monotonic() - start_time > STABLE_RUN_SECONDS
+            restart_count = 0 if is_stable else restart_count + 1
+            await asyncio.sleep(
+                min(RETRY_DELAY_SECONDS * restart_count**2, MAX_RESTART_DELAY_SECONDS)
+            )
+
+    async def _run_member(self) -> None:
+        """Start etcd once it is safe to, and return when it has exited."""
+        config, address = self._config, self._config.address
+        self._record = disk.load_record(config)
+        if self._record is None:
+            fault: str | None = "the disk holds no usable etcd member"
+        elif self._is_corrupt:
+            fault = "the etcd database is corrupt"
+        else:
+            # A promotion that timed out may have taken effect, so the quorum may need this disk.
+            is_failing = (
+                self._has_promotion_timed_out or self._failure_count >= MAX_CONSECUTIVE_FAILURES
+            )
+            fault = await find_disk_fault(config, self._record, self._peers, is_failing)
+        self._has_promotion_timed_out = False
+
+        if self._record is None or fault is not None:
+            logger.warning("rejoining as a new etcd member, because %s", fault)
+            self._record = None
+            disk.discard_disk(config)
+            self._failure_count, self._is_corrupt = 0, False
+            learner = await add_learner(config, self._peers)
+            record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
+            await self._save_record(record)
+        elif has_raft_log(config) or not self._record.is_founding:
+            # With no peer URL, etcd cannot join under the old ID if the log has just vanished.
+            record, peer_urls = self._record, {address.name: address.etcd_peer_url}
+            is_new_cluster = False
+        else:
+            record, is_new_cluster = self._record, True
+            peer_urls = {server.name: server.etcd_peer_url for server in config.configured_servers}
+
+        start_time = time.monotonic()
+        async with run_etcd(config, peer_urls, is_new_cluster) as process:
+            await self._monitor_process(process, record)
+        logger.warning("etcd exited with status %s", process.returncode)
+        if time.monotonic() - start_time > STABLE_RUN_SECONDS:
+            self._failure_count = 0
+        is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
+        if process.returncode not in _EXTERNAL_EXIT_STATUSES and not is_disk_full:
+            self._failure_count += 1
+
+    async def _monitor_process(self, process: subprocess.Popen[bytes], record: DiskRecord) -> None:
+        store = open_local_etcd(self._config)
+        tasks = [
+            asyncio.create_task(self._maintain_member(store, record)),
+            asyncio.create_task(self._scrub_database(store)),
+        ]
+        self._is_etcd_running = True
+        try:
+            while process.poll() is None:
+                done, _ = await asyncio.wait(tasks, timeout=RETRY_DELAY_SECONDS)
+                if done:
+                    return done.pop().result()
+        finally:
+            self._is_etcd_running = False
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+            await store.close()
+
+    async def _scrub_database(self, store: EtcdStore) -> None:
+        await wait_for_corruption(self._config.address, self._peers, store)
+        logger.error("the etcd database differs from that of a majority of servers")
+        self._is_corrupt = True
+
+    async def _maintain_member(self, store: EtcdStore, record: DiskRecord) -> None:
+        """Promote the member, then record positions for ever. Returns if etcd must be stopped."""
+        if not record.is_voter and record.member_id is not None:
+            try:
+                async with asyncio.timeout(self._promotion_timeout):
+                    is_promoted = await promote_learner(self._peers, store, record.member_id)
+            except TimeoutError:
+                # A learner that etcd has stopped once can restart and then never answer.
+                logger.error("the learner did not become a voter in %g s", self._promotion_timeout)
+                self._has_promotion_timed_out = True
+                self._promotion_timeout *= 2
+                return
+            self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
+            if not is_promoted:
+                logger.error("etcd did not start as member %x", record.member_id)
+                return
+            logger.info("caught up, and promoted to voter %x", record.member_id)
+            record = record.model_copy(update={"is_voter": True})
+            self._record = record
+        wait_log = WaitLog("reach a majority of servers")
+        while True:
+            try:
+                state = await etcd_cluster.read_cluster_state(store)
+                record = await self._advance_record(store, state, record)
+                await self._save_record(record)
+                await etcd_cluster.publish_position(store, state, record)
+                wait_log = WaitLog("reach a majority of servers")
+            except (UnavailableError, OSError, ValidationError) as error:
+                wait_log.report(error)
+            await asyncio.sleep(RECORD_INTERVAL_SECONDS)
+
+    async def _advance_record(
+        self, store: EtcdStore, state: etcd_cluster.ClusterState, record: DiskRecord
+    ) -> DiskRecord:
+        self._peers.learn_addresses(state.addresses)
+        disk.delete_discarded_disk(self._config)
+        member_id = record.member_id or (await etcd_cluster.read_member_status(store))[0]
+        position = max(record.position, state.positions.get(record.server_name, Position()))
+        return DiskRecord(
+            server_name=record.server_name,
+            position=Position(position.join_revision, position.sequence + 1),
+            member_id=member_id,
+            observed_positions=state.positions,
+        )
+
+    async def _save_record(self, record: DiskRecord) -> None:
+        write = asyncio.create_task(asyncio.to_thread(disk.save_record, self._config, record))
+        try:
+            await asyncio.shield(write)
+        except asyncio.CancelledError:
+            await asyncio.wait([write])  # A late write could resurrect a discarded record.
+            raise
+        self._record = record
+
+
+def _check_etcd_ports(config: ServerConfig) -> None:
+    for port in (config.address.etcd_client_port, get_peer_listen_port(config)):
+        try:
+            listen_on_port(config.listen_host, port).close()
+        except OSError as error:
+            raise ConfigurationError(f"etcd cannot listen on port {port}: {error}") from error
+
+
+async def supervise_metadata(config: ServerConfig) -> NoReturn:
+    """Run the metadata backend until cancelled. The caller must hold the data directory's lock.
+
+    Raises ConfigurationError when only an operator can make this server run.
+    """
+    if len(config.servers) == 1:
+        prepare_database(config)
+        await warn_before_expiry(config.identity_path)  # Never returns: SQLite needs no process.
+    find_etcd(config.etcd_executable)
+    _check_etcd_ports(config)
+    peers = Peers(config)
+    expiry_task = asyncio.create_task(warn_before_expiry(config.identity_path))
+    try:
+        peers.learn_addresses(())
+        supervisor = _Supervisor(config, peers)
+        async with serve_report(config, supervisor.get_report):
+            await supervisor.run()
+    finally:
+        expiry_task.cancel()
+        await peers.close()

@@ -1,0 +1,176 @@
+"""The OpenAPI description against its standard, the routes, and real responses."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+from jsonschema import Draft202012Validator
+from openapi_spec_validator import validate
+from support.raw_api import RawApi, connect_members
+
+from layerfair.protocol.kit import hash_credential
+from layerfair.server.api.openapi import build_description
+from layerfair.server.api.openapi_operations import OPERATIONS
+from layerfair.server.api.problems import STATUS_BY_CODE
+from layerfair.server.http_worker import API_MODULES
+
+DOCS = Path(__file__).parents[2] / "docs"
+DESCRIPTION = build_description()
+ROUTES = {operation.route for operation in OPERATIONS}
+
+
+def forbid_unknown_fields(node):
+    """Clients must accept new fields, but the description must list every present one."""
+    if isinstance(node, list):
+        return [forbid_unknown_fields(item) for item in node]
+    if not isinstance(node, dict):
+        return node
+    strictness = {"additionalProperties": False} if "properties" in node else {}
+    return {key: forbid_unknown_fields(value) for key, value in node.items()} | strictness
+
+
+def validate_body(schema, document):
+    schema = forbid_unknown_fields(schema | {"components": DESCRIPTION["components"]})
+    Draft202012Validator(schema).validate(document)
+
+
+class CheckedApi(RawApi):
+    """Validates every exchange, and records the routes that succeeded."""
+
+    def __init__(self, kit_directory, covered_routes):
+        super().__init__(kit_directory)
+        self.covered_routes = covered_routes
+
+    def request(self, method, path, body=b"", headers=None, port=None):
+        bare_path, _, query = path.partition("?")
+        (template,) = (
+            one
+            for one in DESCRIPTION["paths"]
+            if re.fullmatch(re.sub("{.*?}", "[^/]+", one), bare_path)
+        )
+        operation = DESCRIPTION["paths"][template][method.lower()]
+        parameter_names = {parameter["name"] for parameter in operation["parameters"]}
+        assert set(re.findall(r"(\w+)=", query)) <= parameter_names
+        response = super().request(method, path, body, headers, port)
+        described = operation["responses"][str(response.status)]
+        if response.status >= 400:
+            assert response.json["code"] in described["description"].split(", ")
+            described = DESCRIPTION["components"]["responses"]["Problem"]
+        else:
+            self.covered_routes.add(f"{method} {template}")
+            assert all(name in response.headers for name in described.get("headers", ()))
+            if (
+                content := operation.get("requestBody", {})
+                .get("content", {})
+                .get("application/json")
+            ):
+                validate_body(content["schema"], json.loads(body))
+        if response.body:
+            content = described["content"][media_type := response.headers.get_content_type()]
+            if media_type.endswith("json"):
+                validate_body(content["schema"], response.json)
+        return response
+
+    def send_json(self, method, path, document=None):
+        return self.request(
+            method, path, b"" if document is None else json.dumps(document).encode()
+        )
+
+
+def test_description_is_valid_and_the_file_is_current():
+    validate(DESCRIPTION)
+    assert json.loads((DOCS / "openapi.json").read_text()) == DESCRIPTION, (
+        "run: python -m layerfair.server.api.openapi > docs/openapi.json"
+    )
+
+
+def test_description_lists_every_route_and_error_code():
+    registered = {
+        f"{route.method} {re.sub(r':[^}]*', '', route.path)}": route.kwargs.get("name", "")
+        for module in API_MODULES
+        for route in module.routes
+    }
+    assert registered.keys() == ROUTES
+    public_routes = {route for route, name in registered.items() if name.startswith("public-")}
+    assert public_routes == {one.route for one in OPERATIONS if one.role == "public"}
+    listed_codes = {
+        code
+        for path in DESCRIPTION["paths"].values()
+        for operation in path.values()
+        for response in operation["responses"].values()
+        for code in response.get("description", "").split(", ")
+    }
+    assert STATUS_BY_CODE.keys() - listed_codes == {"method_not_allowed", "internal_error"}
+
+
+@pytest.mark.parametrize("name", ["Report", "MemberResult", "Layer"])
+def test_every_report_field_is_documented(name):
+    text = (DOCS / "reports.md").read_text()
+    fields = DESCRIPTION["components"]["schemas"][name]["properties"]
+    assert [field for field in fields if f"`{field}`" not in text] == []
+
+
+def test_every_route_refuses_the_other_role(cluster):
+    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+    for operation in OPERATIONS:
+        method, path = re.sub("{.*?}", "1" * 11, operation.route).split()
+        anonymous = member.request(method, path, headers={"Authorization": None})
+        assert anonymous.status == (200 if operation.role == "public" else 401), operation.route
+        if caller := {"member": admin, "administrator": member}.get(operation.role):
+            assert caller.request(method, path).problem == (403, "forbidden"), operation.route
+
+
+def test_responses_of_every_route_match_the_description(cluster):
+    covered_routes = set()
+    member, other, revoked = (
+        CheckedApi(kit, covered_routes) for kit in cluster.member_kits.values()
+    )
+    admin = CheckedApi(cluster.admin_kit, covered_routes)
+    assert member.get_json("/v1/openapi.json") == DESCRIPTION
+    admin.send_json("PATCH", "/v1/admin/settings?request_id=a", {"paused": True})
+    model = member.fetch_model()
+    other.put_evaluation(model)
+    revoked.put_update("rejected", model)
+    member.put_update("first", model)
+    admin.send_json("POST", "/v1/admin/members/revoke", {"member_id": revoked.member_id})
+    admin.send_json("PATCH", "/v1/admin/settings", {"paused": None})
+    model = member.fetch_model(0)
+    member.put_evaluation(model, confusion_matrix=[[70, 10], [10, 10]])
+    report = member.wait_for_report(1)
+    assert report["rejected_updates"]
+    assert "last_known_accuracy" in report["members"][other.member_id]
+
+    member.request("GET", "/v1/model", headers={"Range": "bytes=9-", "If-Match": model.digest})
+    for path in ("/healthz", "/readyz", "/v1/updates/first", f"/v1/uploads/{'a' * 16}"):
+        member.request("GET", path)
+    for caller in (member, admin):
+        for path in ("status", "reports/latest?format=csv", "report-summaries?limit=5"):
+            caller.request("GET", f"/v1/{path}")
+    credential = {"member_id": "new", "credential_hash": hash_credential("first")}
+    admin.send_json("POST", "/v1/admin/members", {"members": [credential]})
+    credential["credential_hash"] = hash_credential("second")
+    admin.send_json("POST", "/v1/admin/members/rotate", credential)
+    admin.request("PUT", "/v1/admin/versions/1/pin")
+    admin.request("DELETE", "/v1/admin/versions/1/pin")
+    object_id = admin.request("PUT", "/v1/admin/backups/b").json["objects"][0]["object_id"]
+    admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}?offset=1")
+    admin.request("DELETE", "/v1/admin/backups/b")
+    admin.send_json("POST", "/v1/admin/rollback?request_id=c", {"version": 0})
+    for path in ("settings", "members", "versions", "versions/0/model", "audit?limit=9"):
+        admin.request("GET", f"/v1/admin/{path}")
+    admin.request("GET", "/metrics")
+    unchanged = {"credential_hash": hash_credential(admin.kit.credential)}
+    admin.send_json("PUT", "/v1/admin/credential", unchanged)
+    assert covered_routes == ROUTES
+
+    refusals = [
+        (member.put_update("first", model), "update_id_conflict"),
+        (member.put_evaluation(model, accuracy=2), "invalid_update"),
+        (member.request("GET", "/v1/reports/99"), "report_not_found"),
+        (member.request("GET", "/v1/model?wait=x"), "invalid_request"),
+        (revoked.request("GET", "/v1/status"), "unauthenticated"),
+        (admin.request("GET", "/v1/admin/versions/0/model?offset=99999"), "invalid_range"),
+        (admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}"), "not_found"),
+    ]
+    assert [response.json["code"] for response, _ in refusals] == [code for _, code in refusals]
