@@ -5,14 +5,13 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from blake3 import blake3
 from xxhash import xxh3_64_intdigest
 
 from layerfair._support.concurrency import PrioritySemaphore
-from layerfair._support.serialization import encode_json
 from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
+from layerfair.rounds.content_digest import finish_content_hash, start_content_hash
 from layerfair.rounds.records import Receipt
 from layerfair.server.admission import Submission, admit_update
 from layerfair.server.node import Node
@@ -65,7 +64,7 @@ class UpdateStream:
         self._spool = spool
         self._file = file
         self._slots = slots
-        self._hash = blake3(encode_json(submission.base))
+        self._hash = start_content_hash(submission.base)
         self._hashed_size = 0
         self._checksums: dict[int, int] = {}
 
@@ -103,7 +102,7 @@ class UpdateStream:
             if start == self._hashed_size < stop:
                 async with self.read_range(start, stop):
                     pass
-        return self._hash.hexdigest(16)
+        return finish_content_hash(self._hash)
 
 
 async def ingest_update(
