@@ -5,6 +5,7 @@ from typing import Annotated, Any
 
 import typer
 
+from layerfair._support.quorum import get_minority_count
 from layerfair.cli import machines
 from layerfair.cli.output import print_json, print_table
 from layerfair.cli.session_options import (
@@ -83,7 +84,7 @@ def wait_for_health(
         server_count = wait_until_healthy(
             session, timeout, lambda problem: typer.echo(f"Waiting: {problem}", err=True)
         )
-    if spare_count := (server_count - 1) // 2:
+    if spare_count := get_minority_count(server_count):
         typer.echo(f"All {server_count} servers are healthy; {spare_count} can be stopped.")
     else:
         typer.echo("Every server is healthy. Stopping one delays rounds until it runs again.")

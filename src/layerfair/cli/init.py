@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from layerfair._support.quorum import get_minority_count
 from layerfair.cli import provisioning_options as options
 
 
@@ -48,7 +49,7 @@ def initialize_deployment(
     deployment = provision_deployment(directory, plan)
     server_count = len(plan.servers)
     typer.echo(
-        f"Servers: {server_count}, of which {(server_count - 1) // 2} may fail. "
+        f"Servers: {server_count}, of which {get_minority_count(server_count)} may fail. "
         "Copy each directory to its host and run `layerfair server DIRECTORY` there."
     )
     for server in plan.servers:

@@ -44,6 +44,7 @@ def _run_until_signal(cluster: "LocalCluster") -> NoReturn:
             time.sleep(POLL_INTERVAL_SECONDS)
             for server in [server for server in running if not server.is_running()]:
                 running.remove(server)
+                server.kill()  # Once the process group is empty, its ID may be reused.
                 typer.echo(f"{server.config.address.name} exited; see {server.log_path}", err=True)
 
 

@@ -4,6 +4,7 @@ from typing import Any
 
 import typer
 
+from layerfair._support.quorum import get_majority_count
 from layerfair.cli.output import format_size, print_json, print_table
 from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
 
@@ -21,7 +22,7 @@ def show_status(
         return
     reason, servers = status["waiting_reason"], status["servers"]
     healthy_count = sum(server["state"] == "healthy" for server in servers)
-    spare_count = max(0, healthy_count - (len(servers) // 2 + 1))
+    spare_count = max(0, healthy_count - get_majority_count(len(servers)))
     typer.echo(
         f"{reason[0].upper()}{reason[1:]}.\n\n"
         f"Published version  {status['published_version']} (SHA-256 {status['digest'][:12]})\n"

@@ -61,13 +61,7 @@ class LocalServer:
         return self._process.pid
 
     def is_running(self) -> bool:
-        """If the leader has exited, this also kills the rest of its process group."""
-        if self._process is None:
-            return False
-        if self._process.poll() is None:
-            return True
-        self.kill()  # Once the group is empty its ID may be reused, so it must be forgotten.
-        return False
+        return self._process is not None and self._process.poll() is None
 
     def is_ready(self) -> bool:
         with urllib3.PoolManager(ca_certs=str(self.config.ca_path), retries=False) as pool:
@@ -80,6 +74,7 @@ class LocalServer:
         """Start the server unless it is running. `environment` adds to this process's."""
         if self.is_running():
             return
+        self.kill()  # Children of a leader that has exited may still hold its ports.
         self.log_path.parent.mkdir(exist_ok=True)
         with self.log_path.open("ab") as log_file:
             self._process = subprocess.Popen(

@@ -11,6 +11,7 @@ from rich.progress import MofNCompleteColumn, Progress
 from rich.table import Column, Table
 from threadpoolctl import threadpool_limits
 
+from layerfair._support.quorum import get_minority_count
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
@@ -49,7 +50,9 @@ def _kill_minority(cluster: LocalCluster, console: Console) -> None:
     coordinator = status["coordinator"]
     if coordinator is None:
         raise UnavailableError(f"round {status['open_round']} has no coordinator to kill")
-    names = sorted(servers, key=lambda name: name != coordinator)[: (len(servers) - 1) // 2]
+    names = sorted(servers, key=lambda name: name != coordinator)[
+        : get_minority_count(len(servers))
+    ]
     for name in names:
         servers[name].kill()
     labels = ", ".join([f"{coordinator} (the coordinator)", *names[1:]])

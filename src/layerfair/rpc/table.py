@@ -5,15 +5,22 @@ The table only steers work away from failed servers. No safety property depends 
 
 import ctypes
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from multiprocessing.sharedctypes import RawArray
 
+from layerfair._support.quorum import get_majority_count
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.protocol.status import ServerProblem
+
 SLOW_SECONDS = 10.0
+_MAX_DETAIL_CHARACTERS = 500
+# Holds one problem of every code, even if JSON escapes each character to 6 bytes.
+_MAX_HEALTH_BYTES = 64 * 1024
 
 
 @dataclass(frozen=True)
 class ServerHealth:
-    """What a server says of itself in a heartbeat."""
+    """The content of a server's heartbeat."""
 
     is_ready: bool = False
     is_complete: bool = False
@@ -21,38 +28,69 @@ class ServerHealth:
     missing_shard_count: int = 0
     free_disk_bytes: int = 0
     metadata_bytes: int = 0
+    problems: tuple[ServerProblem, ...] = ()
+    worker_restart_count: int = 0
+    excluded_indexes: tuple[int, ...] = ()
+    """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
+    failed_attempt_count: int = 0
+    last_attempt_error: str = ""
 
 
 class _Row(ctypes.Structure):
+    """The health is double-buffered JSON, so that a stopped writer never blocks a reader."""
+
     _fields_ = (
         ("is_up", ctypes.c_bool),
         ("slow_until", ctypes.c_double),
-        ("is_ready", ctypes.c_bool),
-        ("is_complete", ctypes.c_bool),
-        ("missing_shard_count", ctypes.c_int64),
-        ("free_disk_bytes", ctypes.c_int64),
-        ("metadata_bytes", ctypes.c_int64),
+        ("written_at", ctypes.c_double),
+        ("write_count", ctypes.c_int64),
+        ("buffers", ctypes.c_char * _MAX_HEALTH_BYTES * 2),
     )
 
 
 class PeerTable:
+    """Only the control process's event loop may call `set_health` and `mark_down`."""
+
     def __init__(self, server_count: int) -> None:
         self.server_count = server_count
-        self.majority_count = server_count // 2 + 1
+        self.majority_count = get_majority_count(server_count)
         self._rows = RawArray(_Row, server_count)
 
     def set_health(self, server_index: int, health: ServerHealth) -> None:
-        row = self._rows[server_index]
-        for name, value in vars(health).items():
-            setattr(row, name, value)
-        row.is_up = True
+        self._write_health(server_index, health)
+        self._rows[server_index].is_up = True
 
     def get_health(self, server_index: int) -> ServerHealth:
         row = self._rows[server_index]
-        return ServerHealth(**{name: getattr(row, name) for name in vars(ServerHealth())})
+        while write_count := row.write_count:
+            encoded = row.buffers[write_count % 2].value
+            if row.write_count == write_count:
+                return decode_json(ServerHealth, encoded)
+        return ServerHealth()
 
-    def mark_down(self, server_index: int) -> None:
+    def get_health_age(self, server_index: int) -> float:
+        """Return the seconds since the health was last written, or 0 if it never was."""
+        row = self._rows[server_index]
+        return time.monotonic() - float(row.written_at) if row.write_count else 0.0
+
+    def mark_down(self, server_index: int, problem: ServerProblem | None = None) -> None:
+        """`problem` is the cause, if it is not a missing heartbeat."""
         self._rows[server_index].is_up = False
+        problems = (problem,) if problem else ()
+        self._write_health(server_index, replace(self.get_health(server_index), problems=problems))
+
+    def _write_health(self, server_index: int, health: ServerHealth) -> None:
+        problems = tuple(
+            ServerProblem(code=problem.code, detail=problem.detail[:_MAX_DETAIL_CHARACTERS])
+            for problem in health.problems
+        )
+        error = health.last_attempt_error[:_MAX_DETAIL_CHARACTERS]
+        row = self._rows[server_index]
+        row.buffers[(row.write_count + 1) % 2].value = encode_json(
+            replace(health, problems=problems, last_attempt_error=error)
+        )
+        row.written_at = time.monotonic()
+        row.write_count += 1
 
     def mark_slow(self, server_index: int) -> None:
         self._rows[server_index].slow_until = time.monotonic() + SLOW_SECONDS

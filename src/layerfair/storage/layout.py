@@ -11,6 +11,8 @@ import uuid
 from dataclasses import dataclass
 from functools import lru_cache
 
+from layerfair._support.quorum import get_majority_count
+
 MAX_CHUNK_BYTES = 64 * 1024
 _CHUNK_ALIGNMENT_BYTES = 256
 CHECKSUM_BYTES = 8
@@ -28,11 +30,6 @@ class ObjectReference:
 def create_reference(kind: str, size: int) -> ObjectReference:
     """Every write attempt gets a new ID, so that two attempts never share a shard."""
     return ObjectReference(f"{kind}-{uuid.uuid4().hex}", size)
-
-
-def get_data_count(server_count: int) -> int:
-    """Return k, the number of servers that remain after the loss of a largest minority."""
-    return server_count // 2 + 1
 
 
 @dataclass(frozen=True)
@@ -92,7 +89,7 @@ class Layout:
 
 @lru_cache(maxsize=256)
 def get_layout(size: int, server_count: int) -> Layout:
-    data_count = get_data_count(server_count)
+    data_count = get_majority_count(server_count)
     stripe_count = max(1, -(-size // (data_count * MAX_CHUNK_BYTES)))
     unit_count = max(1, -(-size // (stripe_count * data_count * _CHUNK_ALIGNMENT_BYTES)))
     return Layout(size, server_count, data_count, stripe_count, unit_count * _CHUNK_ALIGNMENT_BYTES)

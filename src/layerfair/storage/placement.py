@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
-from layerfair.storage.layout import get_data_count
+from layerfair._support.quorum import get_majority_count, get_minority_count
 
 Placement = Mapping[int, frozenset[int]]
 
@@ -18,8 +18,8 @@ def is_durable(placement: Placement, server_count: int) -> bool:
 def _survives_any_minority(
     holdings: frozenset[tuple[int, frozenset[int]]], server_count: int
 ) -> bool:
-    data_count = get_data_count(server_count)
-    survivor_count = len(holdings) - (server_count - data_count)
+    data_count = get_majority_count(server_count)
+    survivor_count = len(holdings) - get_minority_count(server_count)
     return survivor_count > 0 and all(
         len(frozenset().union(*(shards for _, shards in survivors))) >= data_count
         for survivors in itertools.combinations(holdings, survivor_count)
@@ -34,8 +34,8 @@ def plan_placement(
     Absent servers' home shards are assigned before extra parity, since they hold raw chunks and
     can be copied home later. `rotation` varies which servers take the larger share.
     """
-    data_count = get_data_count(server_count)
-    survivor_count = len(server_indexes) - (server_count - data_count)
+    data_count = get_majority_count(server_count)
+    survivor_count = len(server_indexes) - get_minority_count(server_count)
     share, remainder = divmod(data_count, survivor_count)
     placement = {index: {index, *stored.get(index, ())} for index in server_indexes}
     ordered = sorted(

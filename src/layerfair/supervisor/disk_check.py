@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 
+from layerfair._support.quorum import get_majority_count, get_minority_count
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
@@ -65,14 +66,15 @@ async def find_disk_fault(
 ) -> str | None:
     """Return why the disk must be discarded, or None once it is safe to start etcd on it."""
     server_count = len(peers.servers)
-    min_disk_count = (server_count - 1) // 2 + 1
+    min_disk_count = get_minority_count(server_count) + 1
     wait_log = WaitLog("start etcd")
     enough_disks_time = time.monotonic()
     while True:
         reports = await peers.fetch_reports()
         if rollback := find_rollback(record, reports.values()):
             return rollback
-        may_have_quorum = sum(r.is_voting for r in reports.values()) > server_count // 2
+        voter_count = sum(report.is_voting for report in reports.values())
+        may_have_quorum = voter_count >= get_majority_count(server_count)
         if may_have_quorum:
             with suppress(UnavailableError):
                 async with peers.connect_to_voter(reports) as store:

@@ -7,6 +7,7 @@ import asyncio
 import random
 from collections import Counter
 
+from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerAddress
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
@@ -29,7 +30,8 @@ async def _differs_from_majority(address: ServerAddress, peers: Peers, store: Et
         return False
     hashes = await asyncio.gather(*(peers.fetch_database_hash(item, revision) for item in others))
     ((common_hash, server_count),) = Counter(hashes).most_common(1)
-    return common_hash not in (None, own_hash) and server_count > len(peers.servers) // 2
+    is_majority = server_count >= get_majority_count(len(peers.servers))
+    return is_majority and common_hash not in (None, own_hash)
 
 
 async def wait_for_corruption(address: ServerAddress, peers: Peers, store: EtcdStore) -> None:

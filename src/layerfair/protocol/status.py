@@ -1,0 +1,77 @@
+"""The response of `GET /v1/status`. The docstrings become the OpenAPI descriptions."""
+
+from typing import Any, Literal
+
+from pydantic import BaseModel, ConfigDict
+
+ProblemCode = Literal[
+    "unreachable",
+    "identity_mismatch",
+    "control_unresponsive",
+    "http_worker_unavailable",
+    "compute_worker_unavailable",
+    "metadata_unavailable",
+    "metadata_alarm",
+    "disk_failing",
+    "disk_full",
+    "excluded",
+]
+ServerState = Literal["healthy", "repairing", "degraded", "down", "unknown"]
+
+
+class _Document(BaseModel):
+    model_config = ConfigDict(frozen=True, use_attribute_docstrings=True)
+
+
+class ServerProblem(_Document):
+    """One reason why a server is degraded or down."""
+
+    code: ProblemCode
+    detail: str
+
+
+class ServerStatus(_Document):
+    """One server, as seen by the server that answers."""
+
+    name: str
+    url: str
+    state: ServerState
+    problems: tuple[ServerProblem, ...] = ()
+    free_disk_bytes: int | None = None
+    """For administrators only. Like the next two, it is from the server's last heartbeat."""
+    missing_shard_count: int | None = None
+    metadata_bytes: int | None = None
+
+
+class PendingRollback(_Document):
+    """A rollback that is acknowledged and not yet published."""
+
+    version: int
+    """The version whose weights are restored."""
+    new_version: int
+    """The version that will have those weights."""
+
+
+class Status(_Document):
+    """The state of the rounds and of the servers."""
+
+    published_version: int
+    digest: str
+    """The SHA-256 of the published version's safetensors file."""
+    committed_version: int
+    open_round: int
+    update_count: int
+    """Members with an update in the open round."""
+    waiting_reason: str
+    """Everything that the next version waits for, separated by semicolons."""
+    pending_rollback: PendingRollback | None = None
+    is_accepting_updates: bool = True
+    """False while too few servers have disk space for an update, or etcd refuses writes."""
+    failed_attempt_count: int = 0
+    """The coordinator's consecutive failures to compute the closed round."""
+    member_id: str | None
+    """The caller's ID, or null for the administrator."""
+    member_count: int
+    settings: dict[str, Any]
+    coordinator: str | None
+    servers: tuple[ServerStatus, ...]
