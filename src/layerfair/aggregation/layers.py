@@ -126,7 +126,7 @@ def _solve_trainable(
     norms = compute_norms(gram, size)
     is_constraint = is_live & (norms > 0)
     if not is_constraint.any():
-        return LayerSolution(zeros, report)
+        return LayerSolution(zeros, replace(report, min_cosine=1.0))
 
     cosines = compute_cosines(gram, norms)
     problem = LayerProblem(

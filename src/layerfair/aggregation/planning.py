@@ -44,10 +44,10 @@ def plan_round(
             updates.append(update)
 
     reports = {
-        update.member_id: (update.base_version, clamp_loss(update.loss)) for update in updates
+        member_id: (version, clamp_loss(loss))
+        for member_id, (version, loss) in _collect_reports(state, updates, inputs).items()
+        if loss is not None
     }
-    for member_id in sorted(inputs.evaluations.keys() - removed_ids):
-        reports[member_id] = (state.version, clamp_loss(inputs.evaluations[member_id].loss))
     latest_losses = {
         member_id: loss
         for member_id, (version, loss) in reports.items()
@@ -109,6 +109,21 @@ def _validate_inputs(state: AggregatorState, inputs: RoundInputs) -> None:
         raise ValueError(
             f"restore_version must be in [0, {state.version}], received {inputs.restore_version}"
         )
+
+
+def _collect_reports(
+    state: AggregatorState, updates: Sequence[UpdateSummary], inputs: RoundInputs
+) -> dict[str, tuple[int, float | None]]:
+    """Return each member's newest (version, loss), without those measured on zero rows."""
+    reports = {
+        update.member_id: (update.base_version, update.loss)
+        for update in updates
+        if update.sample_count
+    }
+    for member_id, evaluation in sorted(inputs.evaluations.items()):
+        if evaluation.sample_count and member_id not in inputs.removed_member_ids:
+            reports[member_id] = (state.version, evaluation.loss)
+    return reports
 
 
 def _remove_members(state: AggregatorState, removed_ids: set[str]) -> AggregatorState:

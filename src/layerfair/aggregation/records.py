@@ -28,16 +28,20 @@ class LayerShape:
 
 @dataclass(frozen=True)
 class UpdateSummary:
+    """`loss` and `sample_count` are those of the member's evaluation of `base_version`."""
+
     member_id: str
-    loss: float
+    loss: float | None
     sample_count: int
     base_version: int
 
 
 @dataclass(frozen=True)
 class EvaluationSummary:
-    loss: float
-    accuracy: float
+    """`loss` is None if the evaluation failed. With `sample_count` 0, nothing was measured."""
+
+    loss: float | None
+    accuracy: float | None
     sample_count: int
 
 
@@ -174,7 +178,8 @@ class LayerReport:
 
     layer_names: tuple[str, ...]
     status: SolverStatus
-    # Minimum over the live updates that are not relaxed. Zero when the direction is zero.
+    # Minimum over the nonzero live updates that are not relaxed: 0 in a blocked layer, and 1 in a
+    # frozen layer, which therefore never lowers a minimum over layers.
     min_cosine: float = 0.0
     history_share: float = 0.0
     relaxed_member_ids: tuple[str, ...] = ()

@@ -52,13 +52,17 @@ def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
 def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     state = plan.state
     live_indices = {update.member_id: index for index, update in enumerate(plan.updates)}
+    known_losses = sorted(state.losses.values(), key=lambda loss: loss.smoothed) or [
+        _DIRECTION_LOSS
+    ]
+    median_loss = known_losses[len(known_losses) // 2]
     losses, base_versions = [], []
     for row in plan.rows:
         if row.member_id is None:
             losses.append(_DIRECTION_LOSS)
             base_versions.append(state.version)
             continue
-        losses.append(state.losses[row.member_id])
+        losses.append(state.losses.get(row.member_id, median_loss))
         if row.kind == "live":
             base_versions.append(plan.updates[live_indices[row.member_id]].base_version)
         else:
@@ -67,10 +71,8 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     # A member that training left behind is about as badly off as members were at their start, or
     # has more than `outlier_limit` peers.
     max_plausible_loss = _INFLATED_LOSS_RATIO * max(
-        float(np.median([loss.first for loss in state.losses.values()])),
-        get_ranked_value(
-            np.array([loss.smoothed for loss in state.losses.values()]), outlier_limit
-        ),
+        float(np.median([loss.first for loss in known_losses])),
+        get_ranked_value(np.array([loss.smoothed for loss in known_losses]), outlier_limit),
     )
     norms = compute_norms(gram, size=1)
     return RowSummary(

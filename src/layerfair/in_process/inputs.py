@@ -92,7 +92,7 @@ def summarize_evaluations(
     summaries, rejections = {}, {}
     for member_id, evaluation in evaluations.items():
         if isinstance(evaluation, EvaluationSummary):
-            evaluation = Evaluation(evaluation.loss, evaluation.accuracy, evaluation.sample_count)
+            evaluation = Evaluation(**vars(evaluation))
         try:
             _validate_member_id(member_id)
             valid = validate_evaluation(evaluation)
