@@ -22,7 +22,7 @@ from layerfair.client.errors import (
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.state import StateFile
 from layerfair.tensors import Weights
-from layerfair.tensors.model_file import view_weights
+from layerfair.tensors.model_file import get_frozen_names, view_weights
 
 # Each block is hashed while it is still in the CPU cache.
 _BLOCK_BYTES = 256 * 1024
@@ -37,6 +37,7 @@ class Model:
     version: int
     digest: str
     published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
+    frozen_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
 
     @cached_property
     def weights(self) -> Weights:
@@ -98,7 +99,9 @@ class Download:
                 self._check_version(state, partial.version, partial.digest)
                 state.update(version=partial.version, digest=partial.digest)
             partial.content.flags.writeable = False
-            return Model(partial.version, partial.digest, view_weights(partial.content)[0])
+            weights, header = view_weights(partial.content)
+            frozen_names = get_frozen_names(header)
+            return Model(partial.version, partial.digest, weights, frozen_names=frozen_names)
 
     def _receive(self, call: Call) -> PartialDownload | None:
         """Send one request, and return the complete download, or None after status 204."""

@@ -100,6 +100,7 @@ class DeploymentPlan:
     """Values for `layerfair.toml`, other than `name` and `servers`."""
     layers: Mapping[str, Sequence[str]] | None = None
     buffers: Sequence[str] = ()
+    frozen: Sequence[str] = ()
 
 
 def parse_address(name: str, text: str, default_port: int = DEFAULT_BASE_PORT) -> ServerAddress:
@@ -135,7 +136,9 @@ def _build_config_file(plan: DeploymentPlan, server: ServerAddress) -> ConfigFil
 
 def _import_initial_model(plan: DeploymentPlan, destination_path: Path) -> ModelSchema:
     try:
-        return import_model(plan.model_path, destination_path, plan.layers, plan.buffers)
+        return import_model(
+            plan.model_path, destination_path, plan.layers, plan.buffers, plan.frozen
+        )
     except InvalidModelError as error:
         if plan.model_path.suffix == ".safetensors":
             raise

@@ -68,10 +68,10 @@ class AggregationResult:
 class FairAggregator:
     """Turns each round's updates into the next model. It never modifies its inputs.
 
-    `layers` maps a layer name to glob patterns of tensor names, and `buffers` lists patterns of
-    non-trainable tensors; see `build_schema`. The last `retained_version_count` versions can be
-    restored (default: 144, or as many as fit in 512 MiB). Memory holds one float32 copy of each
-    member's last update. An instance is not thread-safe.
+    `layers` maps a layer name to glob patterns of tensor names. `buffers` and `frozen` list
+    patterns of statistics and of constant tensors; see `build_schema`. The last
+    `retained_version_count` versions can be restored (default: 144, or as many as fit in 512 MiB).
+    Memory holds one float32 copy of each member's last update. An instance is not thread-safe.
     """
 
     def __init__(
@@ -82,6 +82,7 @@ class FairAggregator:
         strategy: Strategy | None = None,
         layers: Mapping[str, Sequence[str]] | None = None,
         buffers: Sequence[str] = (),
+        frozen: Sequence[str] = (),
         tied_names: Sequence[Sequence[str]] | None = None,
         max_staleness: int = 6,
         retained_version_count: int | None = None,
@@ -92,7 +93,7 @@ class FairAggregator:
         # deltas are never modified after `aggregate`.
         copy_updates: bool = True,
     ) -> None:
-        self.schema = build_schema(initial_weights, layers, buffers, tied_names)
+        self.schema = build_schema(initial_weights, layers, buffers, tied_names, frozen)
         self.settings = settings or AggregationSettings()
         if strategy is not None:
             self.settings = replace(self.settings, strategy=strategy)
@@ -158,12 +159,16 @@ class FairAggregator:
                 f"deltas must be float32 of shape {shape}, received {deltas.dtype} {deltas.shape}"
             )
         is_valid = np.maximum(deltas.max(axis=1), -deltas.min(axis=1)) <= MAX_DELTA_MAGNITUDE
+        for tensor in self.schema.tensors:
+            if tensor.is_frozen:
+                is_valid &= ~deltas[:, tensor.start : tensor.stop].any(axis=1)
 
         def read_delta(index: int) -> RowData:
             row: Vector = deltas[index]
             if not is_valid[index]:
                 for tensor in self.schema.tensors:
-                    check_delta_values(tensor.name, row[tensor.start : tensor.stop])
+                    values = row[tensor.start : tensor.stop]
+                    check_delta_values(tensor.name, values, tensor.is_frozen)
             return row
 
         return self._run_round(updates, read_delta, evaluations, None, ())
@@ -200,6 +205,7 @@ class FairAggregator:
         aggregator = cls(
             versions[header.state.version],
             settings=header.settings,
+            frozen=[tensor.name for tensor in header.schema.tensors if tensor.is_frozen],
             max_staleness=header.max_staleness,
             retained_version_count=header.retained_version_count,
             thread_count=thread_count,

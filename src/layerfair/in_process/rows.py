@@ -41,7 +41,7 @@ class DeltaView:
             values = arrays[tensor.name]
             # Narrow dtypes convert exactly, and are faster to check as float32.
             values = values.astype(np.promote_types(values.dtype, np.float32), "C", copy=False)
-            check_delta_values(tensor.name, values)
+            check_delta_values(tensor.name, values, tensor.is_frozen)
             self._arrays.append(values.astype(np.float32, copy=False).ravel())
 
     def __getitem__(self, columns: slice) -> Vector:

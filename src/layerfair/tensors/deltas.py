@@ -14,6 +14,10 @@ from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, Te
 MAX_DELTA_MAGNITUDE = 1e15
 
 
+class DivergedUpdateError(InvalidUpdateError):
+    """A change is NaN, infinite or larger than MAX_DELTA_MAGNITUDE."""
+
+
 def check_delta_layout(
     expected_shapes: ModelSchema | Mapping[str, tuple[int, ...]],
     received_shapes: Mapping[str, tuple[int, ...]],
@@ -42,13 +46,18 @@ def check_delta_layout(
     )
 
 
-def check_delta_values(name: str, values: NDArray[Any]) -> None:
-    """Raise InvalidUpdateError if the float array holds NaN, infinity or an extreme value."""
+def check_delta_values(name: str, values: NDArray[Any], is_frozen: bool = False) -> None:
+    """Raise InvalidUpdateError for NaN, infinity, an extreme value or a frozen tensor's change."""
     if not values.size:
         return
+    if is_frozen and values.any():
+        raise InvalidUpdateError(
+            f"tensor {name!r} is declared frozen in this model, but the update changes it; "
+            "exclude it from training"
+        )
     for extreme in (float(values.min()), float(values.max())):
         if not abs(extreme) <= MAX_DELTA_MAGNITUDE:
-            raise InvalidUpdateError(
+            raise DivergedUpdateError(
                 f"tensor {name!r} changes by {extreme:g}; every change must be finite "
                 f"and at most {MAX_DELTA_MAGNITUDE:g} in magnitude"
             )
@@ -65,12 +74,13 @@ def convert_to_array(name: str, value: Any) -> NDArray[Any]:
     return array
 
 
-def copy_delta_values(name: str, values: NDArray[Any], out: NDArray[np.float32]) -> None:
+def copy_delta_values(tensor: TensorSpec, values: NDArray[Any], out: NDArray[np.float32]) -> None:
     """Convert `values` into the float32 array `out` of the same shape, and validate them."""
     if values.dtype == np.float64:
-        check_delta_values(name, values)  # Before the conversion, which would report 1e300 as inf.
+        # Before the conversion, which would report 1e300 as inf.
+        check_delta_values(tensor.name, values, tensor.is_frozen)
     np.copyto(out, values, casting="unsafe")
-    check_delta_values(name, out)
+    check_delta_values(tensor.name, out, tensor.is_frozen)
 
 
 def flatten_delta(
@@ -82,11 +92,13 @@ def flatten_delta(
     vector = np.empty(schema.coordinate_count, np.float32) if out is None else out
     for tensor in schema.tensors:
         destination = vector[tensor.start : tensor.stop].reshape(tensor.shape)
-        copy_delta_values(tensor.name, arrays[tensor.name], destination)
+        copy_delta_values(tensor, arrays[tensor.name], destination)
     return vector
 
 
-def compute_delta(name: str, trained: NDArray[Any], base: NDArray[Any]) -> NDArray[np.float32]:
+def compute_delta(
+    name: str, trained: NDArray[Any], base: NDArray[Any], is_frozen: bool = False
+) -> NDArray[np.float32]:
     """Return the validated float32 difference `trained - base` of two arrays of equal shape."""
     is_narrow = all(a.dtype.itemsize <= 4 and a.dtype.kind not in "iu" for a in (trained, base))
     with np.errstate(over="ignore", invalid="ignore"):
@@ -95,7 +107,12 @@ def compute_delta(name: str, trained: NDArray[Any], base: NDArray[Any]) -> NDArr
                 trained, base, dtype=np.float32 if is_narrow else np.float64, casting="unsafe"
             )
         )
-    check_delta_values(name, difference)
+    try:
+        check_delta_values(name, difference, is_frozen)
+    except InvalidUpdateError:
+        # Subtracting an unchanged non-finite value from itself gives NaN.
+        difference[(trained == base) | (np.isnan(trained) & np.isnan(base))] = 0
+        check_delta_values(name, difference, is_frozen)
     return difference.astype(np.float32, copy=False)
 
 
@@ -107,6 +124,8 @@ def apply_step(
     The result is finite, is bit-identical to `base` where the change is zero, and uses only
     correctly rounded operations, so that every server computes the same bytes.
     """
+    if tensor.is_frozen:
+        return base
     if tensor.dtype_code in FLOAT_CODES:
         working_dtype = np.float64 if tensor.dtype_code == "F64" else np.float32
         limit = float(ml_dtypes.finfo(tensor.dtype).max)

@@ -1,8 +1,8 @@
-"""Derive a schema from initial weights: which tensors are buffers, and which form a layer."""
+"""Derive a schema from initial weights: its layers, buffers and frozen tensors."""
 
 import re
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -15,6 +15,7 @@ from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, Layer, ModelSch
 
 STATISTICS_LAYER = "(float buffers)"
 COUNTERS_LAYER = "(integer buffers)"
+FROZEN_LAYER = "(frozen tensors)"
 _STATISTIC_PATTERN = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$")
 _VARIANCE_PATTERN = re.compile(r"(^|[._/])(var|variance)(:\d+)?$")
 
@@ -24,20 +25,28 @@ def build_schema(
     layers: Mapping[str, Sequence[str]] | None = None,
     buffers: Sequence[str] = (),
     tied_names: Sequence[Sequence[str]] | None = None,
+    frozen: Sequence[str] = (),
 ) -> ModelSchema:
     """Group tensors by module, except those matched by a glob pattern in `layers` or `buffers`.
 
     Each group in `tied_names` shares a layer, so that equal tensors stay equal. By default,
     tensors with identical, non-constant contents are taken to be tied.
+
+    Tensors matched by a pattern in `frozen` never change. Neither do buffers that hold an
+    infinity, and additive masks, whose values are 0 and -inf.
     """
     _check_weights(weights)
     names = sorted(weights)
     layer_by_tensor = {name: re.sub(r"(?<=.)[./][^./]*$", "", name) for name in names}
     for layer_name, patterns in (layers or {}).items():
-        layer_by_tensor |= dict.fromkeys(_match_names(names, patterns), layer_name)
-    buffer_names = _match_names(names, buffers) | set(filter(_STATISTIC_PATTERN.search, names))
+        layer_by_tensor |= dict.fromkeys(match_names(names, patterns), layer_name)
+    buffer_names = match_names(names, buffers) | set(filter(_STATISTIC_PATTERN.search, names))
+    frozen_names = _find_frozen_names(weights, frozen, buffer_names, tied_names or ())
     for name in names:
-        if CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
+        if name in frozen_names:
+            buffer_names.add(name)
+            layer_by_tensor[name] = FROZEN_LAYER
+        elif CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
             buffer_names.add(name)
             layer_by_tensor[name] = COUNTERS_LAYER
         elif name in buffer_names:
@@ -73,6 +82,7 @@ def build_schema(
                 start=tensors[-1].stop if tensors else 0,
                 layer_index=index_by_layer[layer_by_tensor[name]],
                 is_variance=name in buffer_names and bool(_VARIANCE_PATTERN.search(name)),
+                is_frozen=name in frozen_names,
             )
         )
     return ModelSchema(tuple(tensors), tuple(model_layers))
@@ -86,17 +96,44 @@ def _check_weights(weights: Mapping[str, NDArray[Any]]) -> None:
             )
         if array.dtype not in CODE_BY_DTYPE:
             raise InvalidModelError(f"tensor {name!r} has unsupported dtype {array.dtype}")
-        if not np.isfinite(array).all():
-            value = np.asarray(array)[~np.isfinite(array)].flat[0]
-            raise InvalidModelError(f"tensor {name!r} holds the non-finite value {value}")
     if not any(array.size for array in weights.values()):
         raise InvalidModelError("the model has no parameters")
 
 
-def _match_names(names: Sequence[str], patterns: Sequence[str]) -> set[str]:
+def _find_frozen_names(
+    weights: Mapping[str, NDArray[Any]],
+    patterns: Sequence[str],
+    buffer_names: set[str],
+    tied_names: Sequence[Sequence[str]],
+) -> set[str]:
+    """Return the frozen tensors' names. Raise InvalidModelError if another one is not finite."""
+    frozen_names = match_names(weights, patterns)
+    frozen_names.update(*(group for group in tied_names if frozen_names.intersection(group)))
+    for name, array in weights.items():
+        if np.isfinite(array).all():
+            continue
+        is_constant = name in frozen_names or (
+            not np.isnan(array).any()
+            if name in buffer_names
+            else ((array == 0) | (array == -np.inf)).all()
+        )
+        if _STATISTIC_PATTERN.search(name) or not is_constant:
+            value = np.asarray(array)[~np.isfinite(array)].flat[0]
+            raise InvalidModelError(
+                f"tensor {name!r} holds the non-finite value {value}, which is valid only in a "
+                "constant that is declared frozen"
+            )
+        frozen_names.add(name)
+    if not any(array.size for name, array in weights.items() if name not in frozen_names):
+        raise InvalidModelError("every tensor of the model is frozen")
+    return frozen_names
+
+
+def match_names(names: Collection[str], patterns: Sequence[str]) -> set[str]:
+    """Return the names that equal or match a glob pattern. Each pattern must match one."""
     matched: set[str] = set()
     for pattern in [patterns] if isinstance(patterns, str) else patterns:
-        matches = [name for name in names if name == pattern or fnmatchcase(name, pattern)]
+        matches = [pattern] if pattern in names else [n for n in names if fnmatchcase(n, pattern)]
         if not matches:
             raise InvalidModelError(f"pattern {pattern!r} matches no tensor of the model")
         matched.update(matches)

@@ -1,5 +1,6 @@
 """Whole models as safetensors files."""
 
+import json
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,12 +25,21 @@ T = TypeVar("T")
 # Optional safetensors metadata of an initial model, each value a JSON list.
 TIED_METADATA_KEY = "layerfair.tied"
 BUFFERS_METADATA_KEY = "layerfair.buffers"
+# Published versions keep this key, which is how members learn the frozen tensors.
+FROZEN_METADATA_KEY = "layerfair.frozen"
 _MAX_HEADER_BYTES = 100_000_000
 
 
 def get_model_header(schema: ModelSchema) -> Header:
     """Return the header that every published version of the model starts with."""
-    return encode_header((t.name, t.dtype_code, t.shape) for t in schema.tensors)
+    frozen_names = [tensor.name for tensor in schema.tensors if tensor.is_frozen]
+    metadata = {FROZEN_METADATA_KEY: json.dumps(frozen_names)} if frozen_names else None
+    return encode_header(((t.name, t.dtype_code, t.shape) for t in schema.tensors), metadata)
+
+
+def get_frozen_names(header: Header) -> frozenset[str]:
+    """Return the names of the frozen tensors from the header of a published version."""
+    return frozenset(json.loads(header.metadata.get(FROZEN_METADATA_KEY, "[]")))
 
 
 def view_weights(content: NDArray[np.uint8]) -> tuple[Weights, Header]:
@@ -56,6 +66,9 @@ def map_weights(path: Path) -> tuple[Weights, Header]:
 def write_model(
     weights: Mapping[str, NDArray[Any]], path: Path, metadata: dict[str, str] | None = None
 ) -> None:
+    for name, array in weights.items():
+        if array.dtype not in CODE_BY_DTYPE:
+            raise InvalidModelError(f"tensor {name!r} has unsupported dtype {array.dtype}")
     header = encode_header(
         ((name, CODE_BY_DTYPE[array.dtype], array.shape) for name, array in weights.items()),
         metadata,
@@ -87,6 +100,7 @@ def import_model(
     destination_path: Path,
     layers: Mapping[str, Sequence[str]] | None = None,
     buffers: Sequence[str] = (),
+    frozen: Sequence[str] = (),
 ) -> ModelSchema:
     """Validate a user's model file, write it in the published layout and return its schema."""
     try:
@@ -96,8 +110,9 @@ def import_model(
             layers,
             [*buffers, *(_parse_metadata(header, BUFFERS_METADATA_KEY, list[str]) or ())],
             _parse_metadata(header, TIED_METADATA_KEY, list[list[str]]),
+            [*frozen, *(_parse_metadata(header, FROZEN_METADATA_KEY, list[str]) or ())],
         )
     except (OSError, ValueError) as error:
         raise InvalidModelError(f"cannot use model file {source_path}: {error}") from error
-    write_model(weights, destination_path)
+    write_model(weights, destination_path, get_model_header(schema).metadata)
     return schema

@@ -46,6 +46,8 @@ class TensorSpec:
     start: int
     layer_index: int
     is_variance: bool = False
+    is_frozen: bool = False
+    """Every version holds the initial bytes, and an update that changes them is refused."""
 
     @cached_property
     def size(self) -> int:

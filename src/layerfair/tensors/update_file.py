@@ -50,10 +50,11 @@ class UpdateFile:
             count = os.preadv(self.descriptor, [raw.view(np.uint8).data], byte_start)
             if count != byte_stop - byte_start:
                 raise OSError(f"read {count} bytes of tensor {name!r}, expected {raw.nbytes}")
+            tensor = self.schema.tensor_by_name[name]
             if raw is destination:
-                check_delta_values(name, destination)
+                check_delta_values(name, destination, tensor.is_frozen)
             else:
-                copy_delta_values(name, raw, destination)
+                copy_delta_values(tensor, raw, destination)
         return values
 
     def _locate(self, start: int, stop: int) -> Iterator[tuple[str, slice, int, int]]:
