@@ -6,7 +6,8 @@ server = injector.wait_for_fault(cluster, "after_publish", "crash")
 
 The points are in `server_hooks/fault_points.py`. The actions are "crash" (SIGKILL of the process
 group), "fail" (UnavailableError), and before a transaction "pause" (the process) or "delay" (the
-transaction only), both until `resume`.
+transaction only), both until `resume`. After a stage that reads updates, "fail_always" fails until
+`disarm`.
 """
 
 import json
@@ -38,6 +39,12 @@ class Injector:
 
     def arm(self, point, action):
         (self.directory / f"{point}.{action}").touch()
+
+    def disarm(self, point, action):
+        (self.directory / f"{point}.{action}").unlink()
+
+    def count_repeated_faults(self, point):
+        return (self.directory / f"{point}.fail_always").stat().st_size
 
     def wait_for_fault(self, cluster, point, action):
         """Return the server on which the fault fired."""

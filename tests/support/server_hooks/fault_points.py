@@ -82,6 +82,15 @@ def reach_point(point):
         raise UnavailableError(f"injected failure at {point}")
 
 
+def fail_while_armed(point):
+    """Raise, and append one byte to the point's file, for as long as that file exists."""
+    with suppress(FileNotFoundError):
+        descriptor = os.open(CONTROL_DIRECTORY / f"{point}.fail_always", os.O_WRONLY | os.O_APPEND)
+        os.write(descriptor, b".")
+        os.close(descriptor)
+        raise ArithmeticError(f"injected failure at {point}")
+
+
 def check_connected():
     if (CONTROL_DIRECTORY / f"isolated.{os.getpgrp()}").exists():
         raise UnavailableError("injected partition from the metadata majority")
@@ -173,7 +182,9 @@ def create_hooked_route(create_route, path, message_type, call):
 
     async def run_stage(request):
         response = await call(request)
-        reach_point("after" + path.replace("/", "_"))
+        reach_point(point := "after" + path.replace("/", "_"))
+        if getattr(request, "row_ids", None):
+            fail_while_armed(point)
         return response
 
     return create_route(path, message_type, run_stage)
