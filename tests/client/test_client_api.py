@@ -95,7 +95,7 @@ def test_an_update_id_is_idempotent_and_scoped_to_its_member(cluster, client, up
         ({"fc2.bias": np.zeros(1)}, r"'fc2.bias'.*\(4,\).*\(1,\)"),
         ({"fc2.bias": np.array(list("abcd"))}, r"'fc2.bias'.*dtype"),
         ({"extra": np.zeros(1)}, "unexpected.*'extra'"),
-        ({"evaluation": Evaluation(-1, 0.5, 10)}, "loss.*-1"),
+        ({"evaluation": Evaluation("low", 0.5, 10)}, "loss.*low"),
         ({"evaluation": Evaluation(1, 88, 10)}, "accuracy.*88"),
         ({"update_id": ".."}, "update_id"),
         ({"update_id": "a\n"}, "update_id"),

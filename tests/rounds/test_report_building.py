@@ -11,6 +11,7 @@ from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
+    LastKnownScores,
     Publication,
     RoundRecord,
     StoredEvaluation,
@@ -20,10 +21,10 @@ from layerfair.rounds.reports import build_report
 
 def create_round(accuracies, committed_count, number=5):
     evaluations = tuple(
-        StoredEvaluation(f"m{index}", number, 0.5, accuracy, 10 * index)
+        StoredEvaluation(f"m{index}", number, 0.5, accuracy, 10 * index + 1)
         for index, accuracy in enumerate(accuracies)
     )
-    last_known = {one.member_id: (4, 0.123) for one in evaluations[committed_count:]}
+    last_known = {one.member_id: LastKnownScores(4, 0.123) for one in evaluations[committed_count:]}
     publication = Publication("digest", 2, (), {}, (), 1, (), None, None, {})
     commitment = Commitment(3, committed_count, last_known | {"absent": None})
     record = RoundRecord(number, 0, 1, "projected", {}, None, (), publication, commitment)

@@ -61,7 +61,7 @@ def test_zero_and_identical_updates_give_the_exact_step(tmp_path, member_count):
     with start_cluster(tmp_path, weights, min_updates=member_count, **SETTINGS) as cluster:
         members = connect_members(cluster)[:member_count]
         initial = members[0].fetch_model()
-        evaluations = [{"loss": 0, "accuracy": 0, "sample_count": 0}] * member_count
+        evaluations = [{"loss": 0, "accuracy": 0, "sample_count": 1}] * member_count
         model = run_round(members, initial, [fill_delta(initial, 0)] * member_count, evaluations)
         assert model.digest == initial.digest
         assert members[0].wait_for_report(1)["fairness_score"] == 1

@@ -53,11 +53,14 @@ def test_one_bad_value_is_named(idle_cluster, member, model, value, dtype, text)
 @pytest.mark.parametrize(
     ("field", "value"),
     [
-        ("loss", float("nan")),
-        ("loss", -0.5),
-        ("loss", float("inf")),
+        ("metrics", [0.5]),
+        ("metrics", {"auc": "high"}),
+        ("metrics", {"": 0.5}),
+        ("metrics", {"line\nbreak": 0.5}),
+        ("metrics", {str(index): 0.5 for index in range(17)}),
+        ("uses_local_tensors", "no"),
+        ("accuracy", float("nan")),
         ("loss", "0.5"),
-        ("loss", None),
         ("loss", 10**400),
         ("accuracy", 1.5),
         ("accuracy", -0.1),

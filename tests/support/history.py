@@ -87,7 +87,9 @@ def build_committed_rounds(source, digest, settings):
             commitment=commitment,
         )
         yield records.CommittedRound(record, tuple(result.evaluations))
-        last_known |= {key: (number, one.accuracy) for key, one in current.items()}
+        last_known |= {
+            key: records.LastKnownScores(number, one.accuracy) for key, one in current.items()
+        }
         previous = current
 
 

@@ -60,12 +60,13 @@ def show_report(
 
 
 def _print_summary(report: dict[str, Any]) -> None:
+    fairness_score = report["fairness_score"]
     typer.echo(
         f"Round {report['round_number']}, revision {report['revision']}, committed "
         f"{format_time(report['committed_at'])} (SHA-256 {report['digest'][:12]})\n"
         f"{report['update_count']} update(s); {report['evaluation_count']} of "
         f"{report['member_count']} members evaluated ({format_percentage(report['coverage'])}); "
-        f"fairness score {report['fairness_score']:.4f}"
+        f"fairness score {'-' if fairness_score is None else format(fairness_score, '.4f')}"
     )
     if report["restore_reason"]:
         typer.echo(f"Restored: {report['restore_reason']}")

@@ -60,7 +60,10 @@ def _encode_evaluation(model: Model, evaluation: Evaluation) -> dict[str, Any]:
             f"model must be the result of fetch_model(), received {type(model).__name__}"
         )
     fields = asdict(validate_evaluation(evaluation))
-    return {"digest": model.digest} | {k: v for k, v in fields.items() if v is not None}
+    # A null loss reports a failed evaluation. Fields at their defaults are omitted.
+    return {"digest": model.digest, "loss": None} | {
+        name: value for name, value in fields.items() if value is not None and value is not False
+    }
 
 
 @contextmanager

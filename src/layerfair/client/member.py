@@ -20,7 +20,7 @@ from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 
 logger = logging.getLogger("layerfair.client")
@@ -87,6 +87,18 @@ def _get_update_id(version: int, digest: str) -> str:
     return f"version-{version}-{digest[:12]}"
 
 
+def _describe_evaluation(evaluation: Evaluation) -> str:
+    if evaluation.sample_count == 0:
+        return "no rows to evaluate"
+    if evaluation.loss is None:
+        return "the loss is NaN or infinite; reported as a failed evaluation"
+    scores = [f"loss {evaluation.loss:.4g}"]
+    if evaluation.accuracy is not None:
+        scores.append(f"accuracy {evaluation.accuracy:.1%}")
+    scores += [f"{name} {score:.4g}" for name, score in (evaluation.metrics or {}).items()]
+    return ", ".join(scores)
+
+
 @dataclass(frozen=True)
 class _MemberLoop:
     client: Client
@@ -112,7 +124,7 @@ class _MemberLoop:
             if update_count == round_count:
                 continue
             yield version
-            save_update(self._outbox_path, base, self.local_model.get_weights(), evaluation)
+            self._save_update(base, evaluation)
             del base
             if receipt := self._send_saved_update():
                 update_count, last_round_number = update_count + 1, receipt.round_number
@@ -128,11 +140,17 @@ class _MemberLoop:
         evaluation = validate_evaluation(self.local_model.evaluate_weights())
         with suppress(EvaluationWindowClosedError):
             self.client.submit_evaluation(model, evaluation)
-        self.reporter.print_message(
-            f"version {model.version}: loss {evaluation.loss:.4g}, "
-            f"accuracy {evaluation.accuracy:.1%}"
-        )
+        self.reporter.print_message(f"version {model.version}: {_describe_evaluation(evaluation)}")
         return evaluation
+
+    def _save_update(self, base: Model, evaluation: Evaluation) -> None:
+        """Write the update to the outbox, or drop it if training on a broken version failed."""
+        try:
+            save_update(self._outbox_path, base, self.local_model.get_weights(), evaluation)
+        except InvalidUpdateError as error:
+            if evaluation.loss is not None and evaluation.sample_count:
+                raise
+            logger.warning("no update is sent for version %d: %s", base.version, error)
 
     def _send_saved_update(self) -> Receipt | None:
         if not self._outbox_path.exists():

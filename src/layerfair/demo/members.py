@@ -39,6 +39,7 @@ class DemoMembers:
     def _submit_evaluation(self, index: int, version: int, split: Split = "validation") -> float:
         model, evaluation = self._evaluate_version(index, version, split)
         self._get_client(index).submit_evaluation(model, evaluation, TIMEOUT_SECONDS)
+        assert evaluation.accuracy is not None
         return evaluation.accuracy
 
     def _submit_update(self, index: int, round_number: int) -> Model:

@@ -12,8 +12,8 @@ from layerfair.in_process.threads import MapFunction
 from layerfair.protocol.evaluation import (
     Evaluation,
     validate_evaluation,
-    validate_loss,
     validate_sample_count,
+    validate_score,
 )
 
 
@@ -26,7 +26,7 @@ class MemberUpdate:
 
     member_id: str
     delta: Mapping[str, Any]
-    loss: float
+    loss: float | None
     sample_count: int
     base_version: int | None = None
 
@@ -79,7 +79,7 @@ def _summarize_update(
         )
     return UpdateSummary(
         str(update.member_id),
-        validate_loss(update.loss),
+        validate_score("loss", update.loss),
         validate_sample_count(update.sample_count),
         int(base_version),
     )

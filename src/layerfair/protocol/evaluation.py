@@ -1,44 +1,66 @@
 """A member's evaluation of one model version on its own held-out rows."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
-
-import numpy as np
 
 from layerfair.errors import InvalidUpdateError
 
 MAX_CLASS_COUNT = 100
 MAX_SAMPLE_COUNT = 10**12
 MAX_LOSS = 1e30
+MAX_METRIC_COUNT = 16
+MAX_METRIC_NAME_BYTES = 48
+_REQUIRED: Any = object()
 
 
 @dataclass(frozen=True)
 class Evaluation:
-    """`confusion_matrix[i][j]` counts the rows of true class i that were predicted as class j."""
+    """What a member measured on `sample_count` rows. With zero rows, it enters no score."""
 
-    loss: float
-    accuracy: float
-    sample_count: int
+    loss: float | None
+    """Any finite number. NaN, infinity or None makes this a failed evaluation."""
+    accuracy: float | None = None
+    """From 0 to 1, or None for a task that has no accuracy, such as regression."""
+    sample_count: int = _REQUIRED
     confusion_matrix: Sequence[Sequence[int]] | None = None
+    """Entry [i][j] counts the rows of true class i that were predicted as class j."""
+    metrics: Mapping[str, float] | None = None
+    """Further scores by name, such as {"auc": 0.91}. A NaN or infinite one is omitted."""
+    uses_local_tensors: bool = False
+    """Whether the evaluated model also had tensors that stay with the member."""
+
+    def __post_init__(self) -> None:
+        if self.sample_count is _REQUIRED:  # It follows the optional `accuracy`.
+            raise TypeError("Evaluation() missing 1 required argument: 'sample_count'")
+
+
+def _convert_number(value: Any) -> float | None:
+    """Return `value` as a float, or None if it is not a number."""
+    # NumPy and PyTorch scalars are not numbers.Real, but they define __float__.
+    if hasattr(value, "__float__") and not isinstance(value, bool | str | bytes):
+        with suppress(TypeError, ValueError, OverflowError, RuntimeError):
+            return float(value)
+    return None
 
 
 def _validate_number(field: str, value: Any, maximum: float) -> float:
-    # NumPy and PyTorch scalars are not numbers.Real, but they define __float__.
-    try:
-        is_number = hasattr(value, "__float__") and not isinstance(value, bool | str | bytes)
-        number = float(value) if is_number else np.nan
-    except (TypeError, ValueError, OverflowError, RuntimeError):
-        number = np.nan
-    if not 0 <= number <= maximum:
+    number = _convert_number(value)
+    if number is None or not 0 <= number <= maximum:
         raise InvalidUpdateError(
             f"{field} must be a number from 0 to {maximum:g}, received {value!r:.80}"
         )
     return number
 
 
-def validate_loss(value: Any) -> float:
-    return _validate_number("loss", value, MAX_LOSS)
+def validate_score(field: str, value: Any) -> float | None:
+    """Return a loss or named score clamped to +-MAX_LOSS, or None for NaN, infinity or None."""
+    number = math.nan if value is None else _convert_number(value)
+    if number is None:
+        raise InvalidUpdateError(f"{field} must be a number, received {value!r:.80}")
+    return min(max(number, -MAX_LOSS), MAX_LOSS) if math.isfinite(number) else None
 
 
 def validate_sample_count(value: Any, field: str = "sample_count") -> int:
@@ -66,16 +88,50 @@ def _validate_confusion_matrix(value: Any) -> tuple[tuple[int, ...], ...]:
     )
 
 
+def is_valid_metric_name(name: object) -> bool:
+    return (
+        isinstance(name, str)
+        and name.isprintable()
+        and 0 < len(name.encode()) <= MAX_METRIC_NAME_BYTES
+    )
+
+
+def _validate_metrics(value: Any) -> dict[str, float] | None:
+    """Return the finite scores sorted by name, or None if there are none."""
+    if not isinstance(value, Mapping) or len(value) > MAX_METRIC_COUNT:
+        raise InvalidUpdateError(
+            f"metrics must map at most {MAX_METRIC_COUNT} names to numbers, received {value!r:.80}"
+        )
+    for name in value:
+        if not is_valid_metric_name(name):
+            raise InvalidUpdateError(
+                f"a name in metrics must be printable text of 1 to {MAX_METRIC_NAME_BYTES} bytes, "
+                f"received {name!r:.80}"
+            )
+    scores = {name: validate_score(f"metrics[{name!r}]", value[name]) for name in sorted(value)}
+    return {name: score for name, score in scores.items() if score is not None} or None
+
+
 def validate_evaluation(evaluation: Evaluation) -> Evaluation:
-    """Return a copy that holds only built-in types, or raise InvalidUpdateError."""
+    """Return a copy of built-in types and finite numbers, or raise InvalidUpdateError."""
     if not isinstance(evaluation, Evaluation):
         raise InvalidUpdateError(
             f"evaluation must be a layerfair.Evaluation, received {evaluation!r:.80}"
         )
-    matrix = evaluation.confusion_matrix
+    if not isinstance(evaluation.uses_local_tensors, bool):
+        raise InvalidUpdateError(
+            f"uses_local_tensors must be a boolean, received {evaluation.uses_local_tensors!r:.80}"
+        )
+    loss = validate_score("loss", evaluation.loss)
+    sample_count = validate_sample_count(evaluation.sample_count)
+    accuracy, matrix, metrics = evaluation.accuracy, evaluation.confusion_matrix, evaluation.metrics
+    if loss is None or sample_count == 0:  # Either can also make the accuracy NaN.
+        accuracy = validate_score("accuracy", accuracy)
     return Evaluation(
-        loss=validate_loss(evaluation.loss),
-        accuracy=_validate_number("accuracy", evaluation.accuracy, 1),
-        sample_count=validate_sample_count(evaluation.sample_count),
+        loss=loss,
+        accuracy=None if accuracy is None else _validate_number("accuracy", accuracy, 1),
+        sample_count=sample_count,
         confusion_matrix=None if matrix is None else _validate_confusion_matrix(matrix),
+        metrics=None if metrics is None else _validate_metrics(metrics),
+        uses_local_tensors=evaluation.uses_local_tensors,
     )

@@ -22,6 +22,10 @@ def start_content_hash(base: BoundEvaluation) -> blake3:
         "sample_count": base.evaluation.sample_count,
         "confusion_matrix": base.evaluation.confusion_matrix,
     }
+    if base.evaluation.metrics:
+        evaluation["metrics"] = dict(sorted(base.evaluation.metrics.items()))
+    if base.evaluation.uses_local_tensors:
+        evaluation["uses_local_tensors"] = True
     fields = {
         "member_id": base.member_id,
         "version": base.version,

@@ -1,5 +1,6 @@
 """Record a member's evaluation, bound to one version and its digest."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -54,9 +55,10 @@ def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
         )
     if snapshot.get(evaluation_key):
         return Transaction()
-    puts = {evaluation_key: encode_json(_reduce_evaluation(bound))}
+    stored = _reduce_evaluation(bound)
+    puts = {evaluation_key: encode_json(stored)}
     latest = find_record(snapshot, latest_key, StoredEvaluation)
-    if latest is None or latest.version < bound.version:
+    if stored.state == "evaluated" and (latest is None or latest.version < bound.version):
         puts[latest_key] = puts[evaluation_key]
     return Transaction(get_revisions(snapshot, digest_key, evaluation_key, latest_key), puts)
 
@@ -73,22 +75,33 @@ async def record_evaluation(
             return
 
 
+def _score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[float | None]:
+    """Return balanced accuracy, recall and precision. A mean omits the classes without rows."""
+    if counts is None:
+        return [None, None, None]
+    matrix = np.array(counts, np.float64)
+    scored = slice(1, 2) if len(matrix) == 2 else slice(None)
+    scores = []
+    for classes, axis in ((slice(None), 1), (scored, 1), (scored, 0)):
+        correct, totals = matrix.diagonal()[classes], matrix.sum(axis)[classes]
+        ratios = correct[totals > 0] / totals[totals > 0]
+        scores.append(float(ratios.mean()) if len(ratios) else None)
+    return scores
+
+
 def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
-    """Replace the confusion matrix by its metrics. Classes without rows are left out of a mean."""
+    """Replace the confusion matrix by its scores."""
     evaluation = bound.evaluation
-    metrics: list[float | None] = []
-    if evaluation.confusion_matrix is not None:
-        matrix = np.array(evaluation.confusion_matrix, np.float64)
-        scored = slice(1, 2) if len(matrix) == 2 else slice(None)
-        for classes, axis in ((slice(None), 1), (scored, 1), (scored, 0)):
-            correct, totals = matrix.diagonal()[classes], matrix.sum(axis)[classes]
-            ratios = correct[totals > 0] / totals[totals > 0]
-            metrics.append(float(ratios.mean()) if len(ratios) else None)
+    balanced_accuracy, recall, precision = _score_confusion_matrix(evaluation.confusion_matrix)
     return StoredEvaluation(
-        bound.member_id,
-        bound.version,
-        evaluation.loss,
-        evaluation.accuracy,
-        evaluation.sample_count,
-        *metrics,
+        member_id=bound.member_id,
+        version=bound.version,
+        loss=evaluation.loss,
+        accuracy=evaluation.accuracy,
+        sample_count=evaluation.sample_count,
+        balanced_accuracy=balanced_accuracy,
+        recall=recall,
+        precision=precision,
+        metrics=dict(evaluation.metrics) if evaluation.metrics else None,
+        uses_local_tensors=evaluation.uses_local_tensors,
     )

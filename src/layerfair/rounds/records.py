@@ -1,7 +1,7 @@
 """The values stored in metadata and in checkpoint objects, as JSON."""
 
 from dataclasses import dataclass, field
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
@@ -73,7 +73,7 @@ class UpdateInput:
     member_id: str
     update_id: str
     base_version: int
-    loss: float
+    loss: float | None
     sample_count: int
 
 
@@ -97,12 +97,35 @@ class Receipt:
 class StoredEvaluation:
     member_id: str
     version: int
-    loss: float
-    accuracy: float
+    loss: float | None
+    """None if the evaluation failed."""
+    accuracy: float | None
     sample_count: int
     balanced_accuracy: float | None = None
     recall: float | None = None
     precision: float | None = None
+    metrics: dict[str, float] | None = None
+    uses_local_tensors: bool = False
+
+    @property
+    def state(self) -> Literal["evaluated", "failed", "no_rows"]:
+        """Only the state "evaluated" enters scores."""
+        if self.sample_count == 0:
+            return "no_rows"
+        return "failed" if self.loss is None else "evaluated"
+
+
+class LastKnownScores(NamedTuple):
+    """A member's latest scores. As a JSON array, it repeats no field names for each member."""
+
+    version: int
+    accuracy: float | None
+    sample_count: int | None = None
+    balanced_accuracy: float | None = None
+    recall: float | None = None
+    precision: float | None = None
+    metrics: dict[str, float] | None = None
+    loss: float | None = None
 
 
 @dataclass(frozen=True)
@@ -126,12 +149,12 @@ class Publication:
 
 @dataclass(frozen=True)
 class Commitment:
-    """What fixes revision 1 of the report."""
+    """Revision 1 of the report covers the first `evaluation_count` evaluations."""
 
     committed_at: float
     evaluation_count: int
-    last_known: dict[str, tuple[int, float] | None]
-    """The (version, accuracy) last reported by each enrolled member that had not evaluated."""
+    last_known: dict[str, LastKnownScores | None]
+    """For each enrolled member that had no scores of this version."""
 
 
 @dataclass(frozen=True)

@@ -24,7 +24,7 @@ class RoundSummary:
     """The report's fields that do not grow with the members or layers, and the accuracies."""
 
     fields: dict[str, Any]
-    accuracies: dict[str, float]
+    accuracies: dict[str, float | None]
 
 
 def _get_committed_parts(record: RoundRecord) -> tuple[Publication, Commitment]:
@@ -45,10 +45,14 @@ def summarize_round(committed: CommittedRound, revision: int | None = None) -> R
             f"round {record.number} has revisions 1 to {last_revision}, not {revision}",
         )
     evaluations = committed.evaluations[: commitment.evaluation_count + revision - 1]
-    accuracies = {evaluation.member_id: evaluation.accuracy for evaluation in evaluations}
+    scored = [evaluation for evaluation in evaluations if evaluation.state == "evaluated"]
+    accuracies = dict.fromkeys(evaluation.member_id for evaluation in evaluations) | {
+        evaluation.member_id: evaluation.accuracy for evaluation in scored
+    }
     member_count = len(accuracies.keys() | commitment.last_known.keys())
-    scores = summarize_accuracies(accuracies.values())
-    largest = sorted(evaluations, key=lambda one: (-one.sample_count, one.member_id))
+    scored.sort(key=lambda evaluation: (-evaluation.sample_count, evaluation.member_id))
+    values = [evaluation.accuracy for evaluation in scored if evaluation.accuracy is not None]
+    scores = summarize_accuracies(values) if values else None
     fields = {
         "round_number": record.number,
         "version": record.number,
@@ -58,15 +62,14 @@ def summarize_round(committed: CommittedRound, revision: int | None = None) -> R
         "member_count": member_count,
         "evaluation_count": len(evaluations),
         "coverage": len(evaluations) / member_count,
-        "fairness_score": scores.fairness_score,
-        "fairness_angle": scores.fairness_angle,
-        "accuracy_standard_deviation": scores.standard_deviation,
-        "mean_accuracy": scores.mean,
-        "worst_decile_accuracy": scores.worst_decile,
-        "largest_members_accuracy": statistics.fmean(
-            evaluation.accuracy for evaluation in largest[:_LARGEST_MEMBER_COUNT]
-        ),
-        **_summarize_confusion_metrics(evaluations),
+        "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
+        "fairness_score": scores and scores.fairness_score,
+        "fairness_angle": scores and scores.fairness_angle,
+        "accuracy_standard_deviation": scores and scores.standard_deviation,
+        "mean_accuracy": scores and scores.mean,
+        "worst_decile_accuracy": scores and scores.worst_decile,
+        "largest_members_accuracy": scores and statistics.fmean(values[:_LARGEST_MEMBER_COUNT]),
+        **_summarize_confusion_metrics(scored),
         "strategy": record.strategy,
         "step_size": publication.step_size,
         "restored_version": publication.restored_version,
@@ -89,7 +92,7 @@ def build_report(
     members = {
         member_id: {"accuracy": None}
         | (
-            dict(zip(("last_known_version", "last_known_accuracy"), known, strict=True))
+            dict(zip(("last_known_version", "last_known_accuracy"), known[:2], strict=True))
             if known
             else {}
         )
@@ -121,13 +124,22 @@ def build_report(
 
 
 def _describe_evaluation(evaluation: StoredEvaluation) -> dict[str, Any]:
-    interval = compute_confidence_interval(evaluation.accuracy, evaluation.sample_count)
-    description = {
-        "accuracy": evaluation.accuracy,
+    description: dict[str, Any] = {
+        "state": evaluation.state,
+        "accuracy": None,
         "sample_count": evaluation.sample_count,
-        "loss": evaluation.loss,
-        "confidence_interval": interval,
     }
+    if evaluation.uses_local_tensors:
+        description["uses_local_tensors"] = True
+    if evaluation.state != "evaluated":
+        return description
+    description |= {"accuracy": evaluation.accuracy, "loss": evaluation.loss}
+    if evaluation.accuracy is not None:
+        description["confidence_interval"] = compute_confidence_interval(
+            evaluation.accuracy, evaluation.sample_count
+        )
+    if evaluation.metrics:
+        description["metrics"] = evaluation.metrics
     if evaluation.balanced_accuracy is not None:
         description |= {metric: getattr(evaluation, metric) for metric in _CONFUSION_METRICS}
     return description

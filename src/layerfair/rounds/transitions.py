@@ -13,6 +13,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
 from layerfair.rounds.records import (
     Commitment,
+    LastKnownScores,
     Member,
     OpenRound,
     Publication,
@@ -48,6 +49,7 @@ def close_round(state: RoundState, basis: Snapshot, details: Snapshot, now: floa
         evaluations={
             entry.member_id: EvaluationSummary(entry.loss, entry.accuracy, entry.sample_count)
             for entry in list_evaluations(details, state.published.version)
+            if entry.sample_count
         },
         restore_version=state.rollback_version,
         removed_member_ids=tuple(
@@ -101,18 +103,22 @@ def list_commit_ranges(state: RoundState) -> list[Range]:
 def commit_round(state: RoundState, basis: Snapshot, details: Snapshot, now: float) -> Transaction:
     """Commit the published round together with what fixes its report."""
     version = state.published.version
-    evaluator_ids = {evaluation.member_id for evaluation in list_evaluations(details, version)}
+    evaluations = list_evaluations(details, version)
+    scored_ids = {entry.member_id for entry in evaluations if entry.state == "evaluated"}
     latest = {
-        evaluation.member_id: (evaluation.version, evaluation.accuracy)
-        for evaluation in list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
+        entry.member_id: LastKnownScores(
+            *(getattr(entry, name) for name in LastKnownScores._fields)
+        )
+        for entry in list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
+        if entry.state == "evaluated"
     }
     last_known = {
         member.member_id: latest.get(member.member_id)
         for member in list_records(details, keys.MEMBERS, Member)
-        if member.revoked_at is None and member.member_id not in evaluator_ids
+        if member.revoked_at is None and member.member_id not in scored_ids
     }
     round_key = build_key(keys.ROUNDS, version)
-    commitment = Commitment(now, len(evaluator_ids), last_known)
+    commitment = Commitment(now, len(evaluations), last_known)
     record = replace(get_record(details, round_key, RoundRecord), commitment=commitment)
     return Transaction(
         get_revisions(basis, keys.PUBLISHED, keys.COMMITTED),

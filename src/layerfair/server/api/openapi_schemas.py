@@ -42,7 +42,7 @@ def refer_to(name: str) -> Schema:
 
 _SETTINGS = LiveSettings.model_json_schema()["properties"]
 _CONFUSION_METRICS = ("balanced_accuracy", "recall", "precision")
-_EVALUATION = {"loss": NUMBER | {"minimum": 0}, "accuracy": FRACTION, "sample_count": COUNT}
+_EVALUATION = {"loss": allow_null(NUMBER), "sample_count": COUNT}
 _UPDATE = {
     "member_id": MEMBER_ID,
     "update_id": STRING,
@@ -54,6 +54,7 @@ _SUMMARY = {
     **dict.fromkeys(("round_number", "version", "revision"), COUNT),
     "digest": DIGEST,
     **dict.fromkeys(("update_count", "member_count", "evaluation_count"), COUNT),
+    "failed_evaluation_count": COUNT,
     **dict.fromkeys(("coverage", "fairness_score", "mean_accuracy"), FRACTION),
     **dict.fromkeys(("worst_decile_accuracy", "largest_members_accuracy"), FRACTION),
     **dict.fromkeys(("fairness_angle", "accuracy_standard_deviation", "step_size"), NUMBER),
@@ -75,6 +76,9 @@ SCHEMAS: dict[str, Schema] = {
     ),
     "Evaluation": create_object(
         {"digest": DIGEST, **_EVALUATION},
+        accuracy=allow_null(FRACTION),
+        metrics=allow_null(create_map(allow_null(NUMBER))),
+        uses_local_tensors=BOOLEAN,
         confusion_matrix=allow_null(create_array(create_array(COUNT))),
     ),
     "Receipt": create_object(
@@ -88,6 +92,9 @@ SCHEMAS: dict[str, Schema] = {
     "Summary": create_object(_SUMMARY, own_accuracy=allow_null(FRACTION)),
     "MemberResult": create_object(
         {"accuracy": allow_null(FRACTION)},
+        state=STRING,
+        metrics=create_map(NUMBER),
+        uses_local_tensors=BOOLEAN,
         sample_count=COUNT,
         loss=NUMBER,
         confidence_interval=create_array(FRACTION) | {"minItems": 2, "maxItems": 2},
@@ -111,7 +118,7 @@ SCHEMAS: dict[str, Schema] = {
             **_SUMMARY,
             "updates": create_array(create_object(_UPDATE)),
             "rejected_updates": create_array(create_object(_UPDATE | {"reason": STRING})),
-            "evaluations": create_map(create_object(_EVALUATION)),
+            "evaluations": create_map(create_object(_EVALUATION, accuracy=allow_null(FRACTION))),
             "restore_version": allow_null(COUNT),
             "removed_member_ids": create_array(MEMBER_ID),
             "outlier_member_ids": create_array(MEMBER_ID),

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+from dataclasses import fields
 from typing import Any
 
 from aiohttp import web
@@ -14,7 +15,8 @@ from layerfair.rounds.evaluations import BoundEvaluation
 
 MAX_JSON_BYTES = 256 * 1024
 BODY_TIMEOUT_SECONDS = 120
-_REQUIRED_FIELDS = {"digest", "loss", "accuracy", "sample_count"}
+_REQUIRED_FIELDS = {"digest", "loss", "sample_count"}
+_KNOWN_FIELDS = {"digest", *(field.name for field in fields(Evaluation))}
 
 
 def parse_integer(name: str, text: str | None, maximum: int = 10**12 - 1) -> int:
@@ -76,7 +78,7 @@ async def read_json_object(request: web.Request) -> dict[str, Any]:
 def parse_evaluation(member_id: str, version: int, document: dict[str, Any]) -> BoundEvaluation:
     if missing := _REQUIRED_FIELDS - document.keys():
         raise InvalidUpdateError(f"the evaluation lacks the field(s) {', '.join(sorted(missing))}")
-    if unknown := document.keys() - _REQUIRED_FIELDS - {"confusion_matrix"}:
+    if unknown := document.keys() - _KNOWN_FIELDS:
         raise InvalidUpdateError(f"the evaluation has the unknown field {min(unknown)!r:.80}")
     digest = document.pop("digest")
     if not isinstance(digest, str) or not re.fullmatch(r"[0-9a-f]{64}", digest):
