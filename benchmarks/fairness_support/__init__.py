@@ -1,0 +1,1 @@
+"""Tasks and cached runs of the fairness benchmarks."""

@@ -1,0 +1,195 @@
+"""Members that train a PyTorch model on a real table. Results depend only on the task and seed."""
+
+import math
+from dataclasses import dataclass, field
+from itertools import count
+from typing import Literal
+
+import numpy as np
+import torch
+from sklearn.metrics import roc_auc_score
+from torch import nn
+
+from fairness_support.models import LoraEncoder, Perceptron
+from fairness_support.tables import load_table
+from layerfair.simulation.attendance import Attendance, Outage
+from layerfair.simulation.weights import flatten_weights, unflatten_weights
+
+MIN_CLASS_ROW_COUNT = 4
+POOLED_AVERAGE_DECAY = 0.7
+
+
+@dataclass(frozen=True)
+class TorchTask:
+    table_name: str
+    model: Perceptron | LoraEncoder = field(default_factory=Perceptron)
+    metric: Literal["accuracy", "auc"] = "accuracy"
+    """With "auc", training weights the positive rows up to half of the loss."""
+    optimizer: Literal["adamw", "sgd"] = "adamw"
+    learning_rate: float = 1e-3
+    batch_size: int = 128
+    max_step_count: int | None = None
+    """Local steps per round. None trains one whole epoch."""
+    round_count: int = 100
+    max_member_count: int = 600
+    min_row_count: int = 100
+    training_fraction: float = 0.4
+    validation_fraction: float = 0.15
+    max_validation_row_count: int = 1000
+    max_test_row_count: int = 3000
+    attendance: Attendance = field(
+        default_factory=lambda: Attendance((9, 1), (9, 1), 0, 5, Outage(1 / 8, 1 / 8), Outage())
+    )
+    pooled_step_count: int = 60
+
+
+class TorchFederation:
+    """A `layerfair.simulation` federation whose members are ordered by descending row count.
+
+    The members take turns with one module. Each keeps its own optimizer state between rounds.
+    """
+
+    def __init__(self, task, seed):
+        self.task, self.seed = task, seed
+        self._table = load_table(task.table_name)
+        self._rows = split_members(self._table, task, np.random.default_rng(seed))
+        self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self._rows))]
+        self.row_counts = np.array([len(rows["training"]) for rows in self._rows])
+        self.is_minority = np.arange(len(self._rows)) >= task.attendance.always_present_count
+        self.is_attacker = np.zeros(len(self._rows), bool)
+        self._presence = task.attendance.draw_presence(
+            np.random.default_rng((seed, 2)), self.is_minority.astype(int), task.round_count
+        )
+        self._positive_weight = None
+        if task.metric == "auc":
+            self._positive_weight = 1 / self._table.labels.float().mean() - 1
+
+        torch.manual_seed(seed)
+        self._model = task.model.build_model(self._table)
+        frozen_names = {name for name, p in self._model.named_parameters() if not p.requires_grad}
+        self._parameter = flatten_parameters(self._model)
+        self._arrays = {
+            name: tensor.numpy()
+            for name, tensor in self._model.state_dict().items()
+            if name not in frozen_names
+        }
+        self.initial_weights = {name: array.copy() for name, array in self._arrays.items()}
+        self._optimizers = [self._create_optimizer() for _ in self._rows]
+
+    def get_present_indices(self, round_number):
+        return np.flatnonzero(self._presence[round_number - 1])
+
+    def train_members(self, weights, member_indices, round_number):
+        base = flatten_weights(weights, self._arrays)
+        deltas = np.empty((len(member_indices), len(base)), np.float32)
+        self._model.train()
+        for delta, index in zip(deltas, member_indices, strict=True):
+            generator = np.random.default_rng((self.seed, 1, round_number, index))
+            rows = generator.permutation(self._rows[index]["training"])
+            batches = np.array_split(rows, math.ceil(len(rows) / self.task.batch_size))
+            self._load_weights(weights)
+            self._train(self._optimizers[index], batches[: self.task.max_step_count], generator)
+            np.subtract(flatten_weights(self._arrays, self._arrays), base, out=delta)
+        return deltas
+
+    @torch.no_grad()
+    def evaluate_members(self, weights, member_indices, round_number, split):
+        """Return each member's unweighted loss, and its accuracy or, on test rows, its metric."""
+        self._load_weights(weights)
+        self._model.eval()
+        member_rows = [self._rows[index][split] for index in member_indices]
+        rows, sizes = np.concatenate(member_rows), list(map(len, member_rows))
+        logits = torch.cat(list(map(self._model, self._table.features[rows].split(1024))))
+        labels = self._table.labels[rows]
+        losses = [float(part.mean()) for part in compute_losses(logits, labels).split(sizes)]
+        if split == "test" and self.task.metric == "auc":
+            pairs = zip(labels.split(sizes), logits[:, 0].nan_to_num().split(sizes), strict=True)
+            return np.array(losses), np.array([roc_auc_score(*pair) for pair in pairs])
+        predictions = logits[:, 0] > 0 if logits.shape[1] == 1 else logits.argmax(1)
+        scores = [float(part.mean()) for part in (predictions == labels).float().split(sizes)]
+        return np.array(losses), np.array(scores)
+
+    def generate_pooled_versions(self, step_size=1.0):
+        """Yield a moving average of AdamW's iterates on all members' rows, absent ones' included.
+
+        A member's share of each batch is proportional to the square root of its row count.
+        """
+        optimizer = torch.optim.AdamW([self._parameter], 1e-3 * step_size, fused=True)
+        rows = np.concatenate([member_rows["training"] for member_rows in self._rows])
+        shares = np.repeat(self.row_counts**-0.5, self.row_counts)
+        shape = (self.task.pooled_step_count, self.task.batch_size)
+        average = iterate = flatten_weights(self.initial_weights, self._arrays)
+        for round_number in count(1):
+            generator = np.random.default_rng((self.seed, 3, round_number))
+            self._load_weights(unflatten_weights(iterate, self._arrays))
+            self._model.train()
+            self._train(
+                optimizer, generator.choice(rows, shape, p=shares / shares.sum()), generator
+            )
+            iterate = flatten_weights(self._arrays, self._arrays)
+            average = average + (1 - POOLED_AVERAGE_DECAY) * (iterate - average)
+            yield unflatten_weights(average, self._arrays)
+
+    def _create_optimizer(self):
+        optimizer_class = {"adamw": torch.optim.AdamW, "sgd": torch.optim.SGD}[self.task.optimizer]
+        return optimizer_class([self._parameter], self.task.learning_rate, fused=True)
+
+    def _load_weights(self, weights):
+        for name, array in self._arrays.items():
+            array[...] = weights[name]
+
+    def _train(self, optimizer, batches, generator):
+        torch.default_generator.manual_seed(int(generator.integers(2**32)))
+        for rows in map(torch.from_numpy, batches):
+            self._parameter.grad.zero_()
+            logits = self._model(self._table.features[rows])
+            compute_losses(
+                logits, self._table.labels[rows], self._positive_weight
+            ).mean().backward()
+            optimizer.step()
+
+
+def split_members(table, task, generator):
+    """Return each member's row indices by split name. AUC tasks are stratified by label."""
+    members, labels = [], table.labels.numpy()
+    boundaries = np.cumsum([task.training_fraction, task.validation_fraction])
+    for owner in np.argsort(-np.bincount(table.owners), kind="stable")[: task.max_member_count]:
+        rows = generator.permutation(np.flatnonzero(table.owners == owner))
+        strata = [rows[labels[rows] == y] for y in (0, 1)] if task.metric == "auc" else [rows]
+        if len(rows) < task.min_row_count or min(map(len, strata)) < MIN_CLASS_ROW_COUNT:
+            continue
+        parts = [np.split(item, np.rint(boundaries * len(item)).astype(int)) for item in strata]
+        training, validation, test = (
+            generator.permutation(np.concatenate(split)) for split in zip(*parts, strict=True)
+        )
+        members.append(
+            {
+                "training": training,
+                "validation": validation[: task.max_validation_row_count],
+                "test": test[: task.max_test_row_count],
+            }
+        )
+    return members
+
+
+def flatten_parameters(model):
+    """Make the trainable tensors and their gradients views of one parameter, and return it.
+
+    The optimizers are elementwise, so this only removes their overhead per tensor.
+    """
+    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+    flat = nn.Parameter(nn.utils.parameters_to_vector(parameters).detach())
+    flat.grad = torch.zeros_like(flat)
+    nn.utils.vector_to_parameters(flat.data, parameters)
+    gradients = flat.grad.split([parameter.numel() for parameter in parameters])
+    for parameter, gradient in zip(parameters, gradients, strict=True):
+        parameter.grad = gradient.view_as(parameter)
+    return flat
+
+
+def compute_losses(logits, labels, positive_weight=None):
+    if logits.shape[1] > 1:
+        return nn.functional.cross_entropy(logits, labels, reduction="none")
+    return nn.functional.binary_cross_entropy_with_logits(
+        logits[:, 0], labels.float(), pos_weight=positive_weight, reduction="none"
+    )

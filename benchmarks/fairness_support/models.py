@@ -1,0 +1,79 @@
+"""The PyTorch models of the real tasks."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import torch
+from torch import nn
+
+from fairness_support.tables import ENCODER_NAME
+
+EMBEDDING_SIZE = 4
+NORMALIZATIONS = {"batch": nn.BatchNorm1d, "layer": nn.LayerNorm}
+
+
+class ColumnEncoder(nn.Module):
+    def __init__(self, category_counts):
+        super().__init__()
+        self.embeddings = nn.ModuleList(nn.Embedding(n, EMBEDDING_SIZE) for n in category_counts)
+
+    def forward(self, features):
+        indices = features[:, : len(self.embeddings)].long().unbind(1)
+        vectors = [embed(column) for embed, column in zip(self.embeddings, indices, strict=True)]
+        return torch.cat([*vectors, features[:, len(self.embeddings) :]], dim=1)
+
+
+class ResidualLayer(nn.Linear):
+    def forward(self, activations):
+        return activations + super().forward(activations.relu())
+
+
+@dataclass(frozen=True)
+class Perceptron:
+    """Embeddings, normalized hidden layers, and residual layers after the first of them."""
+
+    widths: tuple[int, ...] = (64, 32)
+    normalization: Literal["batch", "layer"] = "layer"
+    residual_layer_count: int = 0
+    dropout: float = 0.0
+
+    def build_model(self, table):
+        input_size = table.features.shape[1] + (EMBEDDING_SIZE - 1) * len(table.category_counts)
+        modules = [ColumnEncoder(table.category_counts)]
+        for index, width in enumerate(self.widths):
+            modules.append(nn.Linear(input_size, width))
+            if index == 0:
+                modules += [ResidualLayer(width, width) for _ in range(self.residual_layer_count)]
+            modules += [NORMALIZATIONS[self.normalization](width), nn.ReLU()]
+            if self.dropout:
+                modules.append(nn.Dropout(self.dropout))
+            input_size = width
+        output_size = 1 if table.class_count == 2 else table.class_count
+        return nn.Sequential(*modules, nn.Linear(input_size, output_size))
+
+
+class TextClassifier(nn.Module):
+    def __init__(self, encoder, class_count):
+        super().__init__()
+        self.encoder = encoder
+        self.head = nn.Linear(encoder.config.hidden_size, class_count)
+
+    def forward(self, token_ids):
+        mask = token_ids != self.encoder.config.pad_token_id
+        states = self.encoder(input_ids=token_ids, attention_mask=mask).last_hidden_state
+        return self.head((states * mask[..., None]).sum(1) / mask.sum(1, keepdim=True))
+
+
+@dataclass(frozen=True)
+class LoraEncoder:
+    """A frozen pretrained encoder. Members share its LoRA adapters and a linear head."""
+
+    rank: int = 8
+
+    def build_model(self, table):
+        from peft import LoraConfig, get_peft_model  # Takes seconds, and only this model needs it.
+        from transformers import AutoModel
+
+        config = LoraConfig(r=self.rank, lora_alpha=16, target_modules=["query", "value"])
+        encoder = get_peft_model(AutoModel.from_pretrained(ENCODER_NAME), config)
+        return TextClassifier(encoder, table.class_count)

@@ -1,0 +1,67 @@
+"""Runs one strategy on one task and seed, and caches the result."""
+
+import hashlib
+import os
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import torch
+from pydantic import TypeAdapter
+from threadpoolctl import threadpool_limits
+
+import layerfair
+from fairness_support.federation import TorchTask
+from fairness_support.tasks import TASKS, create_federation
+from layerfair.simulation import SimulationResult, run_simulation
+from layerfair.simulation.comparison import parse_label
+from layerfair.simulation.runner import record_checkpoints
+
+RESULT_ADAPTER = TypeAdapter(SimulationResult)
+TORCH_CHECKPOINT_INTERVAL = 5
+POLICY_SOURCE = b"".join(
+    path.read_bytes()
+    for pattern in ("aggregation/**/*.py", "in_process/*.py", "simulation/fair.py")
+    for path in sorted(Path(layerfair.__file__).parent.glob(pattern))
+)
+
+
+def run_task(task, label, seed):
+    """Train with `label`, which is `strategy` or `strategy:option=value,option=value`."""
+    strategy, options = parse_label(label)
+    torch.set_num_threads(1)
+    with threadpool_limits(1), np.errstate(all="ignore"):
+        federation = create_federation(task, seed)
+        interval = TORCH_CHECKPOINT_INTERVAL if isinstance(task, TorchTask) else None
+        if strategy == "pooled" and isinstance(task, TorchTask):
+            versions = federation.generate_pooled_versions(**options)
+            checkpoints = record_checkpoints(federation, versions, task.round_count, interval)
+            return SimulationResult(tuple(checkpoints))
+        return run_simulation(
+            federation, strategy, task.round_count, options=options, checkpoint_interval=interval
+        )
+
+
+def run_cached(cache_directory, task_name, label, seed):
+    """Return `run_task`'s result, cached by the task's fields and, for `fair`, by its source."""
+    task = TASKS[task_name]
+    source = POLICY_SOURCE if label.startswith("fair") else b""
+    digest = hashlib.sha256(repr(task).encode() + source).hexdigest()[:8]
+    path = cache_directory / f"{task_name}_{label}_{seed}_{digest}.json".replace(":", "_")
+    if not path.exists():
+        start_time = time.process_time()
+        temporary_path = path.with_suffix(f".{os.getpid()}")
+        temporary_path.write_bytes(RESULT_ADAPTER.dump_json(run_task(task, label, seed)))
+        temporary_path.replace(path)
+        print(f"{path.stem}: {time.process_time() - start_time:.0f} s of CPU", file=sys.stderr)
+    return RESULT_ADAPTER.validate_json(path.read_bytes())
+
+
+def run_all(executor, cache_directory, keys, seeds):
+    """Return one result per seed for each (task name, label) in `keys`."""
+    futures = {
+        key: [executor.submit(run_cached, cache_directory, *key, seed) for seed in seeds]
+        for key in dict.fromkeys(keys)
+    }
+    return {key: [future.result() for future in group] for key, group in futures.items()}
