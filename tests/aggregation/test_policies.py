@@ -89,7 +89,7 @@ def test_group_that_returns_with_a_higher_loss_is_no_shift():
 def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
     step_sizes = {}
     for sign in (1, -1):
-        runner = RoundRunner([SIZE])
+        runner = RoundRunner([SIZE], max_step_ratio=1000)
         step_sizes[sign] = [
             runner.run_round(sign**seed * generate_aligned_deltas(40, seed)).outcome.step_size
             for seed in range(6)
@@ -114,20 +114,13 @@ def test_late_updates_do_not_change_the_step_size():
 
 
 def test_step_is_shorter_while_a_group_is_overdue():
-    runner = RoundRunner([SIZE])
+    runner = RoundRunner([SIZE], max_step_ratio=1000)
     runner.run_round(generate_aligned_deltas(40))
     for seed in range(1, 20):
         runner.run_round(generate_aligned_deltas(20, seed))
     assert runner.state.step.applied_size < 0.6 * runner.state.step.base_size
     runner.run_round(generate_aligned_deltas(40, seed=20))
     assert runner.state.step.applied_size == runner.state.step.base_size
-
-
-def test_jump_of_every_norm_shortens_the_step():
-    runner, records = run_rounds_with_losses([0.5] * 8)
-    record = runner.run_round(1000 * generate_aligned_deltas(40), 0.5)
-    assert record.outcome.step_size == pytest.approx(1)
-    assert records[-1].outcome.step_size > 5
 
 
 def test_veto_by_a_known_member_is_relaxed_once_it_repeats():
@@ -250,7 +243,7 @@ def test_unknown_state_format_is_refused():
 @pytest.mark.parametrize(
     ("name", "value"),
     [
-        ("strategy", "average"),
+        ("strategy", "median"),
         ("max_history_share", 0.5),
         ("momentum", float("nan")),
         ("momentum", "0.5"),

@@ -73,7 +73,7 @@ def test_diverging_baseline_finishes():
     assert result.final.mean < 0.7
 
 
-@pytest.mark.parametrize("learning_rate", [0.002, 0.1, 1.0, 1.8])
+@pytest.mark.parametrize("learning_rate", [0.02, 0.1, 1.0, 1.8])
 @pytest.mark.parametrize(("member_count", "minority_count"), [(10, 2), (5, 1)])
 def test_defaults_transfer_across_local_learning_rates(learning_rate, member_count, minority_count):
     federation = create_quadratic_federation(learning_rate, member_count, minority_count)

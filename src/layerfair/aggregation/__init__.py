@@ -32,9 +32,10 @@ from layerfair.aggregation.scores import (
     compute_confidence_interval,
     summarize_accuracies,
 )
-from layerfair.aggregation.settings import AggregationSettings
+from layerfair.aggregation.settings import POLICY_VERSION, AggregationSettings
 
 __all__ = [
+    "POLICY_VERSION",
     "AccuracySummary",
     "AggregationSettings",
     "AggregatorState",

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from layerfair.aggregation.geometry import clip_norms, compute_length, invert_norms
+from layerfair.aggregation.geometry import compute_length, invert_norms
 from layerfair.aggregation.policies import history, step_size
+from layerfair.aggregation.policies.norms import get_median_norm, record_norms
 from layerfair.aggregation.policies.outliers import detect_outliers
 from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
@@ -28,8 +29,15 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     """Weight the rows of `plan`, given the sum of `summarize_layers` over all partitions."""
     settings, state = plan.settings, plan.state
     if not plan.rows:
-        return Assessment(typical_agreement=state.typical_agreement)
+        return Assessment(
+            typical_agreement=state.typical_agreement, update_norms=state.update_norms
+        )
     rows = summarize_rows(plan, summary)
+    update_norms = record_norms(plan, rows.norms)
+    median_norm = get_median_norm(update_norms)
+    if settings.strategy == "average":
+        ones = (1.0,) * len(plan.rows)
+        return Assessment(ones, ones, (0.0,) * len(ones), ones, update_norms=update_norms)
     is_outlier, has_suspected_veto = detect_outliers(plan, rows)
     is_live = rows.is_update & ~is_outlier
     retention, typical_agreement = history.estimate_drift(state, rows.get_agreements(is_live))
@@ -41,7 +49,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     # Relative to the freshest update, which has weight 1. The floor keeps a late update live.
     half_lives = np.maximum(rows.ages - rows.ages[is_live].min(), 0) / settings.staleness_half_life
     age_weights = np.where(is_live, np.maximum(0.5**half_lives, 1e-6), fades)
-    norms = clip_norms(rows.norms, is_live, settings.max_norm_ratio)
+    norms = np.minimum(rows.norms, settings.max_norm_ratio * median_norm)
     loss_ratios = compute_loss_ratios(rows, is_live) * (age_weights > 0)
     priorities = age_weights * compute_priorities(settings, loss_ratios, norms, is_live)
     mean = norms * priorities * is_live / priorities[is_live].sum()
@@ -77,5 +85,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         history_retention=retention,
         typical_agreement=typical_agreement,
         has_suspected_veto=has_suspected_veto,
+        update_norms=update_norms,
+        typical_norm=median_norm,
         step=step,
     )

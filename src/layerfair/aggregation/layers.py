@@ -7,6 +7,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from layerfair.aggregation.buffers import average_buffer
 from layerfair.aggregation.geometry import (
     clip_norms,
     compute_cosines,
@@ -82,7 +83,7 @@ def solve_layers(
     groups = []
     for index, layer in enumerate(layers):
         if layer.is_buffer:
-            solutions.append(_average_buffer(plan, is_live, layer, grams[index]))
+            solutions.append(average_buffer(plan, assessment, is_live, layer, grams[index]))
             continue
         group = solve_group([index])
         solutions.append(group.solution)
@@ -144,6 +145,10 @@ def _solve_trainable(
     mean_products = cosines @ problem.compute_fair_mean(use_history=False)
     report = replace(report, conflict_count=int((mean_products[is_constraint] < 0).sum()))
 
+    if settings.strategy == "average":
+        mean = norms * is_live / is_live.sum()
+        return _build_solution(problem, norms, mean, replace(report, status="solved"))
+
     solve_strategy = _STRATEGIES[settings.strategy]
     live_direction = solve_strategy(problem, None)
     if live_direction is None:
@@ -158,14 +163,24 @@ def _solve_trainable(
             coefficients, history_share = _limit_history(
                 problem, live_direction.coefficients, full_direction.coefficients
             )
-    lowest_product = (cosines @ coefficients)[is_constraint].min()
     report = replace(
-        report,
-        status="fallback" if is_fallback else "solved",
-        min_cosine=min(1.0, float(lowest_product) / compute_length(cosines, coefficients)),
-        history_share=history_share,
+        report, status="fallback" if is_fallback else "solved", history_share=history_share
     )
-    return LayerSolution(tuple((coefficients * invert_norms(norms)).tolist()), report)
+    return _build_solution(problem, norms, coefficients, report)
+
+
+def _build_solution(
+    problem: LayerProblem, norms: FloatArray, coefficients: FloatArray, report: LayerReport
+) -> LayerSolution:
+    """Convert `coefficients` of unit rows to those of rows with `norms`, and measure the result."""
+    length = compute_length(problem.cosines, coefficients)
+    lowest_product = float((problem.cosines @ coefficients)[problem.is_constraint].min())
+    min_cosine = min(1.0, max(-1.0, lowest_product / length)) if length else 0.0
+    return LayerSolution(
+        tuple((coefficients * invert_norms(norms)).tolist()),
+        replace(report, min_cosine=min_cosine),
+        length,
+    )
 
 
 def _limit_history(
@@ -185,17 +200,3 @@ def _limit_history(
     if not problem.verify_direction(coefficients):
         return live, 0.0
     return coefficients, fraction * distance / (live_length + fraction * distance)
-
-
-def _average_buffer(
-    plan: RoundPlan, is_live: BoolArray, layer: LayerShape, gram: FloatArray
-) -> LayerSolution:
-    """Average the freshest live updates. The weight that clipping removes stays on the base."""
-    if not plan.rows:
-        return LayerSolution((), None)
-    base_versions = np.full(len(plan.rows), -1)
-    base_versions[: len(plan.updates)] = [update.base_version for update in plan.updates]
-    is_included = is_live & (base_versions == base_versions[is_live].max())
-    norms = compute_norms(gram, layer.size)
-    scales = clip_norms(norms, is_live, plan.settings.max_norm_ratio) * invert_norms(norms)
-    return LayerSolution(tuple((scales * is_included / is_included.sum()).tolist()), None)

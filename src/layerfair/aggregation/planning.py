@@ -1,7 +1,9 @@
 """The first and last step of a round: select its rows, and derive the next state."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import TypeVar
 
 from layerfair.aggregation.policies.history import (
     advance_history,
@@ -9,9 +11,9 @@ from layerfair.aggregation.policies.history import (
 )
 from layerfair.aggregation.policies.priorities import clamp_loss, record_losses
 from layerfair.aggregation.policies.regression import (
-    detect_regression,
     discard_versions,
     is_discarded,
+    judge_version,
 )
 from layerfair.aggregation.policies.shifts import apply_shift, limit_share_during_recovery
 from layerfair.aggregation.policies.step_size import shrink_step_size, start_step_state
@@ -26,6 +28,8 @@ from layerfair.aggregation.records import (
     UpdateSummary,
 )
 from layerfair.aggregation.settings import AggregationSettings
+
+T = TypeVar("T")
 
 
 def plan_round(
@@ -43,9 +47,10 @@ def plan_round(
         else:
             updates.append(update)
 
+    all_reports = _collect_reports(state, updates, inputs)
     reports = {
         member_id: (version, clamp_loss(loss))
-        for member_id, (version, loss) in _collect_reports(state, updates, inputs).items()
+        for member_id, (version, loss) in all_reports.items()
         if loss is not None
     }
     latest_losses = {
@@ -53,7 +58,7 @@ def plan_round(
         for member_id, (version, loss) in reports.items()
         if version == state.version
     }
-    regression = detect_regression(settings, state, latest_losses)
+    state, regression = judge_version(settings, state, all_reports)
     if regression and state.step:
         state = replace(state, step=shrink_step_size(settings, state.step))
 
@@ -82,10 +87,24 @@ def finish_round(
     """Conclude the round. `solutions` has one entry per layer of the model, in order."""
     version = plan.state.version + 1
     step = assessment.step or plan.state.step or start_step_state(plan.settings)
+    lengths = {solution.report: solution.length for solution in solutions if solution.report}
+    length = math.hypot(*lengths.values())
+    max_length = plan.settings.max_step_ratio * assessment.typical_norm
+    if plan.settings.strategy == "average":
+        step = replace(step, applied_size=1.0)
+    elif step.applied_size * length > max_length:
+        step = replace(step, applied_size=max_length / length)
+    buffer_norms = dict(plan.state.buffer_norms)
+    outlier_ids = set(assessment.outlier_member_ids)
+    for solution in solutions:
+        buffer_norms |= solution.buffer_norms
+        outlier_ids.update(solution.outlier_member_ids)
     state = replace(
         plan.state,
         version=version,
-        last_good_version=version if plan.restore_reason else plan.base_version,
+        last_good_version=version if plan.restore_reason else plan.state.last_good_version,
+        update_norms=assessment.update_norms,
+        buffer_norms=buffer_norms,
         step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
@@ -96,9 +115,9 @@ def finish_round(
         # A step above 1 would take a buffer outside the convex hull of the members' values.
         steps=tuple(step.applied_size if solution.report else 1.0 for solution in solutions),
         state=state,
-        layers=tuple(dict.fromkeys(solution.report for solution in solutions if solution.report)),
+        layers=tuple(lengths),
         step_size=step.applied_size,
-        outlier_member_ids=assessment.outlier_member_ids,
+        outlier_member_ids=tuple(sorted(outlier_ids)),
     )
 
 
@@ -127,12 +146,15 @@ def _collect_reports(
 
 
 def _remove_members(state: AggregatorState, removed_ids: set[str]) -> AggregatorState:
-    if not removed_ids:
-        return state
+    def filter_members(values: dict[str, T]) -> dict[str, T]:
+        return {key: value for key, value in values.items() if key not in removed_ids}
+
     return replace(
         state,
-        losses={key: value for key, value in state.losses.items() if key not in removed_ids},
-        history={key: value for key, value in state.history.items() if key not in removed_ids},
+        losses=filter_members(state.losses),
+        history=filter_members(state.history),
+        guard_reports=filter_members(state.guard_reports),
+        update_norms=filter_members(state.update_norms),
     )
 
 
@@ -153,10 +175,10 @@ def _find_rejection(
 def _select_rows(
     settings: AggregationSettings, state: AggregatorState, updates: Sequence[UpdateSummary]
 ) -> tuple[Row, ...]:
-    if not updates:
-        return ()
-    stored_ids = select_stored_members(settings, state, {update.member_id for update in updates})
     rows = [Row("live", update.member_id) for update in updates]
+    if not updates or settings.strategy == "average":
+        return tuple(rows)
+    stored_ids = select_stored_members(settings, state, {update.member_id for update in updates})
     rows += [Row("stored", member_id) for member_id in stored_ids]
     if state.has_direction:
         rows.append(Row("direction"))

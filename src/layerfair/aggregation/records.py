@@ -16,7 +16,7 @@ RowKind = Literal["live", "stored", "direction"]
 # update. "blocked": no nonzero direction could be verified. "frozen": every live update is zero.
 SolverStatus = Literal["solved", "fallback", "blocked", "frozen"]
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 
 
 @dataclass(frozen=True)
@@ -70,6 +70,20 @@ class MemberLoss:
 
 
 @dataclass(frozen=True)
+class GuardReport:
+    """A member's newest `loss`, measured on `version`. None means that the evaluation failed."""
+
+    version: int
+    loss: float | None
+    # The member's loss on the last good version: measured, estimated, or None if unknown.
+    good_loss: float | None
+    # Such a member's failures say nothing about later versions.
+    fails_on_good_version: bool = False
+    # False if the report only set `good_loss`, or predates a restore.
+    is_comparable: bool = True
+
+
+@dataclass(frozen=True)
 class StepState:
     """`applied_size` is `base_size` after the round's limits. Zero means no observation yet."""
 
@@ -98,6 +112,7 @@ class AggregatorState:
 
     format_version: int = STATE_FORMAT_VERSION
     version: int = 0
+    # The version that the regression guard would restore. Its weights must be retained.
     last_good_version: int = 0
     step: StepState | None = None
     has_direction: bool = False
@@ -111,12 +126,26 @@ class AggregatorState:
     has_suspected_veto: bool = False
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
+    guard_reports: dict[str, GuardReport] = field(default_factory=dict)
+    # Sum over recent versions of the median log loss ratio to the good version, less a tolerance.
+    regression_excess: float = 0.0
+    # By member, the clipped norm of its latest nonzero update, over the trainable layers.
+    update_norms: dict[str, float] = field(default_factory=dict)
+    # By buffer layer, the typical update norm in the last round that enough members attended.
+    buffer_norms: dict[str, float] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
+        if self.format_version == 1:
+            reports = {
+                member_id: GuardReport(loss.version, loss.latest, loss.latest, is_comparable=False)
+                for member_id, loss in self.losses.items()
+            }
+            object.__setattr__(self, "guard_reports", reports)
+            object.__setattr__(self, "format_version", STATE_FORMAT_VERSION)
         if self.format_version != STATE_FORMAT_VERSION:
             raise ConfigurationError(
                 f"aggregator state has format_version={self.format_version!r}, "
-                f"expected {STATE_FORMAT_VERSION}"
+                f"expected 1 to {STATE_FORMAT_VERSION}"
             )
 
     @property
@@ -168,6 +197,9 @@ class Assessment:
     history_retention: float = 1.0
     typical_agreement: float | None = None
     has_suspected_veto: bool = False
+    # The next value of `AggregatorState.update_norms`, and the norm that bounds the step.
+    update_norms: dict[str, float] = field(default_factory=dict)
+    typical_norm: float = 0.0
     # None when the round has no rows.
     step: StepState | None = None
 
@@ -193,6 +225,11 @@ class LayerSolution:
 
     coefficients: tuple[float, ...]
     report: LayerReport | None
+    # Norm of the direction over all layers of `report`.
+    length: float = 0.0
+    # For a buffer layer: its entry of `AggregatorState.buffer_norms`, and who sent extreme values.
+    buffer_norms: dict[str, float] = field(default_factory=dict)
+    outlier_member_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_cosines, compute_norms
+from layerfair.aggregation.ranks import compute_outlier_limit, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss, RoundPlan
 
 _DIRECTION_LOSS = MemberLoss(1.0, 1.0, 0)
@@ -38,15 +39,6 @@ class RowSummary:
                 if is_included[live_index] and self.norms[live_index] and self.norms[stored_index]
             ]
         )
-
-
-def compute_outlier_limit(known_count: int) -> int:
-    return max(1, known_count // 20)
-
-
-def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
-    """Return the largest of `values` that remains without the `skipped_count` largest."""
-    return float(np.sort(values)[max(0, len(values) - 1 - skipped_count)])
 
 
 def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:

@@ -6,13 +6,19 @@ from typing import Literal, get_args
 
 from layerfair.errors import ConfigurationError
 
-Strategy = Literal["projected", "min-norm"]
+# Increases whenever the same inputs and settings give another step.
+POLICY_VERSION = 2
+
+# "average" is the plain uniform mean of the live updates, for comparison. It has no guarantee
+# except the regression guard.
+Strategy = Literal["projected", "min-norm", "average"]
 
 # Inclusive (minimum, maximum) of every numeric setting.
 _RANGES = {
     "initial_step_size": (1e-6, 1e3),
     "min_step_size": (1e-6, 1e3),
     "max_step_size": (1e-6, 1e3),
+    "max_step_ratio": (0.01, 1e3),
     "momentum": (0, 0.99),
     "priority_exponent": (0, 8),
     "max_priority_ratio": (1, 1e3),
@@ -34,13 +40,15 @@ class AggregationSettings:
     # The step size adapts within these bounds. Equal bounds fix it.
     min_step_size: float = 0.01
     max_step_size: float = 300.0
+    # Upper bound on the length of a step, relative to the typical norm of the members' updates.
+    max_step_ratio: float = 3.0
     # Weight of the previous direction in the target of the `projected` strategy.
     momentum: float = 0.7
     # priority = (loss / median live loss) ** priority_exponent
     priority_exponent: float = 2.0
     # Upper bound on a priority, relative to the mean live priority.
     max_priority_ratio: float = 10.0
-    # Upper bound on the norm of a row, relative to the median live norm.
+    # Upper bound on the norm of a row, relative to the median norm.
     max_norm_ratio: float = 10.0
     staleness_half_life: float = 3.0
     history_half_life: float = 150.0

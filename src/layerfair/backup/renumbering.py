@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import AggregatorState
+from layerfair.aggregation.policies.regression import clear_references
 from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
@@ -127,6 +128,11 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
             member_id: replace(stored, base_version=stored.base_version + offset)
             for member_id, stored in state.history.items()
         },
+        guard_reports={
+            member_id: replace(report, version=report.version + offset)
+            for member_id, report in clear_references(state.guard_reports).items()
+        },
+        regression_excess=0.0,
         discarded_versions=tuple(
             (first + offset, last + offset) for first, last in state.discarded_versions
         ),

@@ -227,7 +227,8 @@ class FairAggregator:
         if restore_version is not None and restore_version not in self._versions:
             raise ValueError(
                 f"restore_version={restore_version!r} is not retained; versions "
-                f"{min(self._versions)} to {self.version} are (see retained_version_count)"
+                f"{max(0, self.version - self._retained_count + 1)} to {self.version} are "
+                "(see retained_version_count)"
             )
         if isinstance(removed_member_ids, str):
             removed_member_ids = [removed_member_ids]
@@ -253,8 +254,12 @@ class FairAggregator:
 
         self._stored_rows[None] = direction
         self.state = outcome.state
-        first_retained = min(self.version - self._retained_count + 1, self.state.last_good_version)
-        self._versions = {v: old for v, old in self._versions.items() if v >= first_retained}
+        self._versions = {
+            version: retained
+            for version, retained in self._versions.items()
+            if version > self.version - self._retained_count
+            or version == self.state.last_good_version
+        }
         self._versions[self.version] = weights
         return AggregationResult(
             weights=self.weights,

@@ -8,8 +8,9 @@ journal/priorities-and-outliers.md.
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_length
+from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, RoundPlan
-from layerfair.aggregation.rows import RowSummary, get_ranked_value
+from layerfair.aggregation.rows import RowSummary
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
 _OPPOSED_COSINE = -0.5

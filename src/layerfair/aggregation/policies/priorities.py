@@ -8,8 +8,9 @@ from statistics import median
 
 import numpy as np
 
+from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss
-from layerfair.aggregation.rows import RowSummary, get_ranked_value
+from layerfair.aggregation.rows import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 
 _LOSS_SMOOTHING = 0.5

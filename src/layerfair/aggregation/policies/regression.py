@@ -1,44 +1,148 @@
-"""Regression guard: detect a version that got sharply worse, and return to earlier weights."""
+"""Regression guard: compare each version with the best one so far, and return to that if needed.
 
+Each member is compared only with itself, so attendance does not bias the comparison.
+Measurements: journal/regression-guard.md.
+"""
+
+import math
 from collections.abc import Mapping
 from dataclasses import replace
 
-from layerfair.aggregation.records import AggregatorState
-from layerfair.aggregation.rows import compute_outlier_limit
+import numpy as np
+
+from layerfair.aggregation.policies.losses import LossScale, Reports
+from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
+from layerfair.aggregation.records import AggregatorState, FloatArray, GuardReport
 from layerfair.aggregation.settings import AggregationSettings
 
-_MIN_WORSE_COUNT = 3
+# The smallest number of reports whose median one member cannot choose.
+_QUORUM = 3
+# A member that is silent for this many rounds stops counting toward the quorum, so that the guard
+# keeps working when only one or two members remain.
+_ACTIVE_ROUND_COUNT = 10
+# Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
+_TOLERATED_SHARE = 0.25
+# A good version of this age yields to any version within the tolerance: the data may have changed
+# since, and its losses may have been low by chance.
+_MAX_GOOD_VERSION_AGE = 1000
+# Bounds the size of the state. Updates from older ranges are past any practical `max_staleness`.
 _DISCARDED_RANGE_COUNT = 16
 
 
-def detect_regression(
-    settings: AggregationSettings, state: AggregatorState, latest_losses: Mapping[str, float]
-) -> str | None:
-    """Return the reason to discard `state.version`, or None.
+def judge_version(
+    settings: AggregationSettings, state: AggregatorState, reports: Reports
+) -> tuple[AggregatorState, str | None]:
+    """Record `reports`. Return the next state, and the reason to discard `state.version` or None.
 
-    A restored version is its own last good version and is never discarded, so a loss increase
-    that the data caused costs one round.
+    The version becomes `last_good_version` if the mean loss is no higher than on that version.
+    A restored version is good by definition, so a loss increase that the data caused costs one
+    restore.
     """
-    if state.last_good_version == state.version:
-        return None
-    # Losses from before the last restore may predate a change of the data.
-    first_version = state.discarded_versions[-1][1] + 1 if state.discarded_versions else 0
-    ratios = [
-        loss / max(previous.latest, previous.smoothed)
-        for member_id, loss in latest_losses.items()
-        if (previous := state.losses.get(member_id)) and previous.version >= first_version
-    ]
-    worse_count = sum(ratio > settings.regression_loss_ratio for ratio in ratios)
-    # The second bound stops a few members from forcing a restore in a round with low attendance.
-    required_count = max(
-        len(ratios) // 2 + 1, compute_outlier_limit(len(state.losses)) + 1, _MIN_WORSE_COUNT
+    state = replace(state, guard_reports=_record_reports(state, reports))
+    panel = _select_panel(state)
+    if not panel:
+        return state, None
+    scale = LossScale.from_losses(state.losses)
+    changes = _compute_changes(scale, panel)
+    limit = math.log(settings.regression_loss_ratio)
+    tolerance = _TOLERATED_SHARE * limit
+    median_change = get_lower_median(changes)
+    # A cumulative sum (Page, 1954) detects a sharp increase at once, and a small one that lasts.
+    if state.regression_excess + median_change > limit:
+        failed_count = int(np.isinf(changes).sum())
+        return state, (
+            f"of {len(panel)} evaluations up to version {state.version}, {failed_count} failed and "
+            f"{(changes > tolerance).sum() - failed_count} had a higher loss than on version "
+            f"{state.last_good_version}; the weights of version {state.last_good_version} "
+            "were restored"
+        )
+    excess = max(0.0, state.regression_excess + median_change - tolerance)
+    state = replace(state, regression_excess=excess)
+
+    is_latest = np.array([report.version == state.version for report in panel])
+    allowance = tolerance * min(
+        1, (state.version - state.last_good_version) / _MAX_GOOD_VERSION_AGE
     )
-    if worse_count < required_count:
-        return None
-    return (
-        f"version {state.version} multiplied the loss of {worse_count} of {len(ratios)} members "
-        f"by more than {settings.regression_loss_ratio:g}; "
-        f"the weights of version {state.last_good_version} were restored"
+    skipped_count = compute_outlier_limit(len(state.guard_reports))
+    if all(
+        get_lower_median(values) <= tolerance
+        and _compute_winsorized_mean(values[np.isfinite(values)], skipped_count) <= allowance
+        for values in (changes, changes[is_latest])
+    ):
+        state = _accept_version(state, scale, get_lower_median(changes[is_latest]))
+    return state, None
+
+
+def _record_reports(state: AggregatorState, reports: Reports) -> dict[str, GuardReport]:
+    """Return `state.guard_reports` with `reports`. A member's first loss is its reference."""
+    recorded = dict(state.guard_reports)
+    for member_id, (version, loss) in reports.items():
+        previous = recorded.get(member_id, GuardReport(-1, None, None))
+        if version <= previous.version:
+            continue
+        is_good = version == state.last_good_version
+        if loss is None:
+            is_failing = is_good or previous.fails_on_good_version
+            recorded[member_id] = GuardReport(version, None, previous.good_loss, is_failing)
+        elif is_good or previous.good_loss is None:
+            recorded[member_id] = GuardReport(version, loss, loss, is_comparable=False)
+        else:
+            recorded[member_id] = GuardReport(version, loss, previous.good_loss)
+    return recorded
+
+
+def _select_panel(state: AggregatorState) -> list[GuardReport]:
+    """Return the reports on the latest version, and as many earlier ones as a quorum needs.
+
+    The result is empty if the latest version cannot be judged.
+    """
+    active = [
+        report
+        for _, report in sorted(state.guard_reports.items())
+        if report.version > state.version - _ACTIVE_ROUND_COUNT and not report.fails_on_good_version
+    ]
+    quorum = min(_QUORUM, len(active) // 2 + 1)
+    comparable = [report for report in active if report.is_comparable]
+    versions = sorted((report.version for report in comparable), reverse=True)
+    if len(versions) < quorum or not state.last_good_version < versions[0] == state.version:
+        return []
+    return [report for report in comparable if report.version >= versions[quorum - 1]]
+
+
+def _compute_changes(scale: LossScale, panel: list[GuardReport]) -> FloatArray:
+    """Return each report's log ratio to its good loss, which is infinite for a failure."""
+    changes = [
+        math.inf
+        if report.loss is None or report.good_loss is None
+        else scale.to_log(report.loss) - scale.to_log(report.good_loss)
+        for report in panel
+    ]
+    return np.array(changes)
+
+
+def _compute_winsorized_mean(values: FloatArray, skipped_count: int) -> float:
+    count = min(skipped_count, (len(values) - 1) // 2)
+    limits = -get_ranked_value(-values, count), get_ranked_value(values, count)
+    return float(np.clip(values, *limits).mean())
+
+
+def _accept_version(state: AggregatorState, scale: LossScale, change: float) -> AggregatorState:
+    """Make the latest version the good one. The log ratio `change` stands in for absent members."""
+
+    def update_reference(report: GuardReport) -> GuardReport:
+        good_loss = report.good_loss
+        if report.version == state.version:
+            good_loss = report.loss
+        elif good_loss is not None:
+            good_loss = scale.from_log(scale.to_log(good_loss) + change)
+        is_failing = report.fails_on_good_version or (report.is_comparable and report.loss is None)
+        return GuardReport(report.version, report.loss, good_loss, is_failing, is_comparable=False)
+
+    return replace(
+        state,
+        last_good_version=state.version,
+        guard_reports={key: update_reference(value) for key, value in state.guard_reports.items()},
+        regression_excess=0.0,
     )
 
 
@@ -52,8 +156,18 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
             for member_id, stored in state.history.items()
             if stored.base_version <= restore_version
         },
+        guard_reports=clear_references(state.guard_reports),
+        regression_excess=0.0,
         discarded_versions=discarded[-_DISCARDED_RANGE_COUNT:],
     )
+
+
+def clear_references(reports: Mapping[str, GuardReport]) -> dict[str, GuardReport]:
+    """Forget the good losses, which may predate a change of the data."""
+    return {
+        member_id: replace(report, good_loss=None, is_comparable=False)
+        for member_id, report in reports.items()
+    }
 
 
 def is_discarded(state: AggregatorState, version: int) -> bool:

@@ -5,8 +5,8 @@ from dataclasses import replace
 from statistics import median, median_high
 
 from layerfair.aggregation.policies.step_size import restart_annealing
+from layerfair.aggregation.ranks import compute_outlier_limit
 from layerfair.aggregation.records import AggregatorState
-from layerfair.aggregation.rows import compute_outlier_limit
 from layerfair.aggregation.settings import AggregationSettings
 
 _SHIFT_LOSS_RATIO = 1.6

@@ -10,8 +10,9 @@ from dataclasses import replace
 
 import numpy as np
 
+from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, StepState
-from layerfair.aggregation.rows import RowSummary, get_ranked_value
+from layerfair.aggregation.rows import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 
 _SMOOTHING = 0.9

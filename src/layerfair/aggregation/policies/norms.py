@@ -1,0 +1,30 @@
+"""The typical update norm, which bounds each row and the step.
+
+It is a median over the latest update of every known member, so members that are alone in a round
+are not their own reference, however many rounds they are alone for.
+"""
+
+import numpy as np
+
+from layerfair.aggregation.ranks import get_lower_median
+from layerfair.aggregation.records import FloatArray, RoundPlan
+
+
+def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
+    """Return each member's latest nonzero update norm, given the whole-model `norms` of the rows.
+
+    New norms are clipped by the earlier ones, so the median grows by at most `max_norm_ratio`.
+    """
+    live: dict[str, float] = {}
+    stored: dict[str, float] = {}
+    for row, norm in zip(plan.rows, norms.tolist(), strict=True):
+        if row.member_id is not None and norm:
+            (live if row.kind == "live" else stored)[row.member_id] = norm
+    # State of format 1 has stored updates but no norms.
+    earlier = stored | plan.state.update_norms
+    limit = plan.settings.max_norm_ratio * get_median_norm(earlier or live)
+    return earlier | {member_id: min(norm, limit) for member_id, norm in live.items()}
+
+
+def get_median_norm(update_norms: dict[str, float]) -> float:
+    return get_lower_median(np.array(list(update_norms.values())))

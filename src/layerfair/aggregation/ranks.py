@@ -1,0 +1,20 @@
+"""Order statistics that a few members cannot choose."""
+
+import numpy as np
+
+from layerfair.aggregation.records import FloatArray
+
+
+def compute_outlier_limit(known_count: int) -> int:
+    """Return the number of members that may be dishonest: max(1, 5% of `known_count`)."""
+    return max(1, known_count // 20)
+
+
+def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
+    """Return the largest of `values` that remains without the `skipped_count` largest."""
+    return float(np.sort(values)[max(0, len(values) - 1 - skipped_count)])
+
+
+def get_lower_median(values: FloatArray) -> float:
+    """Return the largest value that more than half of `values` reach, or 0 if there are none."""
+    return get_ranked_value(values, len(values) // 2) if len(values) else 0.0

@@ -1,0 +1,79 @@
+"""Steps and buffers stay near the members' own updates, whatever a few members send."""
+
+import numpy as np
+import pytest
+from support.aggregation import STRATEGIES
+
+from layerfair import FairAggregator, MemberUpdate
+from layerfair.aggregation import AggregationSettings
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+each_history_age = pytest.mark.parametrize("max_history_age", [0, 800])
+SIZE = 100
+
+
+def create_aggregator(**settings):
+    weights = {name: np.zeros(SIZE, np.float32) for name in ("n.weight", "n.running_mean")}
+    return FairAggregator(weights, settings=AggregationSettings(**settings))
+
+
+def create_update(member, weight=0.01, running_mean=0.0):
+    noise = 1 + 0.1 * np.random.default_rng(member).standard_normal(SIZE)
+    delta = {"n.weight": weight * noise, "n.running_mean": running_mean * noise}
+    return MemberUpdate(f"m{member}", delta, 0.5, 100)
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_step_stays_within_the_limit_while_updates_keep_agreeing(strategy):
+    aggregator = create_aggregator(strategy=strategy)
+    updates = [create_update(member) for member in range(10)]
+    for _ in range(40):
+        base = aggregator.weights["n.weight"]
+        step = aggregator.aggregate(updates).weights["n.weight"] - base
+        assert 0 < np.linalg.norm(step) < 5.2 * np.linalg.norm(updates[0].delta["n.weight"])
+
+
+@each_history_age
+@pytest.mark.parametrize("running_mean", [0.0, 0.01])
+@pytest.mark.parametrize("members", [[0], [99], [0, 1]])
+def test_members_alone_in_a_round_are_bounded_by_earlier_rounds(
+    members, running_mean, max_history_age
+):
+    aggregator = create_aggregator(max_history_age=max_history_age)
+    aggregator.aggregate([create_update(member, 0.01, running_mean) for member in range(20)])
+    for _ in range(20):
+        base = aggregator.weights
+        result = aggregator.aggregate([create_update(member, 5e14, 5e14) for member in members])
+        assert not result.rejections
+        for name, array in result.weights.items():
+            assert np.abs(array - base[name]).max() < 0.2
+
+
+def test_update_of_the_only_member_is_bounded_by_its_earlier_updates():
+    aggregator = create_aggregator()
+    aggregator.aggregate([create_update(0)])
+    assert aggregator.aggregate([create_update(0, 5e14)]).weights["n.weight"].max() < 1
+
+
+def test_limit_follows_a_lasting_increase_of_every_norm():
+    aggregator = create_aggregator()
+    aggregator.aggregate([create_update(member, 1e-4) for member in range(5)])
+    for _ in range(8):
+        result = aggregator.aggregate([create_update(member, 1.0) for member in range(5)])
+    assert result.weights["n.weight"].min() > 1
+
+
+@pytest.mark.parametrize("running_mean", [0.0, 0.01])
+@pytest.mark.parametrize("member_count", [2, 3, 40])
+def test_extreme_buffer_is_bounded_and_its_member_named(member_count, running_mean):
+    updates = [create_update(member, 0.01, running_mean) for member in range(1, member_count)]
+    result = create_aggregator().aggregate([create_update(0, 0.01, 5e14), *updates])
+    assert np.abs(result.weights["n.running_mean"]).max() <= 10 * running_mean
+    assert result.outlier_member_ids == ("m0",)
+
+
+def test_buffer_that_only_a_minority_changes_is_averaged_and_names_nobody():
+    updates = [create_update(member, 0.01, float(member < 10)) for member in range(40)]
+    result = create_aggregator().aggregate(updates)
+    assert result.weights["n.running_mean"].mean() == pytest.approx(0.25, abs=0.01)
+    assert result.outlier_member_ids == ()

@@ -1,0 +1,81 @@
+"""The regression guard restores a version that members measured to be good, at any size."""
+
+import numpy as np
+import pytest
+
+from layerfair import FairAggregator, MemberUpdate
+from layerfair.aggregation import EvaluationSummary, RoundInputs, plan_round
+
+
+def create_aggregator():
+    return FairAggregator({"w": np.zeros(50, np.float32)}, retained_version_count=2)
+
+
+def run_round(aggregator, members, losses):
+    generator = np.random.default_rng(aggregator.version)
+    return aggregator.aggregate(
+        MemberUpdate(f"m{member}", {"w": 1 + 0.3 * generator.standard_normal(50)}, loss, 100)
+        for member, loss in zip(members, np.broadcast_to(losses, len(members)), strict=True)
+    )
+
+
+def plan_evaluations(aggregator, losses):
+    evaluations = {f"m{i}": EvaluationSummary(loss, None, 100) for i, loss in enumerate(losses)}
+    return plan_round(aggregator.settings, aggregator.state, RoundInputs(evaluations=evaluations))
+
+
+@pytest.mark.parametrize("growth", [1.01, 1.1, 3.0])
+@pytest.mark.parametrize(
+    ("member_count", "live_count"), [(1, 1), (2, 2), (3, 3), (10, 1), (40, 40), (600, 30)]
+)
+def test_decline_restores_the_version_with_the_lowest_losses(member_count, live_count, growth):
+    generator = np.random.default_rng(0)
+    difficulties = generator.uniform(0.5, 2, member_count)
+    aggregator = create_aggregator()
+    results = [run_round(aggregator, range(member_count), difficulties)]
+    for version in range(1, 60):
+        members = generator.choice(member_count, live_count, replace=False)
+        level = 0.9 ** min(version, 6) * growth ** max(0, version - 6)
+        results.append(run_round(aggregator, members, level * difficulties[members]))
+        if results[-1].restore_reason:
+            break
+    assert results[-1].restore_reason
+    # With one report per round, a quorum takes three rounds.
+    delay = 2 if live_count == 1 < member_count else 0
+    assert level <= 0.9**6 * max(2, growth ** (1 + delay))
+    restored_version = results[-1].base_version
+    assert 6 - delay <= restored_version <= 6 + np.log(1.03) / np.log(growth)
+    assert (results[-1].weights["w"] == results[restored_version - 1].weights["w"]).all()
+
+
+def test_decline_of_one_third_of_the_members_at_a_time_is_detected():
+    aggregator, losses = create_aggregator(), np.ones(30)
+    for index in range(20):
+        if (result := run_round(aggregator, range(30), losses)).restore_reason:
+            break
+        losses[index % 3 :: 3] *= 1.2
+    assert result.base_version == 0
+
+
+def test_noisy_losses_without_a_trend_cause_no_restore():
+    aggregator, generator = create_aggregator(), np.random.default_rng(1)
+    for _ in range(300):
+        members = generator.choice(20, 5, replace=False)
+        assert not run_round(aggregator, members, generator.lognormal(0, 0.07, 5)).restore_reason
+
+
+@pytest.mark.parametrize(("member_count", "failed_count"), [(1, 1), (2, 2), (5, 5), (600, 30)])
+def test_failed_evaluations_restore_in_a_round_without_updates(member_count, failed_count):
+    aggregator = create_aggregator()
+    for loss in (0.7, 0.6):
+        run_round(aggregator, range(member_count), loss)
+    plan = plan_evaluations(aggregator, [None] * failed_count)
+    assert plan.base_version == 1
+    assert f"{failed_count} failed" in plan.restore_reason
+
+
+@pytest.mark.parametrize("losses", [[None], [None, None], [None] * 4 + [0.5] * 5])
+def test_failed_evaluations_of_a_minority_cause_no_restore(losses):
+    aggregator = create_aggregator()
+    run_round(aggregator, range(9), 0.5)
+    assert plan_evaluations(aggregator, losses).restore_reason is None
