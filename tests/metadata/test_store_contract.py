@@ -138,7 +138,7 @@ async def test_batched_reads_return_only_their_own_keys(store):
 
 async def test_largest_transactions_and_a_large_read(store):
     keys = [f"t/{index:05d}" for index in range(MAX_TRANSACTION_OPERATIONS)]
-    value = bytes(MAX_TRANSACTION_BYTES // len(keys) - len(keys[0]))
+    value = bytes(MAX_TRANSACTION_BYTES // len(keys) - 2 * len(keys[0]))
     revision = await store.commit(Transaction(dict.fromkeys(keys, 0), dict.fromkeys(keys, value)))
     await asyncio.wait_for(store.wait_for_change("t/", revision - 1, 500), 60)
     assert (await store.read(*keys[:5000])).count("t/") == 5000
@@ -155,6 +155,7 @@ async def test_largest_transactions_and_a_large_read(store):
         (Transaction(puts={"t/a": b""}, deletes=["t/a"]), "puts and deletes key 't/a'"),
         (Transaction(puts={"t/a": b""}, delete_prefixes=["t/"]), "puts and deletes key 't/a'"),
         (Transaction(puts={"t/a": bytes(MAX_TRANSACTION_BYTES)}), "bytes"),
+        (Transaction(deletes=[f"t/{index:02300d}" for index in range(5000)]), "bytes"),
         (Transaction(deletes=["t/a"] * (MAX_TRANSACTION_OPERATIONS + 1)), "operations"),
     ],
 )

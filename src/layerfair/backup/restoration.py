@@ -99,7 +99,7 @@ async def _load_metadata(backup: Backup, metadata: MetadataStore) -> None:
             last[key] = value.encode()
             continue
         batch[key] = value.encode()
-        batch_bytes += len(value)
+        batch_bytes += len(key) + len(value)
         if len(batch) >= _BATCH_KEY_COUNT or batch_bytes >= _BATCH_BYTES:
             await _commit_while_unpublished(metadata, batch)
             batch, batch_bytes = {}, 0

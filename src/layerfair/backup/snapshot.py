@@ -13,6 +13,7 @@ from layerfair.metadata import MetadataStore, Range, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record, get_revisions
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
+from layerfair.storage.large_values import OWNER_PREFIX
 from layerfair.storage.network import ShardNetwork
 
 # These describe the machines and the writes in progress, not the training.
@@ -20,6 +21,7 @@ _EXCLUDED_PREFIXES = (
     "cluster/",
     INTENT_PREFIX,
     OBJECT_PREFIX,
+    OWNER_PREFIX,
     keys.INTENT_MARK,
     keys.HOLDS,
     keys.TERM,

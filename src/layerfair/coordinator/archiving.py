@@ -6,7 +6,7 @@ from collections import defaultdict
 from layerfair._support.serialization import encode_json
 from layerfair.archive.frames import ArchivedRound, encode_frame
 from layerfair.coordinator.term import Term
-from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import derive_fate
 from layerfair.rounds.records import (
@@ -30,9 +30,8 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 EVALUATION_WINDOW_ROUNDS = 32
 _MAX_SEGMENT_BYTES = 32 << 20
-# One transaction deletes a key per archived update, so a batch is limited by both of these.
 _BATCH_ROUNDS = 8
-_MAX_DELETES = MAX_TRANSACTION_OPERATIONS - 8 * _BATCH_ROUNDS
+_MAX_DELETES = 2000  # Per transaction. An update's key has up to 2.3 kB.
 
 
 async def archive_rounds(term: Term) -> None:

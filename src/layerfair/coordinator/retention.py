@@ -22,6 +22,11 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
+from layerfair.storage.large_values import (
+    OWNER_PREFIX,
+    list_owned_object_ids,
+    release_replaced_values,
+)
 from layerfair.storage.layout import ObjectReference
 
 _INTENT_TIMEOUT_SECONDS = 300.0
@@ -53,6 +58,7 @@ async def expire_versions(term: Term) -> None:
 
 async def release_objects(term: Term) -> None:
     """An object that one snapshot shows to be unreachable never becomes reachable again."""
+    await release_replaced_values(term.metadata)
     snapshot = await term.metadata.read(
         keys.PUBLISHED,
         keys.ARCHIVE,
@@ -60,11 +66,13 @@ async def release_objects(term: Term) -> None:
         keys.build_range(keys.ADMISSIONS),
         keys.build_range(keys.HOLDS),
         keys.build_range(OBJECT_PREFIX, keys_only=True),
+        keys.build_range(OWNER_PREFIX, keys_only=True),
     )
     if (published := find_record(snapshot, keys.PUBLISHED, Published)) is None:
         return
     references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
     reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
+    reachable.update(OBJECT_PREFIX + object_id for object_id in list_owned_object_ids(snapshot))
     held_revision, expired_holds = evaluate_holds(snapshot, time.time())
     unreachable = [
         entry.key

@@ -4,12 +4,13 @@ from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import islice, takewhile
+from itertools import chain, islice, takewhile
 from typing import Protocol
 
 # The limit applies separately to a transaction's comparisons and to its writes.
 MAX_TRANSACTION_OPERATIONS = 16_384
-MAX_TRANSACTION_BYTES = 16 * 2**20
+# etcd 3.4 accepts a log entry of over 10 MiB, and then cannot read its own log at a restart.
+MAX_TRANSACTION_BYTES = 8 * 2**20
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +68,9 @@ class Snapshot:
     def get(self, key: str) -> Entry | None:
         return self._entries.get(key)
 
+    def set_value(self, key: str, value: bytes) -> None:
+        self._entries[key] = Entry(key, value, self._entries[key].revision)
+
     def count(self, prefix: str) -> int:
         return self._counts[prefix] if prefix in self._counts else len(self.list(prefix))
 
@@ -94,7 +98,8 @@ class Transaction:
         return max(write_count, len(self.expected_revisions))
 
     def count_bytes(self) -> int:
-        return sum(len(key) + len(value) for key, value in self.puts.items())
+        keys = chain(self.expected_revisions, self.puts, self.deletes, self.delete_prefixes)
+        return sum(map(len, keys)) + sum(map(len, self.puts.values()))
 
     def validate(self) -> None:
         """Raise ValueError for what etcd would refuse, so that both backends behave alike."""

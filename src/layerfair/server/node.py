@@ -10,6 +10,7 @@ from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.metadata import MetadataStore
 from layerfair.rpc import PeerTable
+from layerfair.storage.large_values import LargeValueStore
 from layerfair.storage.network import ShardNetwork, open_shard_network
 from layerfair.storage.scratch import Scratch
 from layerfair.supervisor.stores import open_metadata_store
@@ -32,13 +33,14 @@ NODE = web.AppKey("node", Node)
 
 
 def open_node(config: ServerConfig, schema: ModelSchema, table: PeerTable) -> Node:
-    metadata = open_metadata_store(config)
+    network = open_shard_network(config, table)
+    metadata = LargeValueStore(open_metadata_store(config), network)
     return Node(
         config=config,
         schema=schema,
         table=table,
         metadata=metadata,
-        network=open_shard_network(config, table),
+        network=network,
         ledger=Ledger(metadata, ArchiveIndex(config.data_directory)),
         scratch=Scratch(config.data_directory),
         reserved_bytes=get_reserved_bytes(config, schema),

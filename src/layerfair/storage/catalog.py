@@ -43,23 +43,24 @@ class Intent:
     def keys(self) -> list[str]:
         return [INTENT_PREFIX + reference.object_id for reference in self.references]
 
+    def extend(self, transaction: Transaction) -> Transaction:
+        """Add the comparisons and writes that replace this intent by object records."""
+        return replace(
+            transaction,
+            expected_revisions={
+                **transaction.expected_revisions,
+                **dict.fromkeys(self.keys, self.revision),
+            },
+            puts={**transaction.puts, **encode_object_records(*self.references)},
+            deletes=[*transaction.deletes, *self.keys],
+        )
+
     async def commit(self, store: MetadataStore, transaction: Transaction) -> bool:
         """Commit `transaction` and the object records atomically.
 
         False means that a comparison failed, possibly because a first attempt was applied.
         """
-        revision = await commit_with_retry(
-            store,
-            replace(
-                transaction,
-                expected_revisions={
-                    **transaction.expected_revisions,
-                    **dict.fromkeys(self.keys, self.revision),
-                },
-                puts={**transaction.puts, **encode_object_records(*self.references)},
-                deletes=[*transaction.deletes, *self.keys],
-            ),
-        )
+        revision = await commit_with_retry(store, self.extend(transaction))
         self.is_consumed = revision is not None
         return self.is_consumed
 

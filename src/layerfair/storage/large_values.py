@@ -1,0 +1,103 @@
+"""Store large metadata values as objects, so that the metadata backend holds only small ones.
+
+A round's record grows with its members and layers, and etcd cannot restart after it has logged a
+transaction of 10 MB. The key of a large value holds a pointer to an object. The same transaction
+writes an owner record that names the key, and the object is reachable while that record exists.
+"""
+
+import asyncio
+import zlib
+from dataclasses import replace
+
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import ObjectReference, create_reference
+from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import read_object
+from layerfair.storage.writer import create_memory_source, write_object
+
+MAX_VALUE_BYTES = 256 * 1024
+OWNER_PREFIX = "value-owner/"  # The key that points to an object, by object ID
+_POINTER_PREFIX = b"\0zlib-object-v1 "  # Every other value is text.
+_CACHED_VALUE_COUNT = 4
+_MAX_RELEASE_COUNT = 1000
+
+
+class LargeValueStore:
+    """Implements `MetadataStore` for values of any size, on top of `backend`."""
+
+    def __init__(self, backend: MetadataStore, network: ShardNetwork) -> None:
+        self._backend = backend
+        self._network = network
+        self._value_by_pointer: dict[bytes, bytes] = {}
+        self._load_lock = asyncio.Lock()
+
+    async def read(self, *ranges: Range | str) -> Snapshot:
+        snapshot = await self._backend.read(*ranges)
+        for entry in snapshot.list(""):
+            if entry.value.startswith(_POINTER_PREFIX):
+                snapshot.set_value(entry.key, await self._load_value(entry.value))
+        return snapshot
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        puts = dict(transaction.puts)
+        large_keys = [key for key, value in puts.items() if len(value) > MAX_VALUE_BYTES]
+        if not large_keys:
+            return await self._backend.commit(transaction)
+        contents = {}
+        for key in large_keys:
+            content = await asyncio.to_thread(zlib.compress, puts[key], 1)
+            reference = create_reference("value", len(content))
+            contents[reference] = content
+            puts[key] = _POINTER_PREFIX + encode_json(reference)
+            puts[OWNER_PREFIX + reference.object_id] = key.encode()
+            self._cache_value(puts[key], transaction.puts[key])
+        async with declare_intent(self._backend, *contents) as intent:
+            await gather_or_cancel(
+                write_object(self._network, reference, create_memory_source(content))
+                for reference, content in contents.items()
+            )
+            revision = await self._backend.commit(intent.extend(replace(transaction, puts=puts)))
+            intent.is_consumed = revision is not None
+        return revision
+
+    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
+        await self._backend.wait_for_change(prefix, after_revision, timeout)
+
+    async def get_size_bytes(self) -> int:
+        return await self._backend.get_size_bytes()
+
+    async def close(self) -> None:
+        await self._backend.close()
+
+    async def _load_value(self, pointer: bytes) -> bytes:
+        async with self._load_lock:  # Concurrent readers of a value share one transfer.
+            if (value := self._value_by_pointer.pop(pointer, None)) is None:
+                reference = decode_json(ObjectReference, pointer.removeprefix(_POINTER_PREFIX))
+                content = await read_object(self._network, reference)
+                value = await asyncio.to_thread(zlib.decompress, content)
+            self._cache_value(pointer, value)
+        return value
+
+    def _cache_value(self, pointer: bytes, value: bytes) -> None:
+        """Insert `value`, and evict the least recently used one."""
+        self._value_by_pointer[pointer] = value
+        if len(self._value_by_pointer) > _CACHED_VALUE_COUNT:
+            del self._value_by_pointer[next(iter(self._value_by_pointer))]
+
+
+async def release_replaced_values(metadata: MetadataStore) -> None:
+    """Delete the owner records whose key has since been rewritten or deleted."""
+    owners = (await metadata.read(Range(OWNER_PREFIX, is_prefix=True))).list(OWNER_PREFIX)
+    if not owners:
+        return
+    snapshot = await metadata.read(*(Range(o.value.decode(), keys_only=True) for o in owners))
+    current = {(entry.key, entry.revision) for entry in snapshot.list("")}
+    if replaced := [o.key for o in owners if (o.value.decode(), o.revision) not in current]:
+        await metadata.commit(Transaction(deletes=replaced[:_MAX_RELEASE_COUNT]))
+
+
+def list_owned_object_ids(snapshot: Snapshot) -> list[str]:
+    return [entry.key.removeprefix(OWNER_PREFIX) for entry in snapshot.list(OWNER_PREFIX)]
