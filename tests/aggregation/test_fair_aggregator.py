@@ -120,8 +120,20 @@ def test_update_past_max_staleness_is_rejected():
 def test_later_update_of_a_member_supersedes_the_earlier():
     earlier, later = create_updates([0, 0])
     result = FairAggregator(create_weights()).aggregate([earlier, later])
-    assert "superseded" in result.rejections["member-0"]
+    assert result.rejections == {}
+    assert "superseded" in result.ignored_updates[0]
     np.testing.assert_allclose(result.weights["b.weight"], later.delta["b.weight"], rtol=1e-6)
+
+
+@pytest.mark.parametrize("invalid_index", [0, 1])
+def test_member_whose_valid_update_was_applied_is_not_listed_as_rejected(invalid_index):
+    updates = create_updates([0])
+    expected = updates[0].delta["b.weight"]
+    updates.insert(invalid_index, replace_tensors(updates[0], {"a.bias": np.full(2, np.nan)}))
+    result = FairAggregator(create_weights()).aggregate(updates)
+    assert result.rejections == {}
+    assert list(result.ignored_updates) == [invalid_index]
+    np.testing.assert_allclose(result.weights["b.weight"], expected, rtol=1e-6)
 
 
 def test_round_without_updates_keeps_the_weights():

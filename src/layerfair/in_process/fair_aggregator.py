@@ -56,7 +56,10 @@ class AggregationResult:
     weights: Weights
     version: int
     layers: tuple[LayerResult, ...]
+    # By member ID, why no update of that member was applied.
     rejections: dict[str, str]
+    # By index in `updates`, why an update was invalid or superseded.
+    ignored_updates: dict[int, str]
     evaluation_rejections: dict[str, str]
     step_size: float
     outlier_member_ids: tuple[str, ...]
@@ -234,7 +237,7 @@ class FairAggregator:
             removed_member_ids = [removed_member_ids]
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:
-            summaries, live_rows, rejections = admit_updates(
+            summaries, live_rows, ignored_updates = admit_updates(
                 updates, read_delta, self.version, self._max_staleness, map_tasks
             )
             inputs = RoundInputs(
@@ -261,11 +264,17 @@ class FairAggregator:
             or version == self.state.last_good_version
         }
         self._versions[self.version] = weights
+        rejections = {
+            member_id: reason
+            for index, reason in ignored_updates.items()
+            if (member_id := str(updates[index].member_id)) not in live_rows
+        }
         return AggregationResult(
             weights=self.weights,
             version=self.version,
             layers=tuple(self._describe_layer(report) for report in outcome.layers),
             rejections=rejections | plan.rejections,
+            ignored_updates=ignored_updates,
             evaluation_rejections=evaluation_rejections,
             step_size=outcome.step_size,
             outlier_member_ids=outcome.outlier_member_ids,

@@ -37,8 +37,8 @@ def admit_updates(
     latest_version: int,
     max_staleness: int,
     map_tasks: MapFunction,
-) -> tuple[tuple[UpdateSummary, ...], dict[str | None, RowData], dict[str, str]]:
-    """Return the valid updates' summaries and rows, and the reasons for the others.
+) -> tuple[tuple[UpdateSummary, ...], dict[str | None, RowData], dict[int, str]]:
+    """Return each member's last valid summary and row, and by index the reasons for the others.
 
     `read_delta(index)` returns the row of `updates[index]`, or raises InvalidUpdateError.
     """
@@ -51,16 +51,18 @@ def admit_updates(
         except InvalidUpdateError as error:
             return str(error)
 
-    summaries, rows, rejections = {}, {}, {}
-    for update, result in zip(
-        updates, map_tasks(validate_update, range(len(updates))), strict=True
-    ):
+    summaries, rejections = {}, {}
+    rows: dict[str | None, RowData] = {}
+    index_by_member: dict[str, int] = {}
+    for index, result in enumerate(map_tasks(validate_update, range(len(updates)))):
         if isinstance(result, str):
-            rejections[str(update.member_id)] = result
+            rejections[index] = result
             continue
-        if update.member_id in summaries:
-            rejections[update.member_id] = "superseded by a later update of the same member"
-        summaries[update.member_id], rows[result[0].member_id] = result
+        member_id = result[0].member_id
+        if member_id in index_by_member:
+            rejections[index_by_member[member_id]] = "superseded by a later update of the member"
+        index_by_member[member_id] = index
+        summaries[member_id], rows[member_id] = result
     return tuple(summaries.values()), rows, rejections
 
 
