@@ -1,9 +1,14 @@
-"""The metadata store of a cluster, on one etcd member."""
+"""The metadata store of a cluster, on one etcd member.
+
+Every read is ordered by an entry in the Raft log. etcd's linearizable reads use ReadIndex, which
+can return an overwritten value before 3.4.42, 3.5.28 and 3.6.9 (journal/linearizable-reads.md).
+"""
 
 import asyncio
+import re
 from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
@@ -12,6 +17,7 @@ from layerfair.metadata.gateway import (
     REQUEST_TIMEOUT_SECONDS,
     EtcdGateway,
     Json,
+    QuotaExceededError,
     ReplyTooLargeError,
 )
 from layerfair.metadata.store import (
@@ -34,9 +40,10 @@ MAX_PAGE_SIZE = 4**6
 MIN_COMMIT_BYTES_PER_SECOND = 2**20
 MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 
-# etcd answers a transaction with no operations from local state, without consulting the leader.
-# One range operation makes it linearizable.
-_LINEARIZING_RANGE = Range("cluster/", count_only=True)
+# Deleting a key that never exists sends a request through the Raft log. It creates no revision and
+# no watch event, and needs no quota. The key is the byte 0xff, which no UTF-8 string contains.
+_NO_OP_DELETE: Json = {"key": "/w=="}
+_NO_OP_OPERATION: Json = {"request_delete_range": _NO_OP_DELETE}
 
 
 def _encode_bytes(data: bytes) -> str:
@@ -53,7 +60,7 @@ def _encode_bounds(key_range: Range) -> Json:
 def _encode_range(key_range: Range, revision: int = 0) -> Json:
     request = _encode_bounds(key_range)
     if revision:
-        request["revision"] = revision
+        request |= {"revision": revision, "serializable": True}
     if key_range.keys_only:
         request["keys_only"] = True
     if key_range.count_only:
@@ -74,6 +81,13 @@ def _decode_range(key_range: Range, response: Json) -> RangeResult:
     return int(response.get("count", 0)) if key_range.count_only else _decode_entries(response)
 
 
+def _decode_ranges(ranges: list[Range], responses: list[Json]) -> dict[Range, RangeResult]:
+    return {
+        item: _decode_range(item, response["response_range"])
+        for item, response in zip(ranges, responses, strict=True)
+    }
+
+
 def _encode_transaction(transaction: Transaction) -> Json:
     comparisons = [
         {"key": _encode_bytes(key.encode()), "target": "MOD", "mod_revision": revision}
@@ -86,7 +100,7 @@ def _encode_transaction(transaction: Transaction) -> Json:
         {"request_put": {"key": _encode_bytes(key.encode()), "value": _encode_bytes(value)}}
         for key, value in transaction.puts.items()
     ]
-    operations = deletes + puts or [_encode_range(_LINEARIZING_RANGE)]
+    operations = deletes + puts or [_NO_OP_OPERATION]
     return {"compare": comparisons, "success": operations}
 
 
@@ -101,7 +115,7 @@ class EtcdStore:
         self._notifier = ChangeNotifier(self._stream_changes)
 
     async def read(self, *ranges: Range | str) -> Snapshot:
-        requested = normalize_ranges(ranges) or [_LINEARIZING_RANGE]
+        requested = normalize_ranges(ranges)
         if len(requested) > MAX_BATCHED_RANGES or any(
             item.is_prefix and not item.count_only for item in requested
         ):
@@ -123,6 +137,10 @@ class EtcdStore:
 
     async def get_size_bytes(self) -> int:
         return int((await self.gateway.call("maintenance/status", {}))["dbSizeInUse"])
+
+    async def list_alarms(self) -> list[str]:
+        errors = (await self.gateway.call("maintenance/status", {})).get("errors", ())
+        return sorted({name for error in errors for name in re.findall(r"alarm:\s*(\w+)", error)})
 
     async def close(self) -> None:
         for resource in (self._notifier, self._small_reads, self.gateway):
@@ -147,57 +165,63 @@ class EtcdStore:
         try:
             return await self._read_with_probes(ranges)
         except _ReadFailedError:
-            await self._read_small([_LINEARIZING_RANGE])
+            await self._read_small([])
             return await self._read_with_probes(ranges)
 
     async def _read_with_probes(self, ranges: list[Range]) -> Snapshot:
-        task = asyncio.create_task(self._read_batch([ranges], LARGE_READ_TIMEOUT_SECONDS))
+        # Inside a log entry, a large read would delay every later entry on this member.
+        revision = (await self._read_small([])).revision
+        task = asyncio.create_task(
+            self._fetch_at_revision(list(set(ranges)), revision, LARGE_READ_TIMEOUT_SECONDS)
+        )
         try:
             while not (await asyncio.wait([task], timeout=REQUEST_TIMEOUT_SECONDS / 3))[0]:
-                await self._read_small([_LINEARIZING_RANGE])
+                await self._read_small([])
         finally:
             if not task.cancel():
                 task.exception()  # Marks a failure as retrieved if the probe failed too.
         try:
-            return task.result()[0]
+            return Snapshot(revision, task.result())
         except UnavailableError as error:
             raise _ReadFailedError(str(error)) from error
 
-    async def _read_batch(
-        self, requests: Sequence[list[Range]], timeout: float = REQUEST_TIMEOUT_SECONDS
-    ) -> list[Snapshot]:
+    async def _read_batch(self, requests: Sequence[list[Range]]) -> list[Snapshot]:
         unique_ranges = list({item for ranges in requests for item in ranges})
+        operations = [*map(_encode_range, unique_ranges), _NO_OP_OPERATION]
         try:
-            revision, results = await self._fetch_ranges(unique_ranges, 0, timeout)
-        except ReplyTooLargeError:
-            revision, _ = await self._fetch_ranges([_LINEARIZING_RANGE], 0, timeout)
-            results = await self._fetch_in_parts(unique_ranges, revision, timeout)
+            reply = await self.gateway.call("kv/txn", {"success": operations})
+            revision = int(reply["header"]["revision"])
+            results = _decode_ranges(unique_ranges, reply["responses"][:-1])
+        except (ReplyTooLargeError, QuotaExceededError):
+            reply = await self.gateway.call("kv/deleterange", _NO_OP_DELETE)
+            revision = int(reply["header"]["revision"])
+            results = await self._fetch_at_revision(
+                unique_ranges, revision, REQUEST_TIMEOUT_SECONDS
+            )
         return [Snapshot(revision, {item: results[item] for item in ranges}) for ranges in requests]
 
-    async def _fetch_ranges(
-        self, ranges: list[Range], revision: int, timeout: float
-    ) -> tuple[int, dict[Range, RangeResult]]:
-        """Read at `revision`, or with 0 at the latest one."""
-        body = {"success": [_encode_range(item, revision) for item in ranges]}
-        reply = await self.gateway.call("kv/txn", body, timeout)
-        results = {
-            item: _decode_range(item, response["response_range"])
-            for item, response in zip(ranges, reply["responses"], strict=True)
-        }
-        return int(reply["header"]["revision"]), results
-
-    async def _fetch_in_parts(
+    async def _fetch_at_revision(
         self, ranges: list[Range], revision: int, timeout: float
     ) -> dict[Range, RangeResult]:
-        if len(ranges) == 1 and ranges[0].is_prefix and not ranges[0].count_only:
-            return {ranges[0]: await self._fetch_pages(ranges[0], revision, timeout)}
-        try:
-            return (await self._fetch_ranges(ranges, revision, timeout))[1]
-        except ReplyTooLargeError:
-            if len(ranges) == 1:
-                raise
-        results = await self._fetch_in_parts(ranges[::2], revision, timeout)
-        return results | await self._fetch_in_parts(ranges[1::2], revision, timeout)
+        """Read `ranges` from the member's own state, in parts if one transaction is refused.
+
+        At its quota etcd refuses even read-only transactions, but no single range.
+        """
+        if not ranges:
+            return {}
+        with suppress(ReplyTooLargeError, QuotaExceededError):
+            body = {"success": [_encode_range(item, revision) for item in ranges]}
+            reply = await self.gateway.call("kv/txn", body, timeout)
+            return _decode_ranges(ranges, reply["responses"])
+        if len(ranges) > 1:
+            results = await self._fetch_at_revision(ranges[::2], revision, timeout)
+            return results | await self._fetch_at_revision(ranges[1::2], revision, timeout)
+        (key_range,) = ranges
+        if not key_range.count_only:
+            return {key_range: await self._fetch_pages(key_range, revision, timeout)}
+        request = _encode_range(key_range, revision)["request_range"]
+        reply = await self.gateway.call("kv/range", request, timeout)
+        return {key_range: _decode_range(key_range, reply)}
 
     async def _fetch_pages(self, key_range: Range, revision: int, timeout: float) -> list[Entry]:
         request = _encode_range(key_range, revision)["request_range"] | {"limit": MAX_PAGE_SIZE}

@@ -23,9 +23,17 @@ class ReplyTooLargeError(UnavailableError):
     """The gateway of older 3.4 releases, such as 3.4.16, refuses a reply over 4 MiB."""
 
 
+class QuotaExceededError(UnavailableError):
+    """The database has reached `quota-backend-bytes`, or the NOSPACE alarm is still active."""
+
+
+_ERROR_TYPES = {b"larger than max": ReplyTooLargeError, b"space exceeded": QuotaExceededError}
+
+
 def _describe_refusal(url: str, path: str, content: bytes) -> UnavailableError:
-    error_type = ReplyTooLargeError if b"larger than max" in content else UnavailableError
-    return error_type(f"etcd at {url} refused {path}: {content[:300].decode(errors='replace')}")
+    error_types = (error_type for text, error_type in _ERROR_TYPES.items() if text in content)
+    message = f"etcd at {url} refused {path}: {content[:300].decode(errors='replace')}"
+    return next(error_types, UnavailableError)(message)
 
 
 class EtcdGateway:

@@ -133,6 +133,9 @@ class SqliteStore:
     async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
         await self._notifier.wait_for_change(prefix, after_revision, timeout)
 
+    async def list_alarms(self) -> list[str]:
+        return []
+
     async def get_size_bytes(self) -> int:
         query = (
             "SELECT (page_count - freelist_count) * page_size "

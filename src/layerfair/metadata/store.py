@@ -143,4 +143,7 @@ class MetadataStore(Protocol):
     async def get_size_bytes(self) -> int:
         """Return the space in use in the local database."""
 
+    async def list_alarms(self) -> list[str]:
+        """Return the active alarms, without a quorum. Under "NOSPACE" every put fails."""
+
     async def close(self) -> None: ...

@@ -66,6 +66,9 @@ class LargeValueStore:
     async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
         await self._backend.wait_for_change(prefix, after_revision, timeout)
 
+    async def list_alarms(self) -> list[str]:
+        return await self._backend.list_alarms()
+
     async def get_size_bytes(self) -> int:
         return await self._backend.get_size_bytes()
 
