@@ -1,11 +1,13 @@
 """How a round's stages treat slow and failing servers."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from layerfair.compute.driver import StageError
 from layerfair.compute.exclusions import Exclusions
+from layerfair.compute.messages import SOURCE_FAILED_STATUS
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, gather_with_hedge
 from layerfair.rpc.hedging import call_with_duplicate
@@ -58,26 +60,73 @@ async def test_failure_before_the_delay_is_not_duplicated():
     assert call_count == 1
 
 
-def test_only_a_repeated_failure_on_the_same_servers_excludes_one():
-    exclusions, error = Exclusions(), StageError("/stage", {1: UnavailableError()})
-    exclusions.record_failure((0, 1, 2, 3), error)
-    exclusions.record_failure(SERVERS, error)
+@pytest.fixture
+def exclusions():
+    return Exclusions([f"server-{number}" for number in range(1, 6)])
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr("layerfair.compute.exclusions.time", clock)
+    return clock
+
+
+def create_failure(server_index):
+    return StageError("/stage", {server_index: PeerError(server_index, "failed")})
+
+
+def create_fetch_failure(server_index, source_index):
+    error = PeerError(server_index, "refused", SOURCE_FAILED_STATUS, f"{source_index} timeout")
+    return StageError("/stage", {server_index: error})
+
+
+def test_only_a_repeated_failure_excludes_a_server(exclusions):
+    exclusions.record_failure(create_failure(1))
     assert not exclusions.list_excluded()
-    exclusions.record_failure(SERVERS, error)
-    assert set(exclusions.list_excluded()) == {1}
+    exclusions.record_failure(create_failure(1))
+    assert exclusions.list_excluded() == [1]
 
 
-def test_timeout_excludes_a_server_at_once():
-    exclusions = Exclusions()
-    exclusions.record_failure(SERVERS, StageError("/stage", {2: HedgeTimeoutError()}))
-    assert set(exclusions.list_excluded()) == {2}
+def test_timeout_excludes_a_server_at_once(exclusions):
+    exclusions.record_failure(StageError("/stage", {2: HedgeTimeoutError(2, "timeout")}))
+    assert exclusions.list_excluded() == [2]
 
 
-def test_servers_that_go_down_in_turn_stay_excluded_until_a_success(monkeypatch):
-    exclusions = Exclusions()
-    for servers, silent_index in [((0, 1, 2, 3, 4), 3), ((0, 1, 2, 4), 4), ((0, 1, 2, 3), 3)]:
-        exclusions.record_failure(servers, StageError("/stage", {silent_index: PeerError("down")}))
-    monkeypatch.setattr("layerfair.compute.exclusions.time.monotonic", lambda: float("inf"))
+@pytest.mark.parametrize("reporter_indexes", [(0, 0), (0, 1)])
+def test_source_of_failed_fetches_is_excluded(exclusions, reporter_indexes):
+    for index in reporter_indexes:
+        exclusions.record_failure(create_fetch_failure(index, source_index=2))
+    assert exclusions.list_excluded() == [2]
+
+
+def test_server_that_cannot_fetch_from_any_source_is_excluded(exclusions):
+    for source_index in (1, 2):
+        exclusions.record_failure(create_fetch_failure(0, source_index))
+    assert exclusions.list_excluded() == [0]
+
+
+def test_servers_that_go_down_in_turn_stay_excluded_until_a_success(exclusions, clock):
+    for index in (3, 4, 3):
+        exclusions.record_failure(create_failure(index))
+    clock.now += 1e6
+    exclusions.readmit_expired()
     assert exclusions.list_excluded() == [3, 4]
+
+
+def test_exclusion_time_grows_with_rounds_and_not_with_attempts(exclusions, clock):
+    for expected_seconds in (4, 8, 16, 32, 64, 64):
+        for _ in range(100):
+            exclusions.record_failure(create_failure(3))
+        exclusions.record_success(SERVERS)
+        for elapsed_seconds, expected_indexes in ((expected_seconds - 1, [3]), (1, [])):
+            clock.now += elapsed_seconds
+            exclusions.readmit_expired()
+            assert exclusions.list_excluded() == expected_indexes
+
+
+def test_excluded_server_that_completes_a_round_is_readmitted(exclusions):
+    for _ in range(2):
+        exclusions.record_failure(create_failure(1))
     exclusions.record_success(SERVERS)
-    assert exclusions.list_excluded() == []
+    assert not exclusions.list_excluded()

@@ -12,5 +12,5 @@ def test_overdue_publication_names_the_corrupt_shards(tmp_path, monkeypatch):
         injector.wait_for_fault(cluster, "before_publish", "delay")
         (path,) = cluster.servers[0].data_directory.glob("shards-v1/sealed/update-*")
         path.unlink()
-        expected = "server-1 has 1 missing or corrupt shard(s)"
+        expected = "server-1 has 1 missing or corrupt shard;"
         wait_until(lambda: expected in member.get_json("/v1/status")["waiting_reason"])

@@ -37,6 +37,17 @@ async def wait_for_first(awaitables: Iterable[Awaitable[None]]) -> None:
             task.cancel()
 
 
+async def get_first_result(awaitables: Iterable[Awaitable[T]]) -> T:
+    """Return or raise the outcome of the first to finish, once the rest have been cancelled."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
 async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float) -> NoReturn:
     """Run `step` again `interval` seconds after each return or failure.
 

@@ -27,8 +27,7 @@ from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
 
-_MIN_HEDGE_SECONDS = 15.0
-_STAGE_TIMEOUT_SECONDS = 3600.0
+_MIN_HEDGE_SECONDS = 10.0
 _RELEASE_TIMEOUT_SECONDS = 5.0
 _pending_releases: set[object] = set()
 
@@ -37,11 +36,13 @@ class StageError(UnavailableError):
     def __init__(self, path: str, errors: dict[int, Exception]) -> None:
         super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
         self.server_indexes = set(errors)
-        self.silent_indexes = {
-            index
-            for index, error in errors.items()
-            if isinstance(error, PeerError) and error.status is None
-        }
+        source_indexes = [
+            int(error.body.partition(" ")[0])
+            for error in errors.values()
+            if isinstance(error, PeerError) and error.status == messages.SOURCE_FAILED_STATUS
+        ]
+        # The source of a failed fetch is a likelier cause than the server that reports it.
+        self.suspect_indexes = list(dict.fromkeys([*source_indexes, *errors]))
         self.lost_object_ids = {
             error.body
             for error in errors.values()
@@ -158,7 +159,7 @@ class RoundJob:
         responses, errors = await gather_with_hedge(
             table,
             {
-                index: self.control.request(index, path, body, None, _STAGE_TIMEOUT_SECONDS)
+                index: self.control.request(index, path, body, None, messages.STAGE_TIMEOUT_SECONDS)
                 for index in self.server_indexes
             },
             required_count=table.majority_count,
@@ -179,15 +180,17 @@ def _assess_summaries(plan: RoundPlan, responses: Sequence[bytes]) -> Assessment
 
 
 def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) -> RoundJob:
-    """Use the servers that are up, without as many of `excluded` as still leaves a majority."""
+    """Use the servers that are up. While a majority remains, omit `excluded` and failing disks."""
     table = control.table
     servers = table.list_up()
-    for index in excluded:
+    failing = [index for index in servers if table.get_health(index).has_problem("disk_failing")]
+    for index in (*excluded, *failing):
         if index in servers and len(servers) > table.majority_count:
             servers.remove(index)
     if len(servers) < table.majority_count:
         raise UnavailableError(
-            f"{len(servers)} server(s) are up, {table.majority_count} are required"
+            f"{len(servers)} of {table.server_count} servers are up, "
+            f"{table.majority_count} are required"
         )
     owners = [index for index in servers if table.get_health(index).is_complete]
     if len(owners) < table.majority_count:

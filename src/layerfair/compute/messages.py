@@ -17,6 +17,9 @@ PARTIALS_PATH = "/compute/partials"
 DIRECTION_PATH = "/compute/direction"
 # The body of a response with this status is the ID of an object that cannot be recovered.
 OBJECT_LOST_STATUS = 410
+# A request to another server failed. The body is that server's index, a space and the error.
+SOURCE_FAILED_STATUS = 424
+STAGE_TIMEOUT_SECONDS = 3600.0
 
 
 @dataclass(frozen=True)

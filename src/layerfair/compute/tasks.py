@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.quorum import get_minority_count
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import (
     Assessment,
@@ -24,6 +24,7 @@ from layerfair.compute.messages import DIRECTION_PATH, AssembleRequest, Directio
 from layerfair.compute.rows import RowLoader
 from layerfair.compute.triangles import Triangle, pack_rows, unpack_triangle
 from layerfair.compute.worker import Worker
+from layerfair.rpc import gather_with_hedge
 from layerfair.storage.codec import encode_stripes
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.scratch import Scratch
@@ -35,6 +36,8 @@ from layerfair.tensors.model_file import get_model_header
 _COMBINE_BATCH_ROWS = 8
 # All workers fetch from all servers at once, and larger requests overflow the network's queues.
 _ASSEMBLE_BATCH_CHUNKS = 32
+# One unreachable source blocks every other server, so the stage's own hedge would never start.
+_MIN_FETCH_HEDGE_SECONDS = 6.0
 
 
 def get_direction_path(scratch: Scratch, job_id: str) -> Path:
@@ -185,7 +188,13 @@ async def _fetch_direction(
             direction[chunk_start - start : chunk_stop - start] = values[: chunk_stop - chunk_start]
             values = values[chunk_stop - chunk_start :]
 
-    await gather_or_cancel(fetch_from(owner) for owner in set(owners))
+    fetches = {owner: fetch_from(owner) for owner in set(owners)}
+    required_count = len(fetches) - get_minority_count(network.table.server_count)
+    _, errors = await gather_with_hedge(
+        network.table, fetches, max(1, required_count), _MIN_FETCH_HEDGE_SECONDS, stop_on_error=True
+    )
+    if errors:
+        raise next(iter(errors.values()))
     return direction
 
 

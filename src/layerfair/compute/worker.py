@@ -1,20 +1,20 @@
 """The pool of worker processes, and the state that each worker keeps between tasks."""
 
 import asyncio
+import traceback
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, NoReturn, ParamSpec, TypeVar
 
-import uvloop
-
+from layerfair._support.channel import Channel
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.disk_reserve import get_reserved_bytes
+from layerfair.compute.messages import STAGE_TIMEOUT_SECONDS
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
-from layerfair.processes import get_process_context, initialize_child_process
+from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rpc import PeerTable
 from layerfair.storage.layout import Layout
 from layerfair.storage.network import ShardNetwork, open_shard_network
@@ -39,49 +39,48 @@ class Worker:
         return get_reserved_bytes(self.config, self.schema)
 
 
-_runner: asyncio.Runner
-_worker: Worker
-_certificate_task: asyncio.Task[None]
+_Call = Callable[[Worker], Awaitable[Any]]
 
 
-def _start_worker(config: ServerConfig, schema: ModelSchema, table: PeerTable) -> None:
-    global _runner
+async def _serve_tasks(
+    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Channel
+) -> None:
+    """Run in a worker process: answer each call with its (result, exception)."""
+    layout = get_vector_layout(schema, table.server_count)
+    network = open_shard_network(config, table)
+    worker = Worker(config, schema, layout, network, Scratch(config.data_directory))
 
-    async def create_worker() -> None:
-        global _worker, _certificate_task
-        layout = get_vector_layout(schema, table.server_count)
-        network = open_shard_network(config, table)
-        _worker = Worker(config, schema, layout, network, Scratch(config.data_directory))
-        _certificate_task = asyncio.create_task(reload_certificates(config))
+    async def run_call(call: _Call) -> tuple[object, Exception | None]:
+        try:
+            return await call(worker), None
+        except Exception as error:
+            error.add_note(f"In the compute worker: {traceback.format_exc()}")
+            return None, error
 
-    initialize_child_process(config)
-    _runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
-    _runner.run(create_worker())
+    async def answer_calls() -> NoReturn:
+        while True:
+            await parent.send(await run_call(await parent.receive()))
 
-
-def _run_task(
-    task: Callable[Concatenate[Worker, P], Awaitable[T]], *args: P.args, **kwargs: P.kwargs
-) -> T:
-    return _runner.get_loop().run_until_complete(task(_worker, *args, **kwargs))
+    await gather_or_cancel([answer_calls(), reload_certificates(config)])
 
 
 class WorkerPool:
+    """The caller must run each of `workers`. They share no queue or lock, so each fails alone."""
+
     def __init__(
         self, config: ServerConfig, schema: ModelSchema, table: PeerTable, worker_count: int
     ) -> None:
         self.worker_count = worker_count
         # More tasks than workers even out their different speeds.
         self.task_count = 2 * worker_count
-        self._arguments = (config, schema, table)
-        self._executor = self._create_executor()
-
-    def _create_executor(self) -> ProcessPoolExecutor:
-        executor = ProcessPoolExecutor(
-            self.worker_count, get_process_context(), _start_worker, self._arguments
-        )
-        for _ in range(self.worker_count):
-            executor.submit(int)  # Starts a worker, which the first round would otherwise await.
-        return executor
+        self._calls: asyncio.Queue[tuple[_Call, asyncio.Future[Any]]] = asyncio.Queue()
+        serve = partial(_serve_tasks, config, schema, table)
+        self.workers = [
+            SupervisedWorker(
+                f"compute worker {number}", config, serve, self._send_calls, STAGE_TIMEOUT_SECONDS
+            )
+            for number in range(1, worker_count + 1)
+        ]
 
     async def run(
         self,
@@ -89,12 +88,30 @@ class WorkerPool:
         *args: P.args,
         **kwargs: P.kwargs,
     ) -> T:
-        executor = self._executor
-        try:
-            return await asyncio.wrap_future(
-                executor.submit(partial(_run_task, task, *args, **kwargs))
-            )
-        except BrokenProcessPool as error:
-            if self._executor is executor:
-                self._executor = self._create_executor()
-            raise UnavailableError("a compute worker exited") from error
+        outcome: asyncio.Future[T] = asyncio.Future()
+        self._calls.put_nowait((partial(_call_task, task, args, kwargs), outcome))
+        return await outcome
+
+    async def _send_calls(self, worker: Channel) -> NoReturn:
+        while True:
+            await _send_call(worker, *await self._calls.get())
+
+
+def _call_task(
+    task: Callable[..., Awaitable[T]], args: tuple[Any, ...], kwargs: dict[str, Any], worker: Worker
+) -> Awaitable[T]:
+    return task(worker, *args, **kwargs)
+
+
+async def _send_call(worker: Channel, call: _Call, outcome: asyncio.Future[Any]) -> None:
+    """Resolve `outcome`, also if the worker fails. A cancelled `outcome` is left as it is."""
+    result, error = None, UnavailableError("a compute worker exited or hung")
+    try:
+        if not outcome.cancelled():
+            await worker.send(call)
+            result, error = await worker.receive()
+    finally:
+        if error and not outcome.cancelled():
+            outcome.set_exception(error)
+        elif not outcome.cancelled():
+            outcome.set_result(result)

@@ -13,6 +13,7 @@ from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
 from layerfair.coordinator.term import Term
+from layerfair.errors import LayerfairError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
@@ -24,6 +25,9 @@ _RETRY_SECONDS = 0.1
 _MAINTENANCE_SECONDS = 1.0
 # After a failed stage, heartbeats get this long to mark a dead server before the next attempt.
 _FAILURE_DETECTION_SECONDS = 0.3
+# Exclusions find any faulty minority in fewer attempts, so further ones can be less frequent.
+_MAX_FAST_ATTEMPT_COUNT = 30
+_SLOW_RETRY_SECONDS = 3.0
 
 
 @dataclass
@@ -43,10 +47,12 @@ class _Stopwatch:
 class Coordinator:
     def __init__(self, term: Term) -> None:
         self.term = term
+        self.exclusions = Exclusions([server.name for server in term.config.servers])
+        self.failed_attempt_count = 0
+        self.last_attempt_error = ""
         self._open_age = _Stopwatch()
         self._published_age = _Stopwatch()
         self._grams = GramMemory()
-        self._exclusions = Exclusions()
         self._precomputer = Precomputer(term, self._create_job)
 
     async def run(self) -> None:
@@ -75,6 +81,7 @@ class Coordinator:
         term = self.term
         await bootstrap_deployment(term)
         while True:
+            self.exclusions.readmit_expired()
             state, basis = await read_round_state(term.metadata, term.config.rounds)
             open_seconds = self._open_age.measure_age(state.open_round.opened_at)
             published_seconds = self._published_age.measure_age(state.published.published_at)
@@ -107,7 +114,7 @@ class Coordinator:
         await asyncio.gather(wait_for_first(waits), asyncio.sleep(_MIN_WAIT_SECONDS))
 
     def _create_job(self) -> RoundJob:
-        return create_job(self.term.control, self._grams, self._exclusions.list_excluded())
+        return create_job(self.term.control, self._grams, self.exclusions.list_excluded())
 
     async def _publish_round(self, state: RoundState, basis: Snapshot) -> None:
         started_at = time.monotonic()
@@ -117,15 +124,24 @@ class Coordinator:
         self.term.is_publishing = True
         try:
             await publish_closed_round(self.term, job, state, basis)
-            self._exclusions.record_success(job.server_indexes)
+            self.exclusions.record_success(job.server_indexes)
             self.term.loss_counts.clear()
-        except StageError as error:
-            if error.lost_object_ids:
-                self.term.loss_counts.update(error.lost_object_ids)
-            else:
-                self._exclusions.record_failure(job.server_indexes, error)
-            await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
+            self.failed_attempt_count, self.last_attempt_error = 0, ""
+        except Exception as error:
+            self._record_failure(error)
+            is_persistent = self.failed_attempt_count > _MAX_FAST_ATTEMPT_COUNT
+            await asyncio.sleep(
+                _SLOW_RETRY_SECONDS if is_persistent else _FAILURE_DETECTION_SECONDS
+            )
             raise
         finally:
             self.term.is_publishing = False
             job.release()
+
+    def _record_failure(self, error: Exception) -> None:
+        self.failed_attempt_count += 1
+        self.last_attempt_error = str(error) if isinstance(error, LayerfairError) else repr(error)
+        if isinstance(error, StageError) and error.lost_object_ids:
+            self.term.loss_counts.update(error.lost_object_ids)
+        elif isinstance(error, StageError):
+            self.exclusions.record_failure(error)

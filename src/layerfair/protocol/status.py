@@ -6,6 +6,7 @@ from pydantic import BaseModel, ConfigDict
 
 ProblemCode = Literal[
     "unreachable",
+    "no_majority",
     "identity_mismatch",
     "control_unresponsive",
     "http_worker_unavailable",
@@ -41,6 +42,9 @@ class ServerStatus(_Document):
     """For administrators only. Like the next two, it is from the server's last heartbeat."""
     missing_shard_count: int | None = None
     metadata_bytes: int | None = None
+
+    def has_problem(self, code: ProblemCode) -> bool:
+        return any(problem.code == code for problem in self.problems)
 
 
 class PendingRollback(_Document):

@@ -16,12 +16,18 @@ _READ_BUFFER_BYTES = 1 << 20
 
 
 class PeerError(UnavailableError):
-    """`status` is None when no response arrived."""
+    """A request to server `server_index` failed. `status` is None when no response arrived."""
 
-    def __init__(self, message: str, status: int | None = None, body: str = "") -> None:
-        super().__init__(message)
+    def __init__(
+        self, server_index: int, message: str, status: int | None = None, body: str = ""
+    ) -> None:
+        super().__init__(server_index, message)
+        self.server_index = server_index
         self.status = status
         self.body = body
+
+    def __str__(self) -> str:
+        return str(self.args[1])
 
 
 class PeerClient:
@@ -63,7 +69,7 @@ class PeerClient:
             while not (await asyncio.wait([task], timeout=_DOWN_CHECK_SECONDS))[0]:
                 if not self.table.is_up(server_index):
                     name = self._config.servers[server_index].name
-                    raise PeerError(f"{name} went down during {path}")
+                    raise PeerError(server_index, f"{name} went down during {path}")
             return task.result()
         finally:
             task.cancel()
@@ -87,10 +93,11 @@ class PeerClient:
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             reason = str(error) or type(error).__name__
-            raise PeerError(f"{server.name} failed {path}: {reason}") from error
+            raise PeerError(server_index, f"{server.name} failed {path}: {reason}") from error
         if response.status != 200:
             detail = content.decode(errors="replace")
             raise PeerError(
+                server_index,
                 f"{server.name} refused {path} ({response.status}): {detail}",
                 response.status,
                 detail,

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 from layerfair.errors import UnavailableError
+from layerfair.rpc.client import PeerError
 from layerfair.rpc.table import PeerTable
 
 T = TypeVar("T")
@@ -14,7 +15,7 @@ T = TypeVar("T")
 _HEDGE_FACTOR = 4
 
 
-class HedgeTimeoutError(UnavailableError):
+class HedgeTimeoutError(PeerError):
     """A server took far longer than the others."""
 
 
@@ -71,7 +72,9 @@ async def gather_with_hedge(
             if not finished:
                 for index in pending.values():
                     table.mark_slow(index)
-                    errors[index] = HedgeTimeoutError(f"server-{index + 1} exceeded the hedge time")
+                    errors[index] = HedgeTimeoutError(
+                        index, f"server-{index + 1} exceeded the hedge time"
+                    )
                 break
     finally:
         for task in pending:

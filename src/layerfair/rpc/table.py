@@ -10,7 +10,7 @@ from multiprocessing.sharedctypes import RawArray
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.protocol.status import ServerProblem
+from layerfair.protocol.status import ProblemCode, ServerProblem
 
 SLOW_SECONDS = 10.0
 _MAX_DETAIL_CHARACTERS = 500
@@ -34,6 +34,9 @@ class ServerHealth:
     """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
     failed_attempt_count: int = 0
     last_attempt_error: str = ""
+
+    def has_problem(self, code: ProblemCode) -> bool:
+        return any(problem.code == code for problem in self.problems)
 
 
 class _Row(ctypes.Structure):

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable
-from contextlib import suppress
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair.backup.restoration import load_backup
@@ -13,11 +12,12 @@ from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.election import ELECTION_INTERVAL_SECONDS, Election
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.coordinator.term import Term
-from layerfair.errors import UnavailableError
+from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
-from layerfair.rpc import PeerClient, ServerHealth
+from layerfair.rpc import PeerClient
 from layerfair.server.api.peer_routes import create_control_application
+from layerfair.server.health import HealthMonitor
 from layerfair.server.heartbeats import (
     HEARTBEAT_INTERVAL_SECONDS,
     PeerMonitor,
@@ -38,7 +38,7 @@ _READ_BUFFER_BYTES = 2 << 20
 
 
 class ControlPlane:
-    def __init__(self, node: Node, pool: WorkerPool) -> None:
+    def __init__(self, node: Node, pool: WorkerPool, http_workers: list[SupervisedWorker]) -> None:
         self._node = node
         self._control = PeerClient(node.config, node.table, "control_port")
         self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
@@ -52,7 +52,12 @@ class ControlPlane:
             node.config.limits.repair_bytes_per_second,
             node.reserved_bytes,
         )
-        self._metadata_bytes = 0
+        self._health = HealthMonitor(
+            node,
+            self._maintainer,
+            {"http_worker_unavailable": http_workers, "compute_worker_unavailable": pool.workers},
+        )
+        self._coordinator: Coordinator | None = None
 
     async def start_listening(self) -> None:
         config = self._node.config
@@ -82,7 +87,8 @@ class ControlPlane:
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
             repeat_forever(self._reclaim_space, _MAINTENANCE_SECONDS),
-            repeat_forever(self._measure_metadata, _MAINTENANCE_SECONDS),
+            repeat_forever(self._health.probe_metadata, _MAINTENANCE_SECONDS),
+            repeat_forever(self._health.probe_disk, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
             self._scrub_periodically(),
@@ -101,19 +107,16 @@ class ControlPlane:
         term = Term(
             node.config, node.schema, node.metadata, node.network, self._control, term_revision
         )
-        await Coordinator(term).run()
+        coordinator = self._coordinator = Coordinator(term)
+        try:
+            await coordinator.run()
+        finally:
+            if self._coordinator is coordinator:  # The next term may have started already.
+                self._coordinator = None
 
     async def _update_health(self) -> None:
-        node = self._node
         has_contact = time.monotonic() - self._election.last_contact_at < _READY_SECONDS
-        health = ServerHealth(
-            is_ready=has_contact and node.table.has_majority(),
-            is_complete=self._maintainer.is_complete,
-            missing_shard_count=len(self._maintainer.missing or ()),
-            free_disk_bytes=node.network.local.get_free_bytes(),
-            metadata_bytes=self._metadata_bytes,
-        )
-        node.table.set_health(node.config.server_index, health)
+        self._health.update_health(has_contact, self._coordinator)
 
     async def _load_backup(self) -> None:
         await load_backup(self._node.config, self._node.metadata, self._node.network)
@@ -148,10 +151,6 @@ class ControlPlane:
             else maintainer.objects
         )
         await asyncio.to_thread(self._node.scratch.delete_decoded_except, needed_ids)
-
-    async def _measure_metadata(self) -> None:
-        with suppress(UnavailableError):
-            self._metadata_bytes = await self._node.metadata.get_size_bytes()
 
     async def _scrub_periodically(self) -> None:
         interval = self._node.config.limits.scrub_interval_seconds

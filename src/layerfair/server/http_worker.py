@@ -2,16 +2,14 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from multiprocessing.connection import Connection
 
-import uvloop
 from aiohttp import web
 
+from layerfair._support.channel import Channel
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.compute.assignment import COORDINATE_BYTES
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
-from layerfair.processes import initialize_child_process
 from layerfair.rpc import PeerTable
 from layerfair.server import dashboard
 from layerfair.server.api import (
@@ -69,9 +67,10 @@ def create_api_application(node: Node) -> web.Application:
     return application
 
 
-async def _serve(
-    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Connection
+async def serve_http(
+    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Channel
 ) -> None:
+    """Send `parent` None once listening, or the ConfigurationError that prevents it."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREAD_COUNT))
     node, address = open_node(config, schema, table), config.address
     try:
@@ -95,15 +94,7 @@ async def _serve(
             max_headers=64,
         )
     except ConfigurationError as error:
-        parent.send_bytes(str(error).encode())
+        await parent.send(error)
         return
-    parent.send_bytes(b"")
+    await parent.send(None)
     await reload_certificates(config)
-
-
-def run_http_worker(
-    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Connection
-) -> None:
-    """Send `parent` an empty message once listening, or the reason why that is impossible."""
-    initialize_child_process(config)
-    uvloop.run(_serve(config, schema, table, parent))

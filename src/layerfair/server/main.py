@@ -3,13 +3,14 @@
 import asyncio
 import fcntl
 import logging
-import multiprocessing
 import os
 import signal
 from contextlib import suppress
+from functools import partial
 
 import uvloop
 
+from layerfair._support.channel import Channel
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
 from layerfair.archive.index import prepare_index
@@ -17,11 +18,12 @@ from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.worker import WorkerPool
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
-from layerfair.processes import get_process_context, initialize_process
+from layerfair.processes import initialize_process
+from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rpc import PeerTable
 from layerfair.server.control import ControlPlane
-from layerfair.server.http_worker import run_http_worker
-from layerfair.server.node import Node, open_node
+from layerfair.server.http_worker import serve_http
+from layerfair.server.node import open_node
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
 from layerfair.supervisor.service import supervise_metadata
@@ -32,7 +34,8 @@ logger = logging.getLogger(__name__)
 
 _MAX_HTTP_WORKERS = 8
 _MAX_COMPUTE_WORKERS = 32
-_RESTART_SECONDS = 0.5
+# No request handler computes nearly this long without returning to the event loop.
+_MAX_HANDLER_CPU_SECONDS = 30.0
 _LOCK_WAIT_SECONDS = 3.0
 _LOCK_POLL_SECONDS = 0.1
 
@@ -79,10 +82,20 @@ async def _serve(config: ServerConfig) -> None:
 
     http_count, compute_count = _choose_worker_counts(config, schema)
     node, pool = open_node(config, schema, table), WorkerPool(config, schema, table, compute_count)
-    control = ControlPlane(node, pool)
+    started = [asyncio.Event() for _ in range(http_count)]
+    http_workers = [
+        SupervisedWorker(
+            f"HTTP worker {number}",
+            config,
+            partial(serve_http, config, schema, table),
+            partial(_wait_until_listening, event),
+            _MAX_HANDLER_CPU_SECONDS,
+        )
+        for number, event in enumerate(started, 1)
+    ]
+    control = ControlPlane(node, pool, http_workers)
     # This port is not shared, so it also stops a second server from sharing the workers' ports.
     await control.start_listening()
-    started = [asyncio.Event() for _ in range(http_count)]
 
     async def run_control_plane() -> None:
         await asyncio.gather(*(event.wait() for event in started))
@@ -95,7 +108,7 @@ async def _serve(config: ServerConfig) -> None:
             supervise_metadata(config),
             reload_certificates(config),
             run_control_plane(),
-            *(_supervise_http_worker(node, event) for event in started),
+            *(worker.run() for worker in (*http_workers, *pool.workers)),
         )
     ]
     try:
@@ -107,39 +120,12 @@ async def _serve(config: ServerConfig) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        for child in multiprocessing.active_children():
-            child.kill()
         await control.close()
         await node.network.peers.close()
         await node.metadata.close()
 
 
-async def _wait_until_readable(descriptor: int) -> None:
-    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor, is_readable.set)
-    try:
-        await is_readable.wait()
-    finally:
-        loop.remove_reader(descriptor)
-
-
-async def _supervise_http_worker(node: Node, started: asyncio.Event) -> None:
-    context = get_process_context()
-    while True:
-        receiver, sender = context.Pipe(duplex=False)
-        process = context.Process(
-            target=run_http_worker, args=(node.config, node.schema, node.table, sender)
-        )
-        with receiver:
-            with sender:
-                process.start()
-            await _wait_until_readable(receiver.fileno())
-            with suppress(EOFError):
-                if message := receiver.recv_bytes():
-                    raise ConfigurationError(message.decode())
-                started.set()
-        await _wait_until_readable(process.sentinel)
-        process.join()
-        logger.error("an HTTP worker exited with code %s and will be restarted", process.exitcode)
-        process.close()
-        await asyncio.sleep(_RESTART_SECONDS)
+async def _wait_until_listening(started: asyncio.Event, worker: Channel) -> None:
+    if error := await worker.receive():
+        raise error
+    started.set()

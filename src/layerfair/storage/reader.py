@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Sequence
 from dataclasses import dataclass
 
+from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
 from layerfair.rpc import gather_with_hedge
 from layerfair.storage.codec import Buffer, recover_fragments, unwrap_record
@@ -14,6 +15,8 @@ from layerfair.storage.shards import RecordAddress
 
 _MIN_HEDGE_SECONDS = 3.0
 _PREFETCH_BATCH_COUNT = 4
+
+_Reads = list[tuple[int, RecordAddress]]  # (Request index, address) pairs for one server.
 
 
 class ObjectLostError(UnavailableError):
@@ -44,32 +47,50 @@ class ObjectReader:
     """The servers that have failed to answer a listing or a read."""
 
     async def read_fragments(self, requests: Sequence[FragmentRequest]) -> list[list[Buffer]]:
-        """Return the verified fragments of each request, or raise UnavailableError."""
+        """Return the verified fragments of each request, or raise UnavailableError.
+
+        When a read exceeds the hedge time, other servers are asked too. It stays pending, since it
+        may still finish first or be the only source.
+        """
         fragments: list[dict[int, Buffer]] = [{} for _ in requests]
         table = self.network.table
         self.unresponsive_servers.update(set(range(table.server_count)).difference(table.list_up()))
         candidates = [self._rank_holders(request) for request in requests]
-        while True:
-            reads: dict[int, list[tuple[int, RecordAddress]]] = defaultdict(list)
-            for position, request in enumerate(requests):
-                for holder in self._choose_reads(
-                    request, fragments[position], candidates[position]
-                ):
-                    candidates[position].remove(holder)
-                    address = RecordAddress(request.reference, holder[1], request.stripe_index)
-                    reads[holder[0]].append((position, address))
-            if not reads:
-                break
-            responses, errors = await gather_with_hedge(
-                table,
-                {i: self.network.read_records(i, [a for _, a in reads[i]]) for i in reads},
-                required_count=len(reads),  # No read is hedged; each has its own timeout.
-                min_hedge_seconds=_MIN_HEDGE_SECONDS,
-            )
-            self.unresponsive_servers.update(errors)
-            candidates = [[h for h in holders if h[0] not in errors] for holders in candidates]
-            for server_index, records in responses.items():
-                self._unwrap_records(reads[server_index], memoryview(records), fragments)
+        pending: dict[int, tuple[asyncio.Task[Buffer], _Reads]] = {}
+        failed_servers: set[int] = set()
+        try:
+            while True:
+                try:
+                    reads = self._plan_reads(
+                        requests, fragments, candidates, failed_servers | pending.keys()
+                    )
+                except UnavailableError:
+                    if not pending:
+                        raise
+                    tasks = [task for task, _ in pending.values()]
+                    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                else:
+                    if not reads:
+                        break
+                    for index, server_reads in reads.items():
+                        call = self.network.read_records(index, [a for _, a in server_reads])
+                        pending[index] = asyncio.create_task(call), server_reads
+                    await gather_with_hedge(
+                        table,
+                        {index: asyncio.shield(pending[index][0]) for index in reads},
+                        required_count=len(reads) - get_minority_count(table.server_count),
+                        min_hedge_seconds=_MIN_HEDGE_SECONDS,
+                    )
+                for index in [index for index, (task, _) in pending.items() if task.done()]:
+                    task, server_reads = pending.pop(index)
+                    try:
+                        self._unwrap_records(server_reads, memoryview(task.result()), fragments)
+                    except (UnavailableError, OSError):
+                        failed_servers.add(index)
+                        self.unresponsive_servers.add(index)
+        finally:
+            for task, _ in pending.values():
+                task.cancel()
         return [
             recover_fragments(
                 self.network.get_layout(r.reference), r.stripe_index, available, r.shard_indexes
@@ -94,18 +115,40 @@ class ObjectReader:
                 yield content
 
     def _rank_holders(self, request: FragmentRequest) -> list[tuple[int, int]]:
-        """Prefer local shards, then fast servers, then chunks, which are in the page cache."""
+        """Prefer fast servers, then local shards, then chunks, which are in the page cache."""
         table, layout = self.network.table, self.network.get_layout(request.reference)
         rotation = hash((request.reference.object_id, request.stripe_index))
         return sorted(
             (h for h in self.holders.get(request.reference.object_id, ()) if table.is_up(h[0])),
             key=lambda holder: (
-                holder[0] != self.network.server_index,
                 table.is_slow(holder[0]),
+                holder[0] != self.network.server_index,
                 layout.get_fragment_index(holder[1], request.stripe_index) >= layout.data_count,
                 (holder[0] + rotation) % table.server_count,
             ),
         )
+
+    def _plan_reads(
+        self,
+        requests: Sequence[FragmentRequest],
+        fragments: list[dict[int, Buffer]],
+        candidates: list[list[tuple[int, int]]],
+        unusable_servers: set[int],
+    ) -> dict[int, _Reads]:
+        """Return the next reads by server, and remove them from `candidates` unless this raises."""
+        choices = [
+            self._choose_reads(
+                request, available, [h for h in holders if h[0] not in unusable_servers]
+            )
+            for request, available, holders in zip(requests, fragments, candidates, strict=True)
+        ]
+        reads: dict[int, _Reads] = defaultdict(list)
+        for request_index, (request, holders) in enumerate(zip(requests, choices, strict=True)):
+            for server_index, shard_index in holders:
+                candidates[request_index].remove((server_index, shard_index))
+                address = RecordAddress(request.reference, shard_index, request.stripe_index)
+                reads[server_index].append((request_index, address))
+        return reads
 
     def _choose_reads(
         self,
@@ -133,8 +176,8 @@ class ObjectReader:
         if not options:
             raise UnavailableError(
                 f"stripe {request.stripe_index} of object {request.reference.object_id} has "
-                f"{len(available) + len(best_holders)} readable fragment(s), "
-                f"{data_count} are required"
+                f"{len(available) + len(best_holders)} of the {data_count} readable fragments "
+                "that it needs"
             )
         return min(
             options,
@@ -146,12 +189,12 @@ class ObjectReader:
 
     def _unwrap_records(
         self,
-        reads: list[tuple[int, RecordAddress]],
+        reads: _Reads,
         records: memoryview,
         fragments: list[dict[int, Buffer]],
     ) -> None:
         offset = 0
-        for position, address in reads:
+        for request_index, address in reads:
             stop = offset + self.network.get_layout(address.reference).record_size
             fragment = unwrap_record(
                 address.reference.object_id,
@@ -160,7 +203,7 @@ class ObjectReader:
                 records[offset:stop],
             )
             if fragment is not None:
-                fragments[position][address.shard_index] = fragment
+                fragments[request_index][address.shard_index] = fragment
             offset = stop
 
 

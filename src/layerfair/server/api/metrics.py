@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, get_args
 
 from aiohttp import web
 from prometheus_client import generate_latest
@@ -14,6 +14,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.utils import floatToGoString
 
+from layerfair.protocol.status import ProblemCode, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
@@ -27,6 +28,8 @@ _STATUS_GAUGES = {
     "committed_version": ("committed_version", "The last committed round."),
     "open_round_updates": ("update_count", "Members with an update in the open round."),
     "members": ("member_count", "Enrolled members."),
+    "accepting_updates": ("is_accepting_updates", "0 while no update can be stored."),
+    "round_failed_attempts": ("failed_attempt_count", "Failures to compute the closed round."),
 }
 _REPORT_GAUGES = {
     "fairness_score": ("fairness_score", "Jain's index over the members' accuracies."),
@@ -62,11 +65,13 @@ def _create_labelled_gauge(
     return gauge
 
 
-def _list_round_metrics(status: dict[str, Any], published: Published) -> Iterator[Metric]:
+def _list_round_metrics(status: Status, published: Published) -> Iterator[Metric]:
     for name, (field, description) in _STATUS_GAUGES.items():
-        yield _create_gauge(name, description, status[field])
-    settings = status["settings"]
+        yield _create_gauge(name, description, getattr(status, field))
+    settings = status.settings
     yield _create_gauge("paused", "1 while training is paused.", settings["paused"])
+    has_rollback = status.pending_rollback is not None
+    yield _create_gauge("rollback_pending", "1 until a rollback is published.", has_rollback)
     yield _create_gauge("round_seconds", "The round_seconds setting.", settings["round_seconds"])
     yield _create_gauge(
         "published_timestamp_seconds",
@@ -90,24 +95,41 @@ def _list_report_metrics(summary: dict[str, Any]) -> Iterator[Metric]:
     )
 
 
-def _list_server_metrics(node: Node, status: dict[str, Any]) -> Iterator[Metric]:
-    servers, config = status["servers"], node.config
-    own = servers[config.server_index]
+def _list_server_metrics(node: Node, status: Status) -> Iterator[Metric]:
+    servers, config = status.servers, node.config
+    own, health = servers[config.server_index], node.table.get_health(config.server_index)
     yield _create_labelled_gauge(
         "peer_up",
         "1 if the server answers this server's heartbeats.",
         "peer",
-        {server["name"]: server["state"] != "down" for server in servers},
+        {server.name: server.state not in ("down", "unknown") for server in servers},
     )
-    healthy_count = sum(server["state"] == "healthy" for server in servers)
+    yield _create_labelled_gauge(
+        "server_problem",
+        "1 while this server has the problem.",
+        "code",
+        {code: own.has_problem(code) for code in get_args(ProblemCode)},
+    )
+    yield _create_labelled_gauge(
+        "peer_refused",
+        "1 if the server is refused, because its configuration or version differs.",
+        "peer",
+        {server.name: server.has_problem("identity_mismatch") for server in servers},
+    )
+    yield CounterMetricFamily(
+        "layerfair_worker_restarts",
+        "HTTP and compute workers that exited or hung.",
+        health.worker_restart_count,
+    )
+    healthy_count = sum(server.state == "healthy" for server in servers)
     for name, description, value in (
         ("servers", "Configured servers.", len(servers)),
-        ("healthy_servers", "Servers that are up and repaired.", healthy_count),
-        ("coordinator", "1 if this server coordinates.", status["coordinator"] == own["name"]),
-        ("free_disk_bytes", "Free space for this server's data.", own["free_disk_bytes"]),
+        ("healthy_servers", "Servers that are up, repaired and have no problem.", healthy_count),
+        ("coordinator", "1 if this server coordinates.", status.coordinator == own.name),
+        ("free_disk_bytes", "Free space for this server's data.", health.free_disk_bytes),
         ("reserved_disk_bytes", "Free space below which uploads fail.", node.reserved_bytes),
-        ("missing_shards", "Shards that this server must rebuild.", own["missing_shard_count"]),
-        ("metadata_bytes", "Space in use in the metadata database.", own["metadata_bytes"]),
+        ("missing_shards", "Shards that this server must rebuild.", health.missing_shard_count),
+        ("metadata_bytes", "Space in use in the metadata database.", health.metadata_bytes),
         (
             "certificate_expiry_timestamp_seconds",
             "When this server's certificate expires.",
@@ -147,7 +169,7 @@ async def get_metrics(request: web.Request) -> web.Response:
         *_list_server_metrics(node, status),
         *_list_request_metrics(request.app[COUNTERS]),
     ]
-    if number := status["committed_version"]:
+    if number := status.committed_version:
         for summary in await node.ledger.list_summaries(range(number, number + 1), None):
             metrics += _list_report_metrics(summary.fields)
     body = generate_latest(_Scrape(metrics))

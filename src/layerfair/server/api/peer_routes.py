@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -15,11 +16,14 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.tasks import read_direction_chunks
 from layerfair.errors import UnavailableError
+from layerfair.rpc import PeerError
 from layerfair.server.node import Node
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
 from layerfair.storage.reader import ObjectLostError
 from layerfair.storage.shards import RecordAddress, ShardWrite
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _MAX_BODY_BYTES = 256 << 20
@@ -31,9 +35,17 @@ async def _report_failures(request: web.Request, handler: Handler) -> web.Stream
         return await handler(request)
     except ObjectLostError as error:
         return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
+    except PeerError as error:
+        text = f"{error.server_index} {error}"
+        return web.Response(status=messages.SOURCE_FAILED_STATUS, text=text)
     except (UnavailableError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
         return web.Response(status=507 if is_disk_full else 503, text=str(error))
+    except web.HTTPException:
+        raise
+    except Exception as error:
+        logger.exception("%s failed unexpectedly", request.path)
+        return web.Response(status=500, text=repr(error))
 
 
 def create_route(

@@ -1,19 +1,26 @@
 """The routes that describe the deployment and this server's health."""
 
 import time
-from typing import Any
+from collections.abc import Iterator, Sequence
 
 from aiohttp import web
 
-from layerfair.errors import UnavailableError
+from layerfair._support.quorum import get_majority_count
+from layerfair._support.text import format_count, format_duration
+from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import find_record
-from layerfair.rounds.schedule import decide_action
+from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.state import read_round_state
+from layerfair.rpc import ServerHealth
 from layerfair.server.api.access import CALLER
+from layerfair.server.api.problems import create_problem
+from layerfair.server.api.server_states import is_peer_table_current, list_server_statuses
 from layerfair.server.node import NODE, Node
 
 _OVERDUE_SECONDS = 60
+# A server's failure during a round causes fewer failed attempts than this.
+_PERSISTENT_FAILURE_COUNT = 5
 routes = web.RouteTableDef()
 
 
@@ -24,72 +31,109 @@ async def get_health(request: web.Request) -> web.Response:
 
 @routes.get("/readyz", name="public-readiness")
 async def get_readiness(request: web.Request) -> web.Response:
+    """Unlike the status, whose credential check needs a majority, this works in an outage."""
     node = request.app[NODE]
-    if not node.table.get_health(node.config.server_index).is_ready:
-        raise UnavailableError("this server cannot reach a majority, or is catching up")
-    urls = " ".join(node.config.servers[index].url for index in node.table.list_up())
-    return web.Response(text="ok\n", headers={"Layerfair-Reachable-Servers": urls})
+    table, name = node.table, node.config.address.name
+    if not is_peer_table_current(node):
+        return create_problem("unavailable", f"the control process of {name} does not respond")
+    health = table.get_health(node.config.server_index)
+    reachable = [node.config.servers[index] for index in table.list_up()]
+    if health.is_ready:
+        response = web.Response(text="ok\n")
+    elif reachable and not table.has_majority():
+        response = create_problem(
+            "unavailable",
+            f"no majority: {name} reaches only {', '.join(server.name for server in reachable)}, "
+            f"and needs {table.majority_count} of {table.server_count} servers",
+        )
+    else:
+        details = "; ".join(problem.detail for problem in health.problems) or "it is starting"
+        response = create_problem("unavailable", f"{name} is not ready: {details}")
+    response.headers["Layerfair-Reachable-Servers"] = " ".join(server.url for server in reachable)
+    return response
 
 
-def _describe_server(node: Node, server_index: int, is_administrator: bool) -> dict[str, Any]:
-    address, health = node.config.servers[server_index], node.table.get_health(server_index)
-    state = (
-        "healthy"
-        if health.is_ready and health.is_complete and not health.missing_shard_count
-        else "repairing"
-    )
-    description: dict[str, Any] = {
-        "name": address.name,
-        "url": address.url,
-        "state": state if node.table.is_up(server_index) else "down",
+def _list_storage_reasons(servers: Sequence[ServerStatus]) -> Iterator[str]:
+    """Yield the reasons why no update can be stored."""
+    running = [server for server in servers if server.state != "down"]
+    full_names = [server.name for server in running if server.has_problem("disk_full")]
+    if full_names and len(running) - len(full_names) < get_majority_count(len(servers)):
+        yield f"updates are refused: too little disk space is free on {', '.join(full_names)}"
+    yield from {
+        f"updates are refused: {problem.detail}"
+        for server in running
+        for problem in server.problems
+        if problem.code == "metadata_alarm"
     }
-    if is_administrator:
-        fields = ("free_disk_bytes", "missing_shard_count", "metadata_bytes")
-        description |= {name: getattr(health, name) for name in fields}
-    return description
 
 
-def _describe_delay(node: Node, closed_seconds: float) -> str:
-    counts = {
-        server.name: node.table.get_health(index).missing_shard_count
-        for index, server in enumerate(node.config.servers)
-    }
-    causes = [f"{name} has {n} missing or corrupt shard(s)" for name, n in counts.items() if n]
-    return "; ".join(
-        [f"it closed {closed_seconds:.0f} s ago", *causes, "see the coordinator's log"]
+def _list_delay_reasons(node: Node, closed_seconds: float) -> Iterator[str]:
+    yield f"it closed {format_duration(closed_seconds)} ago"
+    for index, server in enumerate(node.config.servers):
+        if shard_count := node.table.get_health(index).missing_shard_count:
+            yield f"{server.name} has {format_count(shard_count, 'missing or corrupt shard')}"
+    yield "see the coordinator's log"
+
+
+def _describe_failed_attempts(coordinator: ServerHealth, number: int, has_details: bool) -> str:
+    """The error can name a member, so only the administrator gets the details."""
+    description = f"its computation has failed {coordinator.failed_attempt_count} times"
+    if not has_details:
+        return description
+    return (
+        f"{description} ({coordinator.last_attempt_error}); "
+        f"`layerfair cluster reject-round {number}` rejects its updates"
     )
 
 
-async def read_status(node: Node, member_id: str | None) -> dict[str, Any]:
+def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
+    number, restoring_version = state.open_round.number, state.open_round.restoring_version
+    if state.rollback_version is not None:
+        return PendingRollback(version=state.rollback_version, new_version=number)
+    if state.has_closed_round and restoring_version is not None:
+        return PendingRollback(version=restoring_version, new_version=number - 1)
+    return None
+
+
+async def read_status(node: Node, member_id: str | None) -> Status:
     state, _ = await read_round_state(node.metadata, node.config.rounds)
     credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
     snapshot = await node.metadata.read(keys.TERM, credentials)
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
     open_seconds = now - state.open_round.opened_at
     decision = decide_action(state, open_seconds, now - state.published.published_at)
-    reason = decision.reason
-    if decision.action == "publish" and open_seconds > _OVERDUE_SECONDS:
-        reason += f": {_describe_delay(node, open_seconds)}"
-    return {
-        "published_version": state.published.version,
-        "digest": state.published.model.digest,
-        "committed_version": state.committed_version,
-        "open_round": state.open_round.number,
-        "update_count": state.update_count,
-        "waiting_reason": reason,
-        "member_id": member_id,
+    servers = list_server_statuses(node, is_administrator=member_id is None)
+    storage_reasons = list(_list_storage_reasons(servers))
+    reasons, failed_attempt_count = [*storage_reasons, decision.reason], 0
+    if decision.action == "publish" and coordinator_index is not None:
+        coordinator, number = node.table.get_health(coordinator_index), state.published.version + 1
+        failed_attempt_count = coordinator.failed_attempt_count
+        if failed_attempt_count >= _PERSISTENT_FAILURE_COUNT:
+            reasons.append(_describe_failed_attempts(coordinator, number, member_id is None))
+        if open_seconds > _OVERDUE_SECONDS:
+            reasons += _list_delay_reasons(node, open_seconds)
+    if rollback := _find_pending_rollback(state):
+        reasons.insert(0, f"a rollback to version {rollback.version} is pending")
+    return Status(
+        published_version=state.published.version,
+        digest=state.published.model.digest,
+        committed_version=state.committed_version,
+        open_round=state.open_round.number,
+        update_count=state.update_count,
+        waiting_reason="; ".join(reasons),
+        pending_rollback=rollback,
+        is_accepting_updates=not storage_reasons,
+        failed_attempt_count=failed_attempt_count,
+        member_id=member_id,
         # Every credential but the administrator's belongs to one enrolled member.
-        "member_count": snapshot.count(credentials.key) - 1,
-        "settings": state.settings.model_dump(),
-        "coordinator": None
-        if coordinator_index is None
-        else node.config.servers[coordinator_index].name,
-        "servers": [
-            _describe_server(node, i, member_id is None) for i in range(node.table.server_count)
-        ],
-    }
+        member_count=snapshot.count(credentials.key) - 1,
+        settings=state.settings.model_dump(),
+        coordinator=None if coordinator_index is None else servers[coordinator_index].name,
+        servers=servers,
+    )
 
 
 @routes.get("/v1/status")
 async def get_status(request: web.Request) -> web.Response:
-    return web.json_response(await read_status(request.app[NODE], request[CALLER].member_id))
+    status = await read_status(request.app[NODE], request[CALLER].member_id)
+    return web.json_response(text=status.model_dump_json(exclude_unset=True))

@@ -1,0 +1,49 @@
+"""Derive each server's state and problems from the peer table."""
+
+from layerfair.protocol.status import ServerProblem, ServerState, ServerStatus
+from layerfair.server.node import Node
+
+# The control process rewrites its own row ten times a second.
+_MAX_HEALTH_AGE_SECONDS = 5.0
+_ADMINISTRATOR_FIELDS = ("free_disk_bytes", "missing_shard_count", "metadata_bytes")
+_UNREACHABLE = ServerProblem(code="unreachable", detail="it does not answer heartbeats")
+_CONTROL_UNRESPONSIVE = ServerProblem(
+    code="control_unresponsive", detail="the control process does not respond"
+)
+_EXCLUDED = ServerProblem(
+    code="excluded", detail="it is excluded from rounds after a failed stage, and will be retried"
+)
+
+
+def is_peer_table_current(node: Node) -> bool:
+    return node.table.get_health_age(node.config.server_index) < _MAX_HEALTH_AGE_SECONDS
+
+
+def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[ServerProblem, ...]]:
+    if not is_peer_table_current(node):
+        is_own = server_index == node.config.server_index
+        return ("down", (_CONTROL_UNRESPONSIVE,)) if is_own else ("unknown", ())
+    table = node.table
+    health = table.get_health(server_index)
+    if not table.is_up(server_index):
+        return "down", health.problems or (_UNREACHABLE,)
+    if any(server_index in table.get_health(index).excluded_indexes for index in table.list_up()):
+        return "degraded", (*health.problems, _EXCLUDED)
+    if health.problems or not health.is_ready:
+        return "degraded", health.problems
+    return "healthy" if health.is_complete and not health.missing_shard_count else "repairing", ()
+
+
+def list_server_statuses(node: Node, is_administrator: bool) -> tuple[ServerStatus, ...]:
+    """The administrator's fields stay unset for members."""
+    statuses = []
+    for index, address in enumerate(node.config.servers):
+        state, problems = _assess_server(node, index)
+        health = node.table.get_health(index)
+        fields = {name: getattr(health, name) for name in _ADMINISTRATOR_FIELDS if is_administrator}
+        statuses.append(
+            ServerStatus(
+                name=address.name, url=address.url, state=state, problems=problems, **fields
+            )
+        )
+    return tuple(statuses)

@@ -1,0 +1,132 @@
+"""Measure this server's health, which its heartbeats report: workers, metadata store and disk."""
+
+import asyncio
+import errno
+import logging
+import os
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+
+from layerfair._support.text import format_duration
+from layerfair.compute.assignment import get_vector_layout
+from layerfair.coordinator.round_loop import Coordinator
+from layerfair.errors import UnavailableError
+from layerfair.processes.supervision import SupervisedWorker
+from layerfair.protocol.status import ProblemCode, ServerProblem
+from layerfair.rpc import ServerHealth
+from layerfair.server.node import Node
+from layerfair.storage.maintenance import ShardMaintainer
+
+logger = logging.getLogger(__name__)
+
+_MAX_DISK_PROBE_SECONDS = 10.0
+_DISK_PROBE_CONTENT = bytes(512)
+_DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
+_DISK_FULL_DETAIL = "too little disk space is free to store updates"
+
+
+@dataclass
+class HealthMonitor:
+    """Each probe runs in a loop of its own, so that one that hangs does not delay the others."""
+
+    node: Node
+    maintainer: ShardMaintainer
+    workers: Mapping[ProblemCode, Sequence[SupervisedWorker]]
+    _details: dict[ProblemCode, str] = field(default_factory=dict)
+    _free_disk_bytes: int = 0
+    _metadata_bytes: int = 0
+    _is_metadata_responding: bool = False
+    _has_been_ready: bool = False
+    # The default executor's queue would count as disk latency.
+    _disk_executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1))
+
+    async def probe_disk(self) -> None:
+        probe = asyncio.wrap_future(self._disk_executor.submit(self._write_disk_probe))
+        if not (await asyncio.wait([probe], timeout=_MAX_DISK_PROBE_SECONDS))[0]:
+            duration = format_duration(_MAX_DISK_PROBE_SECONDS)
+            self._set_problem("disk_failing", f"a write to the disk takes more than {duration}")
+            await asyncio.gather(probe, return_exceptions=True)
+            return
+        is_full, failure = False, None
+        try:
+            await probe
+        except OSError as error:
+            is_full = error.errno in _DISK_FULL_ERRORS
+            failure = None if is_full else f"a write to the disk failed: {error.strerror}"
+        update_bytes = get_vector_layout(self.node.schema, self.node.table.server_count).size
+        is_full |= not failure and self._free_disk_bytes < self.node.reserved_bytes + update_bytes
+        self._set_problem("disk_failing", failure)
+        self._set_problem("disk_full", _DISK_FULL_DETAIL if is_full else None)
+
+    async def probe_metadata(self) -> None:
+        try:
+            self._metadata_bytes = await self.node.metadata.get_size_bytes()
+            alarms = await self.node.metadata.list_alarms()
+            self._is_metadata_responding = True
+        except UnavailableError:
+            alarms, self._is_metadata_responding = [], False
+        detail = f"etcd has raised the alarm {', '.join(alarms)}"
+        self._set_problem("metadata_alarm", detail if alarms else None)
+
+    def update_health(self, has_metadata_contact: bool, coordinator: Coordinator | None) -> None:
+        """Write this server's row of the peer table."""
+        table = self.node.table
+        for code, workers in self.workers.items():
+            descriptions = (worker.describe_problem() for worker in workers)
+            self._set_problem(code, next(filter(None, descriptions), None))
+        self._set_problem(
+            "metadata_unavailable",
+            None if has_metadata_contact else self._describe_metadata_outage(),
+        )
+        self._set_problem(
+            "no_majority", None if table.has_majority() else "it reaches no majority of servers"
+        )
+        health = ServerHealth(
+            is_ready=has_metadata_contact and table.has_majority(),
+            is_complete=self.maintainer.is_complete,
+            missing_shard_count=len(self.maintainer.missing or ()),
+            free_disk_bytes=self._free_disk_bytes,
+            metadata_bytes=self._metadata_bytes,
+            problems=tuple(
+                ServerProblem(code=code, detail=detail) for code, detail in self._details.items()
+            ),
+            worker_restart_count=sum(
+                worker.restart_count for workers in self.workers.values() for worker in workers
+            ),
+        )
+        if coordinator:
+            health = replace(
+                health,
+                excluded_indexes=tuple(coordinator.exclusions.list_excluded()),
+                failed_attempt_count=coordinator.failed_attempt_count,
+                last_attempt_error=coordinator.last_attempt_error,
+            )
+        self._has_been_ready |= health.is_ready
+        table.set_health(self.node.config.server_index, health)
+
+    def _describe_metadata_outage(self) -> str:
+        if self.node.table.server_count == 1:
+            return "the metadata database is not ready"
+        if self._is_metadata_responding:
+            return "etcd confirms no reads, because it has no leader or is catching up"
+        return "etcd does not respond"
+
+    def _write_disk_probe(self) -> None:
+        self._free_disk_bytes = self.node.network.local.get_free_bytes()
+        descriptor = os.open(self.node.scratch.root / "disk-probe", os.O_WRONLY | os.O_CREAT, 0o600)
+        with open(descriptor, "wb", buffering=0) as file:
+            file.write(_DISK_PROBE_CONTENT)
+            os.fdatasync(descriptor)
+
+    def _set_problem(self, code: ProblemCode, detail: str | None) -> None:
+        """Add the problem, or remove it if `detail` is None, and log the change."""
+        if detail == self._details.get(code):
+            return
+        is_expected = not self._has_been_ready and code in ("metadata_unavailable", "no_majority")
+        if detail is None:
+            level, message = logging.INFO, f"resolved: {self._details.pop(code)}"
+        else:
+            self._details[code] = detail
+            level, message = logging.WARNING, f"this server is degraded: {detail}"
+        logger.log(logging.DEBUG if is_expected else level, "%s", message)

@@ -1,0 +1,85 @@
+"""One process of one server stops or exits, while its other processes keep running."""
+
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.injection import wait_until_healthy
+from support.members import create_large_weights
+from support.processes import has_exited, list_processes
+from support.raw_api import RawApi, connect_members
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    directory, weights = tmp_path_factory.mktemp("cluster"), create_large_weights(200_000)
+    with start_cluster(directory, weights, server_count=3, round_seconds=0.05) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    wait_until_healthy(shared_cluster)
+    return shared_cluster
+
+
+def list_problem_codes(member):
+    """Return the codes by server, or nothing while etcd elects a leader."""
+    servers = member.request("GET", "/v1/status").json.get("servers", [])
+    return [{problem["code"] for problem in server.get("problems", ())} for server in servers]
+
+
+def wait_for_problem(member, server_index, code):
+    def has_problem():
+        codes = list_problem_codes(member)
+        return codes and code in codes[server_index]
+
+    wait_until(has_problem, timeout=30)
+
+
+@pytest.mark.parametrize(
+    ("kind", "code"),
+    [
+        ("http_worker", "http_worker_unavailable"),
+        ("compute_worker", "compute_worker_unavailable"),
+    ],
+)
+def test_stopped_process_is_reported_and_restarted(cluster, kind, code):
+    member, server = connect_members(cluster)[0], cluster.servers[2]
+    model, processes = member.fetch_model(), list_processes(server, kind)
+    assert member.put_update(kind, model).status == 200
+    processes[0].suspend()
+    wait_for_problem(member, 2, code)
+    wait_until(lambda: has_exited(processes[0]))
+    assert member.put_evaluation(member.fetch_model(model.version)).status == 204
+    wait_until_healthy(cluster)
+    assert len(list_processes(server, kind)) == len(processes)
+    logs = "".join(other.log_path.read_text() for other in cluster.servers)
+    assert "server-1 is excluded" not in logs
+    assert "server-2 is excluded" not in logs
+    assert "rejoining as a new etcd member" not in logs
+
+
+@pytest.mark.parametrize("action", ["suspend", "kill"])
+def test_workers_are_replaced_without_a_working_fork_server(cluster, action):
+    member, server = connect_members(cluster, 2)[0], cluster.servers[2]
+    (fork_server,) = list_processes(server, "fork_server")
+    workers = {kind: list_processes(server, kind) for kind in ("http_worker", "compute_worker")}
+    getattr(fork_server, action)()
+    for processes in workers.values():
+        processes[0].kill()
+    wait_until(lambda: all(has_exited(processes[0]) for processes in workers.values()))
+    wait_until(lambda: all(len(list_processes(server, k)) == len(workers[k]) for k in workers))
+    wait_until_healthy(cluster)
+    member.complete_round()
+
+
+def test_workers_of_a_stopped_control_process_report_unknown_health(cluster):
+    server, administrator = cluster.servers[2], RawApi(cluster.admin_kit, 2)
+    (control,) = list_processes(server, "control")
+    control.suspend()
+    try:
+        wait_until(lambda: not server.is_ready(), timeout=30)
+        servers = administrator.get_json("/v1/status")["servers"]
+    finally:
+        control.resume()
+    assert [entry["state"] for entry in servers] == ["unknown", "unknown", "down"]
+    assert [problem["code"] for problem in servers[2]["problems"]] == ["control_unresponsive"]
