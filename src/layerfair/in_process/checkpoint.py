@@ -12,7 +12,7 @@ from layerfair.errors import InvalidModelError
 from layerfair.tensors import ModelSchema, Weights
 from layerfair.tensors.model_file import map_weights, write_model
 
-_METADATA_KEY = "layerfair.in_process"
+_METADATA_KEY = "layerfair.aggregator"
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,97 @@
+"""The code of release 0.1.0, and the data that it wrote (see `upgrade/write_fixtures.py`)."""
+
+import io
+import json
+import re
+import struct
+import subprocess
+import tarfile
+from functools import cache
+from pathlib import Path
+
+from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.cluster.provisioning import Deployment
+from layerfair.config import PORT_NAMES
+
+REPOSITORY = Path(__file__).parents[2]
+RELEASE_COMMIT = "44ed8d9"
+_VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
+
+
+def extract_release(directory):
+    """Return the environment in which Python imports the released package."""
+    command = ["git", "archive", RELEASE_COMMIT, "src", "examples"]
+    content = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
+    with tarfile.open(fileobj=io.BytesIO(content)) as archive:
+        archive.extractall(directory, filter="data")
+    return {"PYTHONPATH": str(directory / "src")}
+
+
+def extract_fixture(name, directory):
+    with tarfile.open(REPOSITORY / "tests/upgrade/fixtures" / f"{name}.tar.xz") as archive:
+        archive.extractall(directory, filter="data")
+
+
+def open_released_cluster(directory, server_count):
+    """Return a stopped cluster on free ports, and the responses that it gave before."""
+    extract_fixture(f"servers-{server_count}", directory)
+    deployment = Deployment(directory / "deployment")
+    reservations = _reserve_five_digit_ports(server_count)
+    replacements = {}
+    for config, new_port in zip(deployment.load_server_configs(), reservations, strict=True):
+        old_port = config.address.base_port
+        replacements[b"base_port = %d" % old_port] = b"base_port = %d" % new_port
+        for offset in range(len(PORT_NAMES)):
+            old, new = (b"127.0.0.1:%d" % (port + offset) for port in (old_port, new_port))
+            assert len(old) == len(new), "binary files are edited in place"
+            replacements[old] = new
+    pattern = re.compile(b"|".join(map(re.escape, replacements)))
+    for path in filter(Path.is_file, deployment.directory.rglob("*")):
+        content, count = pattern.subn(lambda match: replacements[match[0]], path.read_bytes())
+        if count:
+            path.write_bytes(_update_wal_checksums(content) if path.suffix == ".wal" else content)
+    expected = json.loads((directory / "expected.json").read_bytes())
+    return LocalCluster(deployment, reservations.values()), expected
+
+
+def _reserve_five_digit_ports(block_count):
+    while min(reservations := reserve_free_blocks(block_count)) < 10_000:
+        for reservation in reservations.values():
+            reservation.close()
+    return reservations
+
+
+def _update_wal_checksums(content):
+    """Re-encode an etcd log: 8-byte aligned protobuf records of type, running CRC-32C and data."""
+    output, offset, checksum = bytearray(), 0, 0
+    while size := int.from_bytes(content[offset : offset + 7], "little"):
+        record = content[offset + 8 : offset + 8 + size]
+        offset += 8 + size + -size % 8
+        fields = re.fullmatch(rb"(?s)(\x08.\x10)%b(\x1a%b(.*))?" % (_VARINT, _VARINT), record)
+        checksum = _update_crc32c(checksum, fields[3] or b"")
+        record = fields[1] + _encode_varint(checksum) + (fields[2] or b"")
+        padding_size = -len(record) % 8
+        header = len(record) | ((0x80 | padding_size) << 56 if padding_size else 0)
+        output += struct.pack("<Q", header) + record + bytes(padding_size)
+    return output
+
+
+def _encode_varint(value):
+    return (
+        bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _encode_varint(value >> 7)
+    )
+
+
+@cache
+def _compute_crc32c_entry(value):
+    for _ in range(8):
+        value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
+    return value
+
+
+def _update_crc32c(checksum, data):
+    checksum ^= 0xFFFFFFFF
+    for byte in data:
+        checksum = _compute_crc32c_entry((checksum ^ byte) & 255) ^ checksum >> 8
+    return checksum ^ 0xFFFFFFFF

@@ -1,0 +1,66 @@
+"""The client and the curl example of release 0.1.0 work with the current server."""
+
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster
+from support.raw_api import RawApi
+
+MEMBER_PROGRAM = """
+import json, sys
+import layerfair
+
+evaluation = layerfair.Evaluation(0.5, 0.75, 4, [[1, 1], [0, 2]])
+with layerfair.Client(sys.argv[1], upload_dtype=sys.argv[2]) as client:
+    base = client.fetch_model()
+    trained = {name: array + 0.125 for name, array in base.weights.items()}
+    receipt = client.submit_update(base, trained, evaluation, sys.argv[2])
+    model = client.fetch_model(receipt.round_number - 1, timeout=60)
+    client.submit_evaluation(model, evaluation)
+    while not (report := client.get_report(model.version)):
+        pass
+    print(json.dumps({
+        "package_path": layerfair.__file__,
+        "state": client.submit_update(base, trained, evaluation, sys.argv[2]).state,
+        "step": float((model.weights["linear.weight"] - base.weights["linear.weight"]).min()),
+        "accuracy": report["members"][client.get_status()["member_id"]]["accuracy"],
+    }))
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    weights = {"linear.weight": np.zeros(8192, np.float32), "linear.bias": np.zeros(1, np.float32)}
+    with start_cluster(tmp_path_factory.mktemp("cluster"), weights, round_seconds=0.05) as cluster:
+        yield cluster
+
+
+def run_program(environment, *command):
+    result = subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+@pytest.mark.parametrize("upload_dtype", ["float32", "bfloat16"])
+def test_released_client_trains(cluster, release_directory, release_environment, upload_dtype):
+    kit = cluster.member_kits["member-001"]
+    result = run_program(
+        release_environment, sys.executable, "-c", MEMBER_PROGRAM, kit, upload_dtype
+    )
+    assert result.pop("package_path").startswith(str(release_directory))
+    assert result.pop("step") > 0
+    assert result == {"state": "committed", "accuracy": 0.75}
+
+
+def test_released_curl_example_trains(cluster, release_directory, release_environment):
+    kit, example = cluster.member_kits["member-002"], release_directory / "examples" / "curl"
+    command = ["bash", example / "member.sh", kit, sys.executable, example / "train.py"]
+    receipt = run_program(release_environment, *command)
+    member = RawApi(kit)
+    member.put_evaluation(member.fetch_model(receipt["round_number"] - 1))
+    member.wait_for_report(receipt["round_number"])
+    assert member.get_receipt(receipt["update_id"])["state"] == "committed"
