@@ -12,6 +12,7 @@ from torch import nn
 
 from fairness_support.models import LoraEncoder, Perceptron
 from fairness_support.tables import load_table
+from layerfair.simulation.attacks import NO_ATTACK, Attack
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.weights import flatten_weights, unflatten_weights
 
@@ -41,6 +42,8 @@ class TorchTask:
         default_factory=lambda: Attendance((9, 1), (9, 1), 0, 5, Outage(1 / 8, 1 / 8), Outage())
     )
     pooled_step_count: int = 60
+    pooled_learning_rate: float = 3e-3
+    attack: Attack = NO_ATTACK
 
 
 class TorchFederation:
@@ -56,7 +59,7 @@ class TorchFederation:
         self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self._rows))]
         self.row_counts = np.array([len(rows["training"]) for rows in self._rows])
         self.is_minority = np.arange(len(self._rows)) >= task.attendance.always_present_count
-        self.is_attacker = np.zeros(len(self._rows), bool)
+        self.is_attacker = task.attack.select_attackers(len(self._rows))
         self._presence = task.attendance.draw_presence(
             np.random.default_rng((seed, 2)), self.is_minority.astype(int), task.round_count
         )
@@ -77,7 +80,7 @@ class TorchFederation:
         self._optimizers = [self._create_optimizer() for _ in self._rows]
 
     def get_present_indices(self, round_number):
-        return np.flatnonzero(self._presence[round_number - 1])
+        return np.flatnonzero(self._presence[round_number - 1] | self.is_attacker)
 
     def train_members(self, weights, member_indices, round_number):
         base = flatten_weights(weights, self._arrays)
@@ -90,6 +93,7 @@ class TorchFederation:
             self._load_weights(weights)
             self._train(self._optimizers[index], batches[: self.task.max_step_count], generator)
             np.subtract(flatten_weights(self._arrays, self._arrays), base, out=delta)
+        self.task.attack.corrupt_deltas(deltas, self.is_attacker[member_indices])
         return deltas
 
     @torch.no_grad()
@@ -101,20 +105,22 @@ class TorchFederation:
         rows, sizes = np.concatenate(member_rows), list(map(len, member_rows))
         logits = torch.cat(list(map(self._model, self._table.features[rows].split(1024))))
         labels = self._table.labels[rows]
-        losses = [float(part.mean()) for part in compute_losses(logits, labels).split(sizes)]
+        losses = np.array([float(x.mean()) for x in compute_losses(logits, labels).split(sizes)])
+        self.task.attack.corrupt_losses(losses, self.is_attacker[member_indices])
         if split == "test" and self.task.metric == "auc":
             pairs = zip(labels.split(sizes), logits[:, 0].nan_to_num().split(sizes), strict=True)
-            return np.array(losses), np.array([roc_auc_score(*pair) for pair in pairs])
+            return losses, np.array([roc_auc_score(*pair) for pair in pairs])
         predictions = logits[:, 0] > 0 if logits.shape[1] == 1 else logits.argmax(1)
         scores = [float(part.mean()) for part in (predictions == labels).float().split(sizes)]
-        return np.array(losses), np.array(scores)
+        return losses, np.array(scores)
 
     def generate_pooled_versions(self, step_size=1.0):
         """Yield a moving average of AdamW's iterates on all members' rows, absent ones' included.
 
         A member's share of each batch is proportional to the square root of its row count.
         """
-        optimizer = torch.optim.AdamW([self._parameter], 1e-3 * step_size, fused=True)
+        learning_rate = step_size * self.task.pooled_learning_rate
+        optimizer = torch.optim.AdamW([self._parameter], learning_rate, fused=True)
         rows = np.concatenate([member_rows["training"] for member_rows in self._rows])
         shares = np.repeat(self.row_counts**-0.5, self.row_counts)
         shape = (self.task.pooled_step_count, self.task.batch_size)

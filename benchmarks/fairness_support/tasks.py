@@ -5,6 +5,7 @@ from dataclasses import replace
 from fairness_support.federation import TorchFederation, TorchTask
 from fairness_support.models import LoraEncoder, Perceptron
 from layerfair.simulation import SCENARIOS, build_federation
+from layerfair.simulation.attacks import Attack
 from layerfair.simulation.attendance import Attendance, Outage
 
 FLIGHTS = TorchTask(
@@ -16,9 +17,14 @@ FLIGHTS = TorchTask(
     max_test_row_count=1000,
 )
 REAL_TASKS = {
-    "wages": TorchTask("wages", Perceptron(normalization="batch", dropout=0.1), metric="auc"),
+    "wages": TorchTask(
+        "wages",
+        Perceptron(normalization="batch", dropout=0.1),
+        metric="auc",
+        pooled_learning_rate=3e-4,
+    ),
     "flights": FLIGHTS,
-    "bookings": TorchTask("bookings", batch_size=64, min_row_count=40),
+    "bookings": TorchTask("bookings", learning_rate=5e-3, batch_size=64, min_row_count=40),
     "votes": TorchTask(
         "votes",
         Perceptron((16,), residual_layer_count=38),
@@ -27,6 +33,7 @@ REAL_TASKS = {
         max_validation_row_count=200,
         max_test_row_count=1000,
         pooled_step_count=30,
+        pooled_learning_rate=3e-4,
     ),
     "ratings": TorchTask(
         "ratings",
@@ -47,17 +54,43 @@ REAL_TASKS = {
         max_test_row_count=300,
         attendance=Attendance((9, 1), (9, 1), 0, 1, Outage(), Outage()),
         pooled_step_count=9,
+        pooled_learning_rate=1e-3,
     ),
-    "stops": TorchTask("stops", Perceptron(normalization="batch"), training_fraction=0.3),
+    "stops": TorchTask("stops", learning_rate=3e-3, training_fraction=0.3),
     "diamonds": TorchTask("diamonds", optimizer="sgd", learning_rate=0.05, training_fraction=0.3),
 }
 # No default was chosen with the results of these tasks.
 HELD_OUT_TASKS = ("stops", "diamonds")
-TASKS = {
-    **REAL_TASKS,
-    **SCENARIOS,
-    "flights-adamw": replace(FLIGHTS, optimizer="adamw", learning_rate=1e-3),
+ATTACKS = {
+    "honest": Attack(source="own", scale=1, loss_scale=1),
+    "negate": Attack(source="own", scale=-1, loss_scale=1),
+    "negate-high-loss": Attack(source="own", scale=-1, loss_scale=3),
+    "negate-mean-loss": Attack(source="own", scale=-1, loss_scale=1, loss_source="mean"),
+    "negate-scaled": Attack(source="own", scale=-10, loss_scale=3),
+    "negate-others": Attack(source="mean", scale=-1, loss_scale=1),
+    "scale": Attack(source="own", scale=100, loss_scale=3),
+    "extreme": Attack(),
 }
+ATTACKER_COUNTS = {"demo": 1, "wabash": 12, "bookings": 1, "votes": 1}
+
+
+def create_attack_tasks(name, task):
+    """Return `task` under each attack. The suffix "-16x" gives attackers 16 times the rows."""
+    attacker_count, variants = ATTACKER_COUNTS[name], {"": task}
+    if name in SCENARIOS:
+        variants["-16x"] = replace(task, data=replace(task.data, row_scales=(16,) * attacker_count))
+    return {
+        f"{name}{suffix}+{key}": replace(
+            variant, attack=replace(attack, member_count=attacker_count)
+        )
+        for suffix, variant in variants.items()
+        for key, attack in ATTACKS.items()
+    }
+
+
+TASKS = REAL_TASKS | SCENARIOS
+for task_name in ATTACKER_COUNTS:
+    TASKS |= create_attack_tasks(task_name, TASKS[task_name])
 
 
 def create_federation(task, seed):

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from layerfair.simulation import SCENARIOS, build_federation
+from layerfair.simulation.attacks import Attack
 from layerfair.simulation.attendance import Outage
 from layerfair.simulation.network import Network
-from layerfair.simulation.scenarios import Attack
 from layerfair.simulation.weights import flatten_weights
 
 
@@ -31,11 +31,31 @@ def test_local_step_follows_the_numerical_gradient(class_count, positive_weight)
     np.testing.assert_allclose(delta, expected, atol=5e-3)
 
 
-def test_member_trains_alone_as_it_does_in_a_batch():
-    federation = build_federation("demo", seed=3)
+def test_adamw_matches_pytorch():
+    torch = pytest.importorskip("torch")
+    generator = np.random.default_rng(0)
+    network = Network(5, 6, 2)
+    weights = network.initialize_weights(generator)
+    initial = flatten_weights(weights, weights)
+    features = generator.standard_normal((1, 7, 16, 5), np.float32)
+    labels = generator.integers(0, 2, (1, 7, 16))
+    parameter = torch.tensor(initial)
+    optimizer = torch.optim.AdamW([parameter], 0.01)
+    for step in range(7):
+        batch = features[:, step : step + 1], labels[:, step : step + 1]
+        parameter.grad = -torch.tensor(network.train_members(parameter.numpy(), *batch, 1.0)[0])
+        optimizer.step()
+    delta = network.train_members(initial, features, labels, 0.01, "adamw")[0]
+    np.testing.assert_allclose(delta, parameter.numpy() - initial, atol=1e-5)
+
+
+@pytest.mark.parametrize("changes", [{}, {"local_step_count": None, "learning_rate": 0.01}])
+def test_member_trains_alone_as_it_does_in_a_batch(changes):
+    scenario = replace(SCENARIOS["demo"], **changes)
+    federation = build_federation(scenario, seed=3)
     initial = federation.initial_weights
     deltas = federation.train_members(initial, np.arange(40), round_number=7)
-    trained = build_federation("demo", seed=3).train_member(initial, 33, round_number=7)
+    trained = build_federation(scenario, seed=3).train_member(initial, 33, round_number=7)
     delta = flatten_weights(trained, initial) - flatten_weights(initial, initial)
     assert np.abs(delta).max() > 1e-3
     np.testing.assert_allclose(delta, deltas[33], atol=1e-6)
@@ -70,6 +90,19 @@ def test_shift_changes_only_minority_labels():
     changed_shares = (dataset.test_labels[0] != dataset.test_labels[1]).mean(axis=1)
     assert not changed_shares[dataset.groups == 0].any()
     assert changed_shares[dataset.groups > 0].min() > 0.05
+
+
+def test_gradual_shift_reaches_the_rows_evenly():
+    federation = build_federation("drift-gradual")
+    indices, quantiles = np.flatnonzero(federation.is_minority)[:, None], np.arange(200) / 200
+    labels = {
+        number: federation.select_training_rows(indices, quantiles, number)[1]
+        for number in (1, 100, 150, 200, 300)
+    }
+    changed = {number: (value != labels[1]).mean() for number, value in labels.items()}
+    assert changed[100] == 0
+    assert changed[200] == changed[300] > 0.1
+    assert changed[150] == pytest.approx(changed[200] / 2, rel=0.1)
 
 
 def test_fraud_is_rare_in_training_and_balanced_in_tests():

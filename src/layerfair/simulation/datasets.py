@@ -43,6 +43,8 @@ class TeacherData:
     minority_log_rows: tuple[float, float] = (4.9, 0.4)
     largest_row_share: float = 0.6
     """Share of all training rows that members 0-4 hold."""
+    row_scales: tuple[int, ...] = ()
+    """Factors on the row counts of members 5, 6 and so on."""
     validation_row_count: int = 48
     test_row_count: int = 500
     group_teacher_weight: float = 1.2
@@ -84,6 +86,7 @@ class TeacherData:
         row_counts = np.maximum(np.where(groups > 0, minority, majority), 60).astype(np.int64)
         share = self.largest_row_share
         row_counts[:5] = row_counts[5:].sum() * share / (1 - share) / 5
+        row_counts[5 : 5 + len(self.row_scales)] *= np.array(self.row_scales, np.int64)
         return row_counts
 
 

@@ -1,5 +1,6 @@
 """A scenario's simulated members. Every result is a function of the scenario and the seed."""
 
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,9 @@ from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray, Network
 from layerfair.simulation.scenarios import Scenario, get_scenario
 from layerfair.simulation.weights import Weights, flatten_weights, unflatten_weights
+
+# Its multiples modulo 1 are evenly spread over any range of consecutive rows.
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class ScenarioFederation:
@@ -30,9 +34,7 @@ class ScenarioFederation:
         self.row_counts = self.dataset.row_counts
         self.is_minority: NDArray[np.bool_] = self.dataset.groups > 0
         self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self.row_counts))]
-        self.is_attacker = np.zeros(len(self.row_counts), np.bool_)
-        if scenario.attack is not None:
-            self.is_attacker[5 : 5 + scenario.attack.member_count] = True
+        self.is_attacker = scenario.attack.select_attackers(len(self.row_counts))
         self._row_offsets = np.cumsum(self.row_counts) - self.row_counts
         self._presence = self._draw_presence(scenario.round_count)
 
@@ -62,19 +64,17 @@ class ScenarioFederation:
         self, weights: Weights, member_indices: IndexArray, round_number: int
     ) -> Float32Array:
         """Return one flattened update (trained minus base weights) per member."""
-        shape = (len(self.member_ids), self.scenario.local_step_count, self.scenario.batch_size)
-        # Drawing for all members makes a member's batches independent of who else trains.
-        draws = np.random.default_rng((self.seed, 1, round_number)).random(shape)[member_indices]
-        deltas = self.network.train_members(
-            flatten_weights(weights, self.initial_weights),
-            *self.select_training_rows(member_indices[:, None, None], draws, round_number),
-            self.scenario.learning_rate,
-        )
-        is_attacker, attack = self.is_attacker[member_indices], self.scenario.attack
-        if attack is not None:
-            uses_mean = attack.source == "mean" and not is_attacker.all()
-            source = deltas[~is_attacker].mean(axis=0) if uses_mean else deltas[is_attacker]
-            deltas[is_attacker] = attack.scale * source
+        scenario, parameters = self.scenario, flatten_weights(weights, self.initial_weights)
+        deltas = np.empty((len(member_indices), len(parameters)), np.float32)
+        for selection, quantiles in self._draw_batches(member_indices, round_number):
+            indices = member_indices[selection][:, None, None]
+            deltas[selection] = self.network.train_members(
+                parameters,
+                *self.select_training_rows(indices, quantiles, round_number),
+                scenario.learning_rate,
+                scenario.optimizer,
+            )
+        scenario.attack.corrupt_deltas(deltas, self.is_attacker[member_indices])
         return deltas
 
     def evaluate_members(
@@ -82,15 +82,16 @@ class ScenarioFederation:
     ) -> tuple[FloatArray, FloatArray]:
         """Return each member's loss and accuracy."""
         features, all_labels = self._get_split(split)
-        labels = all_labels[self._get_phase(round_number), member_indices].ravel()
+        rows = np.arange(features.shape[1])
+        phases = self._get_phases(rows, round_number)
+        labels = all_labels[phases, member_indices[:, None], rows].ravel()
         logits = self.network.compute_logits(
             flatten_weights(weights, self.initial_weights),
             features[member_indices].reshape(len(labels), -1),
         )
         shape = (len(member_indices), -1)
         losses = self.network.compute_losses(logits, labels).reshape(shape).mean(1, np.float64)
-        if self.scenario.attack is not None:
-            losses[self.is_attacker[member_indices]] *= self.scenario.attack.loss_scale
+        self.scenario.attack.corrupt_losses(losses, self.is_attacker[member_indices])
         return losses, (self.network.predict_labels(logits) == labels).reshape(shape).mean(1)
 
     def select_training_rows(
@@ -99,16 +100,39 @@ class ScenarioFederation:
         """Return the features and labels at `quantiles` in [0, 1) of the members' rows."""
         offsets = (quantiles * self.row_counts[member_indices]).astype(np.int64)
         rows = self._row_offsets[member_indices] + offsets
-        labels = self.dataset.train_labels[self._get_phase(round_number)]
-        return self.dataset.train_features[rows], labels[rows]
+        labels = self.dataset.train_labels[self._get_phases(rows, round_number), rows]
+        return self.dataset.train_features[rows], labels
+
+    def _draw_batches(
+        self, member_indices: IndexArray, round_number: int
+    ) -> Iterator[tuple[slice | NDArray[np.bool_], FloatArray]]:
+        """Yield a selection of `member_indices` and its row quantiles: (members, steps, batch)."""
+        batch_size = self.scenario.batch_size
+        if self.scenario.local_step_count is not None:
+            shape = (len(self.member_ids), self.scenario.local_step_count, batch_size)
+            # Drawing for all members makes a member's batches independent of who else trains.
+            draws = np.random.default_rng((self.seed, 1, round_number)).random(shape)
+            yield slice(None), draws[member_indices]
+            return
+        step_counts = -(-self.row_counts[member_indices] // batch_size)
+        for step_count in np.unique(step_counts):
+            epochs = []
+            for index in member_indices[step_counts == step_count]:
+                generator = np.random.default_rng((self.seed, 1, round_number, index))
+                order = generator.permutation(self.row_counts[index])
+                epochs.append(np.resize((order + 0.5) / len(order), (step_count, batch_size)))
+            yield step_counts == step_count, np.stack(epochs)
 
     def _get_split(self, split: Split) -> tuple[Float32Array, IndexArray]:
         if split == "test":
             return self.dataset.test_features, self.dataset.test_labels
         return self.dataset.validation_features, self.dataset.validation_labels
 
-    def _get_phase(self, round_number: int) -> int:
-        return sum(round_number > shift_round for shift_round in self.scenario.shift_rounds)
+    def _get_phases(self, rows: IndexArray, round_number: int) -> IndexArray:
+        """Return the number of shifts that have reached each row."""
+        duration = self.scenario.shift_duration
+        delays = (rows * _GOLDEN_RATIO % 1 * duration).astype(np.int64) if duration > 1 else 0
+        return np.asarray(np.searchsorted(self.scenario.shift_rounds, round_number - delays))
 
     def _draw_presence(self, round_count: int) -> NDArray[np.bool_]:
         generator = np.random.default_rng((self.seed, 2))

@@ -1,4 +1,4 @@
-"""A residual multilayer perceptron in NumPy, with local SGD batched over members.
+"""A residual multilayer perceptron in NumPy, with local training batched over members.
 
 Parameters are one flat float32 vector. Each layer stores its weight (inputs x outputs) directly
 before its bias, so one matrix product with a constant input of 1 applies both.
@@ -6,6 +6,7 @@ before its bias, so one matrix product with a constant input of 1 applies both.
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from scipy.special import expit, log_softmax, softmax
 
 Float32Array = NDArray[np.float32]
 IndexArray = NDArray[np.int64]
+Optimizer = Literal["sgd", "adamw"]
 
 # Batches are sized so that their parameters and activations fit in a 1 MiB L2 cache.
 _CACHED_VALUE_COUNT = 120_000
@@ -78,21 +80,43 @@ class Network:
         features: Float32Array,
         labels: IndexArray,
         learning_rate: float,
+        optimizer: Optimizer = "sgd",
     ) -> Float32Array:
-        """Run SGD from `parameters` for each member and return trained minus base parameters.
+        """Train from `parameters` for each member and return trained minus base parameters.
 
         `features` has shape (members, steps, batch, features), `labels` (members, steps, batch).
         """
         deltas = np.empty((len(features), len(parameters)), np.float32)
+        run_steps = {"sgd": self._run_sgd, "adamw": self._run_adamw}[optimizer]
         chunk_size = max(8, _CACHED_VALUE_COUNT // len(parameters))
         for start in range(0, len(features), chunk_size):
             chunk = slice(start, start + chunk_size)
             deltas[chunk] = parameters
-            layers = self._split_layers(deltas[chunk])
-            for step in range(features.shape[1]):
-                self._apply_step(layers, features[chunk, step], labels[chunk, step], learning_rate)
+            run_steps(deltas[chunk], features[chunk], labels[chunk], learning_rate)
             deltas[chunk] -= parameters
         return deltas
+
+    def _run_sgd(
+        self, parameters: Float32Array, features: Float32Array, labels: IndexArray, rate: float
+    ) -> None:
+        layers = self._split_layers(parameters)
+        for step in range(features.shape[1]):
+            self._subtract_gradient(layers, layers, features[:, step], labels[:, step], rate)
+
+    def _run_adamw(
+        self, parameters: Float32Array, features: Float32Array, labels: IndexArray, rate: float
+    ) -> None:
+        """Use PyTorch's default hyperparameters, and moments that start from zero."""
+        descent, first_moment, second_moment = np.zeros((3, *parameters.shape), np.float32)
+        layers, targets = self._split_layers(parameters), self._split_layers(descent)
+        for step in range(features.shape[1]):
+            descent[:] = 0
+            self._subtract_gradient(layers, targets, features[:, step], labels[:, step], 1)
+            # These weights include the bias correction.
+            first_moment += 0.1 / (1 - 0.9 ** (step + 1)) * (descent - first_moment)
+            second_moment += 0.001 / (1 - 0.999 ** (step + 1)) * (descent**2 - second_moment)
+            parameters *= 1 - 0.01 * rate
+            parameters += rate * first_moment / (np.sqrt(second_moment) + 1e-8)
 
     def _split_layers(self, parameters: Float32Array) -> list[Float32Array]:
         """Return views of shape (members, inputs + 1, outputs) into `parameters`."""
@@ -106,13 +130,15 @@ class Network:
     def _get_row_weights(self, labels: IndexArray) -> Float32Array:
         return np.where(labels == 1, np.float32(self.positive_weight), np.float32(1))
 
-    def _apply_step(
+    def _subtract_gradient(
         self,
         layers: list[Float32Array],
+        targets: list[Float32Array],
         features: Float32Array,
         labels: IndexArray,
         learning_rate: float,
     ) -> None:
+        """Subtract `learning_rate` times the gradient at `layers` from `targets`."""
         logits, inputs = _run_forward(layers, features)
         if self.class_count == 2:
             error = (expit(logits) - labels[:, None]) * self._get_row_weights(labels[:, None])
@@ -129,7 +155,7 @@ class Network:
                 if index < len(layers) - 1:
                     propagated += error
                 error = propagated
-            layers[index] -= gradient
+            targets[index] -= gradient
 
 
 def _run_forward(

@@ -1,22 +1,12 @@
 """The built-in scenarios. docs/fairness.md describes them and has their results."""
 
 from dataclasses import dataclass, field, replace
-from typing import Literal
 
 from layerfair.errors import ConfigurationError
+from layerfair.simulation.attacks import NO_ATTACK, Attack
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.datasets import DigitsData, TeacherData
-
-
-@dataclass(frozen=True)
-class Attack:
-    """Majority members that send corrupted updates. Accuracy summaries exclude them."""
-
-    member_count: int = 12
-    source: Literal["own", "mean"] = "mean"
-    """Whether an attacker scales its own update or the mean of the round's honest updates."""
-    scale: float = -10.0
-    loss_scale: float = 100.0
+from layerfair.simulation.network import Optimizer
 
 
 @dataclass(frozen=True)
@@ -29,13 +19,17 @@ class Scenario:
     round_count: int = 600
     width: int = 40
     block_count: int = 6
-    local_step_count: int = 4
+    local_step_count: int | None = 4
+    """None trains one whole epoch."""
+    optimizer: Optimizer = "sgd"
     batch_size: int = 32
     learning_rate: float = 0.15
     positive_weight: float = 1.0
     shift_rounds: tuple[int, ...] = ()
     """The minority groups' labelling functions are redrawn after each of these rounds."""
-    attack: Attack | None = None
+    shift_duration: int = 1
+    """The number of rounds over which a shift reaches all rows."""
+    attack: Attack = NO_ATTACK
 
 
 _MEDIUM_DATA = TeacherData(
@@ -44,6 +38,16 @@ _MEDIUM_DATA = TeacherData(
 _NO_OUTAGE = Outage()
 _MOSTLY_ABSENT = Attendance(majority_beta=(3, 7), minority_beta=(4, 5))
 _WABASH = Scenario("600 credit unions; five hold 60% of the rows; six rural groups come and go")
+_DRIFT = Scenario(
+    "120 members, 70% absent; minority labels are redrawn twice",
+    data=_MEDIUM_DATA,
+    attendance=_MOSTLY_ABSENT,
+    round_count=600,
+    width=32,
+    block_count=3,
+    learning_rate=0.1,
+    shift_rounds=(200, 400),
+)
 
 SCENARIOS: dict[str, Scenario] = {
     "demo": Scenario(
@@ -69,6 +73,15 @@ SCENARIOS: dict[str, Scenario] = {
         _WABASH,
         description="wabash, with 12 members sending -10x the mean update and 100x their loss",
         attack=Attack(),
+    ),
+    "wabash-adamw": replace(
+        _WABASH,
+        description="wabash, with one whole epoch of AdamW per round: 1 to 400 steps",
+        round_count=120,
+        local_step_count=None,
+        optimizer="adamw",
+        batch_size=128,
+        learning_rate=1e-3,
     ),
     "deep": Scenario(
         "120 members train a 40-layer model with a small learning rate",
@@ -96,15 +109,23 @@ SCENARIOS: dict[str, Scenario] = {
         learning_rate=0.03,
         positive_weight=30,
     ),
-    "drift": Scenario(
-        "120 members, 70% absent; minority labels are redrawn twice",
-        data=_MEDIUM_DATA,
-        attendance=_MOSTLY_ABSENT,
-        round_count=600,
-        width=32,
-        block_count=3,
-        learning_rate=0.1,
-        shift_rounds=(200, 400),
+    "drift": _DRIFT,
+    "drift-gradual": replace(
+        _DRIFT,
+        description="drift, with each shift spread over 100 rounds",
+        shift_rounds=(100, 350),
+        shift_duration=100,
+    ),
+    "drift-repeated": replace(
+        _DRIFT,
+        description="drift, with six shifts at uneven intervals",
+        shift_rounds=(20, 110, 150, 330, 470, 530),
+    ),
+    "five-weeks": replace(
+        _DRIFT,
+        description="drift for 5,000 rounds, with two late shifts",
+        round_count=5000,
+        shift_rounds=(2000, 4500),
     ),
     "long-absence": Scenario(
         "120 members, 70% absent; whole groups are offline for over 400 rounds",
