@@ -3,6 +3,7 @@ import os
 import socket
 import threading
 
+import ml_dtypes
 import numpy as np
 import pytest
 from support.cluster import start_cluster, wait_until
@@ -40,7 +41,7 @@ class QuadraticClient(flwr.client.NumPyClient):
 
     def evaluate(self, parameters, config):
         self.losses.append(float(np.mean((np.array(parameters) - self.targets) ** 2)))
-        return self.losses[-1], 10, {"accuracy": 1 / (1 + self.losses[-1])}
+        return self.losses[-1], 10, {"accuracy": 1 / (1 + self.losses[-1]), "auc": 0.75, "id": 7}
 
 
 OFFSETS = [[1, 0, 0], [-0.2, 2, 0], [0, -0.1, 0.5]]
@@ -61,28 +62,47 @@ def aggregate_directly(round_count):
     return [aggregator.weights[name] for name in names]
 
 
-def test_a_numpy_client_joins_unchanged(tmp_path):
+@pytest.mark.parametrize(
+    "wrap_client",
+    [
+        lambda client: client,
+        lambda client: client.to_client(),
+        lambda client: flwr.clientapp.ClientApp(
+            lambda context: [client][context.node_config["partition-id"]].to_client()
+        ),
+        lambda client: create_client_app(client),
+    ],
+    ids=["NumPyClient", "Client", "client_fn", "messages"],
+)
+def test_a_client_joins_unchanged(tmp_path, wrap_client):
     client = QuadraticClient(1)
     adapter.save_initial_model(client.get_parameters({}), tmp_path / "model")
     rounds = RoundSettings(round_seconds=0.2)
     with LocalCluster.create(tmp_path, tmp_path / "model", 1, ["a"], rounds=rounds) as cluster:
-        adapter.run_member(cluster.member_kits["a"], client, round_count=3)
+        adapter.run_member(
+            cluster.member_kits["a"],
+            wrap_client(client),
+            node_config={"partition-id": 0},
+            on_evaluate_config_fn=lambda _: {"batch-size": 8},
+            round_count=3,
+        )
         with Client(cluster.member_kits["a"]) as member:
             report = wait_until(lambda: member.get_report(3))
     assert client.losses[0] == 1
     assert client.losses[3] < 0.9
     assert report["members"]["a"]["accuracy"] == pytest.approx(1 / (1 + client.losses[3]))
+    assert report["members"]["a"]["metrics"] == {"auc": 0.75}
 
 
-def test_named_tensors_need_an_order_and_evaluations_need_an_accuracy(tmp_path):
+def test_named_tensors_need_an_order_and_accuracy_key_must_exist(tmp_path):
     names = [f"{letter}.weight" for letter in "lkjihgfedcba"]
     client = QuadraticClient(1)
     with start_cluster(tmp_path, dict(zip(names, create_arrays(), strict=True))) as cluster:
         kit_directory = cluster.member_kits["member-001"]
         with pytest.raises(InvalidModelError, match="tensor_names"):
             adapter.run_member(kit_directory, client, once=True)
-        with pytest.raises(InvalidUpdateError, match=r"\['accuracy'\].*'auc'"):
-            adapter.run_member(kit_directory, client, tensor_names=names, accuracy_key="auc")
+        with pytest.raises(InvalidUpdateError, match=r"\['accuracy', 'auc', 'id'\].*'f1'"):
+            adapter.run_member(kit_directory, client, tensor_names=names, accuracy_key="f1")
     assert client.losses == [1]
 
 
@@ -161,26 +181,124 @@ def create_client_app(client):
     def evaluate(message, context):
         assert message.content["config"]["batch-size"] == 8
         loss, count, metrics = client.evaluate(message.content["arrays"].to_numpy_ndarrays(), {})
-        values = {"eval_loss": loss, "eval_acc": metrics["accuracy"], "num-examples": count}
+        accuracy = metrics.pop("accuracy")
+        values = {"eval_loss": loss, "eval_acc": accuracy, "num-examples": count, **metrics}
         content = records.RecordDict({"metrics": records.MetricRecord(values)})
         return records.Message(content, reply_to=message)
 
     return app
 
 
-def test_the_message_strategy_equals_the_aggregator_and_rejects_a_bad_client():
+def run_message_strategy(clients, arrays, **options):
     # Flower's runtime sets these in a ServerApp process.
     identity = importlib.import_module("flwr.supercore.task_identity").TaskIdentity
     identity.run_id = identity.node_id = identity.task_id = 1
-    bad_client = QuadraticClient(0)
-    bad_client.fit = lambda arrays, config: ([array * np.nan for array in arrays], 10, {})
-    grid = InProcessGrid([*map(QuadraticClient, OFFSETS), bad_client])
-    bad_client.evaluate = lambda arrays, config: (float("nan"), 10, {"accuracy": 0.5})
-    result = adapter.FairMessageStrategy().start(
-        grid,
-        flwr.app.ArrayRecord(create_arrays()),
+    return adapter.FairMessageStrategy(**options).start(
+        InProcessGrid(clients),
+        flwr.app.ArrayRecord(arrays),
         num_rounds=3,
         evaluate_config=flwr.app.ConfigRecord({"batch-size": 8}),
     )
+
+
+def test_the_message_strategy_equals_the_aggregator_and_rejects_a_bad_client():
+    bad_client = QuadraticClient(0)
+    bad_client.fit = lambda arrays, config: ([array * np.nan for array in arrays], 10, {})
+    bad_client.evaluate = lambda arrays, config: (
+        np.nan,
+        10,
+        {"accuracy": 0.5, "auc": 0.5, "id": 7},
+    )
+    result = run_message_strategy([*map(QuadraticClient, OFFSETS), bad_client], create_arrays())
     assert result.train_metrics_clientapp[3]["rejected_count"] == 1
     np.testing.assert_allclose(result.arrays.to_numpy_ndarrays(), aggregate_directly(3), atol=1e-4)
+
+
+def test_the_message_strategy_names_loss_key_when_it_finds_no_loss():
+    with pytest.raises(InvalidUpdateError, match=r"'eval_loss'.*set loss_key \(received 'mse'\)"):
+        run_message_strategy(map(QuadraticClient, OFFSETS), create_arrays(), loss_key="mse")
+
+
+class LowPrecisionClient(flwr.client.NumPyClient):
+    """Holds its arrays in `dtype`, and trains only the second one."""
+
+    def __init__(self, dtype=np.float16, returned_dtype=np.float16):
+        self.dtype, self.returned_dtype = dtype, returned_dtype
+
+    def get_parameters(self, config):
+        return list(np.random.default_rng(0).standard_normal((2, 30, 30), np.float32))
+
+    def fit(self, parameters, config):
+        arrays = [parameters[0], parameters[1] + 0.1]
+        return [array.astype(self.dtype).astype(self.returned_dtype) for array in arrays], 10, {}
+
+    def evaluate(self, parameters, config):
+        return 1.0, 10, {"accuracy": 0.5}
+
+
+def train_one_version(directory, client):
+    """Return the arrays of version 1."""
+    adapter.save_initial_model(client.get_parameters({}), directory / "model")
+    rounds = RoundSettings(round_seconds=0.2)
+    with LocalCluster.create(directory, directory / "model", 1, ["a"], rounds=rounds) as cluster:
+        adapter.run_member(cluster.member_kits["a"], client, round_count=1)
+        with Client(cluster.member_kits["a"]) as member:
+            return list(member.fetch_model().weights.values())
+
+
+def check_only_the_second_array_changed(arrays):
+    initial = LowPrecisionClient().get_parameters({})
+    assert arrays[0].tobytes() == initial[0].tobytes()
+    assert (arrays[1] > initial[1]).all()
+
+
+@pytest.mark.parametrize("dtypes", [(np.float16, np.float16), (ml_dtypes.bfloat16, np.float32)])
+def test_a_low_precision_member_does_not_change_untrained_weights(tmp_path, dtypes):
+    check_only_the_second_array_changed(train_one_version(tmp_path, LowPrecisionClient(*dtypes)))
+
+
+def test_low_precision_clients_of_a_strategy_do_not_change_untrained_weights():
+    clients = [LowPrecisionClient(), LowPrecisionClient(np.float16, np.float64)]
+    result = run_message_strategy(clients, clients[0].get_parameters({}))
+    check_only_the_second_array_changed(result.arrays.to_numpy_ndarrays())
+
+
+@pytest.mark.parametrize("result", [(-0.05, 10, {}), (0.0, 0, {})], ids=["regression", "no_rows"])
+def test_a_client_without_an_accuracy_trains(tmp_path, result):
+    client = LowPrecisionClient(np.float32, np.float32)
+    client.evaluate = lambda parameters, config: result
+    check_only_the_second_array_changed(train_one_version(tmp_path, client))
+
+
+def test_a_client_app_exchanges_a_pytorch_state_dict_by_name(tmp_path):
+    task = pytest.importorskip("support.torch_models")
+    app, records, model = flwr.clientapp.ClientApp(), flwr.app, task.Network()
+
+    @app.train()
+    def train(message, context):
+        assert message.content["config"]["server-round"] == 1
+        model.load_state_dict(message.content["arrays"].to_torch_state_dict())
+        task.train(model)
+        content = records.RecordDict({"arrays": records.ArrayRecord(model.state_dict())})
+        return records.Message(content, reply_to=message)
+
+    @app.evaluate()
+    def evaluate(message, context):
+        model.load_state_dict(message.content["arrays"].to_torch_state_dict())
+        values = {"nll": task.evaluate(model).loss, "num-examples": context.run_config["rows"]}
+        content = records.RecordDict({"metrics": records.MetricRecord(values)})
+        return records.Message(content, reply_to=message)
+
+    with task.create_cluster(tmp_path, model) as cluster:
+        options = {"run_config": {"rows": 256}, "round_count": 1}
+        with pytest.raises(InvalidUpdateError, match=r"'nll'.*set loss_key"):
+            adapter.run_member(cluster.member_kits["a"], app, **options)
+        adapter.run_member(cluster.member_kits["a"], app, loss_key="nll", **options)
+    assert task.evaluate(model).loss < task.evaluate(task.Network()).loss
+
+
+def test_positional_layer_norm_weights_are_trainable():
+    torch = pytest.importorskip("torch")
+    state = torch.nn.TransformerEncoderLayer(8, 2).state_dict()
+    names = conversion.generate_tensor_names([tensor.numpy() for tensor in state.values()])
+    assert not [name for name in names if "running" in name]

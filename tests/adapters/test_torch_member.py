@@ -8,54 +8,14 @@ import pytest
 from safetensors import safe_open
 from support.cluster import start_cluster, wait_until
 from support.members import EVALUATION, list_committed_updates, publish_next_version
+from support.torch_models import FEATURES, LABELS, Network, create_cluster, evaluate, train
 
-from layerfair import Client, InvalidUpdateError
-from layerfair.cluster.local import LocalCluster
-from layerfair.config import RoundSettings
+from layerfair import Client, Evaluation, InvalidUpdateError
 from layerfair.errors import ConfigurationError, InvalidModelError
 
 torch = pytest.importorskip("torch")
 adapter = pytest.importorskip("layerfair.torch")
 nn = torch.nn
-
-GENERATOR = torch.Generator().manual_seed(0)
-FEATURES = torch.randn(256, 8, generator=GENERATOR)
-LABELS = (FEATURES.sum(dim=1) > 0).long()
-
-
-class Network(nn.Module):
-    def __init__(self):
-        super().__init__()
-        torch.manual_seed(0)
-        self.frozen = nn.Linear(8, 8).requires_grad_(False)
-        self.norm = nn.BatchNorm1d(8)
-        self.encoder, self.decoder = nn.Linear(8, 8), nn.Linear(8, 8)
-        self.decoder.weight = self.encoder.weight
-        self.head = nn.Linear(8, 2)
-        self.register_buffer("scale", torch.tensor([1.5]))
-
-    def forward(self, features):
-        hidden = self.norm(self.frozen(features.to(self.scale.dtype) * self.scale))
-        return self.head(hidden + self.decoder(self.encoder(hidden).tanh()))
-
-
-def train(model):
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
-    for _ in range(4):
-        optimizer.zero_grad()
-        nn.functional.cross_entropy(model(FEATURES).float(), LABELS).backward()
-        optimizer.step()
-
-
-def evaluate(model):
-    return adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
-
-
-def create_cluster(directory, model, **settings):
-    path = directory / "initial.safetensors"
-    adapter.save_initial_model(model, path)
-    rounds = RoundSettings(round_seconds=0.2, evaluation_timeout=0.2, **settings)
-    return LocalCluster.create(directory, path, 1, ["a", "b"], rounds=rounds, cpu_count=2)
 
 
 @pytest.fixture
@@ -64,26 +24,28 @@ def cluster(tmp_path):
         yield cluster
 
 
-def test_the_initial_model_marks_tied_weights_and_buffers(tmp_path):
+def test_the_initial_model_marks_tied_frozen_and_buffer_tensors(tmp_path):
     adapter.save_initial_model(nn.DataParallel(Network()), tmp_path / "model")
     with safe_open(tmp_path / "model", "pt") as file:
         assert set(file.keys()) == set(Network().state_dict())
         metadata = {key: json.loads(value) for key, value in file.metadata().items()}
     assert metadata["layerfair.tied"] == [["encoder.weight", "decoder.weight"]]
     assert set(metadata["layerfair.buffers"]) == set(dict(Network().named_buffers()))
+    assert metadata["layerfair.frozen"] == ["frozen.bias", "frozen.weight"]
+    adapter.save_initial_model(Network(), tmp_path / "model", frozen=[])
+    with safe_open(tmp_path / "model", "pt") as file:
+        assert file.metadata()["layerfair.frozen"] == "[]"
 
 
-@pytest.mark.parametrize("output_count", [1, 2])
-def test_evaluate_classifier_matches_a_direct_computation(output_count):
-    model = nn.Linear(8, output_count)
-    batches = [(FEATURES[:100], LABELS[:100]), (FEATURES[100:], LABELS[100:].float())]
-    evaluation = adapter.evaluate_classifier(model, batches)
-    logits = model(FEATURES).detach()
-    margins = logits[:, 0] if output_count == 1 else logits[:, 1] - logits[:, 0]
-    expected_loss = nn.functional.binary_cross_entropy_with_logits(margins, LABELS.float())
-    assert evaluation.loss == pytest.approx(expected_loss.item(), rel=1e-5)
-    assert evaluation.accuracy == ((margins > 0) == LABELS).sum().item() / 256
-    assert evaluation.confusion_matrix[1][0] == ((margins <= 0) & (LABELS == 1)).sum()
+@pytest.mark.parametrize(
+    "tensor",
+    [torch.ones(2).cfloat(), torch.ones(2).to(torch.float8_e4m3fn), torch.eye(2).to_sparse()],
+)
+def test_an_unsupported_tensor_is_named(tmp_path, tensor):
+    model = Network()
+    model.head.register_buffer("table", tensor)
+    with pytest.raises(InvalidModelError, match=r"'head\.table' has unsupported \w+ torch"):
+        adapter.save_initial_model(model, tmp_path / "model")
 
 
 @pytest.mark.parametrize(
@@ -239,3 +201,56 @@ def test_a_compiled_module_joins_a_model_saved_without_duplicate_tied_names(tmp_
         model = torch.compile(Network(), backend="eager")
         adapter.run_member(cluster.member_kits["member-001"], model, train, evaluate, round_count=1)
     assert not np.array_equal(model.decoder.weight.detach(), weights["encoder.weight"])
+
+
+@pytest.mark.parametrize("published_prefix", ["head.", "head._orig_mod."])
+def test_members_may_compile_different_submodules(tmp_path, published_prefix):
+    state = Network().state_dict()
+    weights = {name.replace("head.", published_prefix): t.numpy() for name, t in state.items()}
+    model = Network()
+    model.encoder = torch.compile(model.encoder, backend="eager")
+    with start_cluster(tmp_path, weights, round_seconds=0.2) as cluster:
+        adapter.run_member(cluster.member_kits["member-001"], model, train, evaluate, round_count=1)
+    assert not torch.equal(model.encoder.bias, state["encoder.bias"])
+
+
+def test_a_buffer_with_infinities_stays_bit_identical(tmp_path):
+    model, mask = Network(), torch.tensor([0.5, -0.0, -torch.inf, torch.inf])
+    model.register_buffer("mask", mask.clone())
+    with create_cluster(tmp_path, model) as cluster, Client(cluster.member_kits["a"]) as client:
+        adapter.run_member(cluster.member_kits["a"], model, train, evaluate, round_count=2)
+        assert client.fetch_model().weights["mask"].tobytes() == mask.numpy().tobytes()
+
+
+def test_the_loop_trains_without_an_accuracy_or_rows_and_skips_a_failed_version(cluster):
+    evaluations = iter(
+        [
+            Evaluation(float("nan"), None, 10),
+            Evaluation(-0.05, None, 10),
+            adapter.evaluate_classifier(Network(), []),
+            Evaluation(-0.06, None, 10),
+        ]
+    )
+    model, versions = Network(), []
+    for version in adapter.iterate_rounds(
+        cluster.member_kits["a"], model, lambda _: next(evaluations), round_count=3
+    ):
+        versions.append(version)
+        train(model)
+    assert versions == [1, 2]
+    assert evaluate(model).loss < evaluate(Network()).loss
+
+
+def test_diverged_training_corrupts_neither_the_optimizer_nor_local_tensors(cluster, caplog):
+    model = Network()
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
+    for version in adapter.iterate_rounds(
+        cluster.member_kits["a"], model, evaluate, local_tensors=["head.*"], round_count=4
+    ):
+        optimizer.zero_grad()
+        scale = torch.nan if version == 1 else 1
+        (scale * nn.functional.cross_entropy(model(FEATURES), LABELS)).backward()
+        optimizer.step()
+    assert "version 1: training diverged" in caplog.text
+    assert caplog.text.count("sending no change") == 1
+    assert evaluate(model).loss < evaluate(Network()).loss

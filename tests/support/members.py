@@ -21,7 +21,7 @@ def perturb_weights(model, seed=0):
     return {
         name: array + 0.01 * generator.standard_normal(array.shape, np.float32)
         for name, array in model.published_weights.items()
-    }
+    } | {name: model.published_weights[name] for name in model.frozen_names}
 
 
 def publish_next_version(client):

@@ -14,14 +14,16 @@ from pathlib import Path
 from typing import Any, Protocol, TypedDict, Unpack
 
 from layerfair.client.api import Client, Receipt, UploadDtype
+from layerfair.client.best_versions import keep_version
 from layerfair.client.download import Model
 from layerfair.client.errors import EvaluationWindowClosedError, UpdateRefusedError
 from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
-from layerfair.errors import ConfigurationError, InvalidUpdateError
+from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.tensors.deltas import DivergedUpdateError
 
 logger = logging.getLogger("layerfair.client")
 
@@ -36,12 +38,26 @@ class LocalModel(Protocol):
 
     def get_weights(self) -> Mapping[str, Any]: ...
 
+    def get_local_weights(self) -> Mapping[str, Any]:
+        """Return the tensors that stay with the member, as they were evaluated."""
+        return {}
+
+    def commit_training(self) -> None:
+        """Persist local state, after the trained update has been saved."""
+        return
+
+    def discard_training(self) -> None:
+        """Revert the local state that a diverged training changed."""
+        return
+
 
 class MemberOptions(TypedDict, total=False):
     round_count: int | None
     """Stop after this many updates, once the version that includes the last one is loaded."""
     once: bool
     """Contribute to the latest version unless already done, and never wait for a version."""
+    keep_best_of: int | None
+    """Keep on disk the version with the lowest loss among this many latest versions."""
     show_progress: bool
     state_directory: str | PathLike[str] | None
     upload_dtype: UploadDtype
@@ -58,6 +74,9 @@ def iterate_versions(
         raise ValueError(
             f"round_count must be at least 1 and excludes once, received {round_count=}, {once=}"
         )
+    keep_best_of = options.get("keep_best_of")
+    if keep_best_of is not None and (type(keep_best_of) is not int or keep_best_of < 1):
+        raise ValueError(f"keep_best_of must be a positive integer, received {keep_best_of!r}")
     reporter = ConsoleReporter(options.get("show_progress", True))
     client = Client(
         kit_directory,
@@ -80,7 +99,7 @@ def iterate_versions(
             if once:
                 return
             stack.enter_context(lock_file(lock_path))
-        yield from _MemberLoop(client, local_model, reporter).run(round_count, once)
+        yield from _MemberLoop(client, local_model, reporter, keep_best_of).run(round_count, once)
 
 
 def _get_update_id(version: int, digest: str) -> str:
@@ -104,6 +123,7 @@ class _MemberLoop:
     client: Client
     local_model: LocalModel
     reporter: ConsoleReporter
+    keep_best_of: int | None
 
     def run(self, round_count: int | None, once: bool) -> Iterator[int]:
         self._send_saved_update()
@@ -123,8 +143,11 @@ class _MemberLoop:
             evaluation = self._evaluate(base)
             if update_count == round_count:
                 continue
-            yield version
-            self._save_update(base, evaluation)
+            if evaluation.loss is None and evaluation.sample_count:
+                self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
+            else:
+                yield version
+                self._save_update(base, evaluation, is_first=update_count == 0)
             del base
             if receipt := self._send_saved_update():
                 update_count, last_round_number = update_count + 1, receipt.round_number
@@ -141,16 +164,31 @@ class _MemberLoop:
         with suppress(EvaluationWindowClosedError):
             self.client.submit_evaluation(model, evaluation)
         self.reporter.print_message(f"version {model.version}: {_describe_evaluation(evaluation)}")
+        if self.keep_best_of and evaluation.loss is not None and evaluation.sample_count:
+            weights = {**model.published_weights, **self.local_model.get_local_weights()}
+            directory = self.client.transport.state_directory
+            keep_version(directory, model.version, evaluation.loss, weights, self.keep_best_of)
         return evaluation
 
-    def _save_update(self, base: Model, evaluation: Evaluation) -> None:
-        """Write the update to the outbox, or drop it if training on a broken version failed."""
+    def _save_update(self, base: Model, evaluation: Evaluation, is_first: bool) -> None:
+        """Write the trained change to the outbox, or a change of zero if training diverged.
+
+        Divergence in the loop's first update raises, because it indicates an error in the program.
+        """
         try:
             save_update(self._outbox_path, base, self.local_model.get_weights(), evaluation)
-        except InvalidUpdateError as error:
-            if evaluation.loss is not None and evaluation.sample_count:
+        except DivergedUpdateError as error:
+            if is_first:
                 raise
-            logger.warning("no update is sent for version %d: %s", base.version, error)
+            self.local_model.discard_training()
+            self._save_zero_update(base, evaluation, f"training diverged ({error})")
+        else:
+            self.local_model.commit_training()
+
+    def _save_zero_update(self, base: Model, evaluation: Evaluation, reason: str) -> None:
+        """Write an update that changes nothing, but lets the round reach `min_updates`."""
+        logger.warning("version %d: %s; sending no change", base.version, reason)
+        save_update(self._outbox_path, base, base.published_weights, evaluation)
 
     def _send_saved_update(self) -> Receipt | None:
         if not self._outbox_path.exists():

@@ -1,50 +1,71 @@
-"""Map Flower's positional arrays and free-form metrics to named weights and evaluations."""
+"""Map Flower's positional arrays to named weights."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
+from itertools import groupby
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfair.errors import InvalidUpdateError
+from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.tensors import Weights
+from layerfair.tensors.schema import CODE_BY_DTYPE, DTYPE_BY_CODE, FLOAT_CODES
 
-ACCURACY_KEYS = ("accuracy", "acc", "eval_acc", "eval_accuracy", "val_accuracy", "test_accuracy")
-LOSS_KEYS = ("loss", "eval_loss", "val_loss", "test_loss")
+MEAN_SUFFIX, VARIANCE_SUFFIX = "_running_mean", "_running_var"
 
-_POSITIONAL_NAME = re.compile(r"layer\d+\.array(\d+)(_running_mean|_running_var)?")
+_POSITIONAL_NAME = re.compile(rf"layer\d+\.array(\d+)({MEAN_SUFFIX}|{VARIANCE_SUFFIX})?")
+# A run of equally long vectors, where P is non-negative and x is any other, has no variance if it
+# is an optional bias and (scale, shift) pairs, or if only its first vector is non-negative.
+_RUN_WITHOUT_VARIANCE = re.compile(r".?(Px)*|.x*")
 
 
-def generate_tensor_names(arrays: Sequence[NDArray[Any]]) -> list[str]:
-    """Name arrays by index. Each matrix or kernel starts a layer that includes the next vectors.
-
-    BatchNorm statistics are named as such, because a gradient step on them would be wrong.
-    """
-    names: list[str] = []
-    layer_index = 0
-    for index, array in enumerate(arrays):
-        layer_index += index > 0 and array.ndim > 1
+def generate_positional_names(shapes: Iterable[Sequence[int]]) -> list[str]:
+    """Name arrays by index. Each matrix or kernel starts a layer that includes the next vectors."""
+    names, layer_index = [], 0
+    for index, shape in enumerate(shapes):
+        layer_index += index > 0 and len(shape) > 1
         names.append(f"layer{layer_index}.array{index}")
-    for index in range(1, len(arrays)):
-        if _is_running_variance(arrays, index):
-            names[index - 1] += "_running_mean"
-            names[index] += "_running_var"
     return names
 
 
-def _is_running_variance(arrays: Sequence[NDArray[Any]], index: int) -> bool:
-    mean, variance = arrays[index - 1 : index + 1]
-    if variance.ndim != 1 or mean.shape != variance.shape:
-        return False
+def generate_tensor_names(arrays: Sequence[NDArray[Any]]) -> list[str]:
+    """Return positional names in which BatchNorm statistics are marked as buffers.
+
+    Raises InvalidModelError if another array may be a variance, which a gradient step could make
+    negative.
+    """
+    names = generate_positional_names(array.shape for array in arrays)
+    for shape, group in groupby(range(len(arrays)), key=lambda index: arrays[index].shape):
+        indexes = list(group)
+        if len(shape) == 1 and len(indexes) > 1:
+            for index in _find_variance_indexes(arrays, indexes):
+                names[index - 1] += MEAN_SUFFIX
+                names[index] += VARIANCE_SUFFIX
+    return names
+
+
+def _find_variance_indexes(arrays: Sequence[NDArray[Any]], indexes: list[int]) -> list[int]:
+    """Return the running variances among `indexes`, a maximal run of equally long vectors."""
     # PyTorch's statistics are followed by num_batches_tracked.
-    if any(a.ndim == 0 and a.dtype.kind == "i" for a in arrays[index + 1 : index + 2]):
-        return True
+    if any(a.ndim == 0 and a.dtype.kind == "i" for a in arrays[indexes[-1] + 1 :][:1]):
+        return indexes[-1:]
     # Keras lists gamma, beta, mean and variance, which start as ones, zeros, zeros and ones.
-    return index >= 3 and all(
-        array.shape == variance.shape and (array == value).all()
-        for array, value in zip(arrays[index - 3 : index + 1], (1, 0, 0, 1), strict=True)
-    )
+    variance_indexes = [
+        index
+        for index in indexes[3:]
+        if all((arrays[index - offset] == value).all() for offset, value in enumerate((1, 0, 0, 1)))
+    ]
+    unknown = [index for index in indexes if {index, index + 1}.isdisjoint(variance_indexes)]
+    signs = "".join("P" if arrays[i].any() and (arrays[i] >= 0).all() else "x" for i in unknown)
+    if not _RUN_WITHOUT_VARIANCE.fullmatch(signs):
+        raise InvalidModelError(
+            f"cannot determine whether array {unknown[signs.rindex('P')]} is a BatchNorm variance "
+            "or a trainable weight. Pass the Keras model to save_initial_model, or pass "
+            "tensor_names: [w.path for w in model.weights] for Keras, list(model.state_dict()) "
+            "for PyTorch"
+        )
+    return variance_indexes
 
 
 def sort_positional_names(names: Iterable[str]) -> list[str] | None:
@@ -58,10 +79,29 @@ def sort_positional_names(names: Iterable[str]) -> list[str] | None:
 def name_arrays(arrays: Sequence[Any], tensor_names: Sequence[str]) -> Weights:
     if len(arrays) != len(tensor_names):
         raise InvalidUpdateError(f"expected {len(tensor_names)} arrays, received {len(arrays)}")
-    return {name: np.asarray(array) for name, array in zip(tensor_names, arrays, strict=True)}
+    weights = {name: np.asarray(array) for name, array in zip(tensor_names, arrays, strict=True)}
+    if len(weights) != len(tensor_names):
+        repeated_name = next(name for name in weights if tensor_names.count(name) > 1)
+        raise InvalidModelError(f"tensor_names lists {repeated_name!r} more than once")
+    return weights
 
 
-def find_metric(metrics: Mapping[str, Any], key: str | None, default_keys: Sequence[str]) -> Any:
-    """Return the value of `key`, or else of the first default key that is present, or None."""
-    keys = default_keys if key is None else [key]
-    return next((metrics[name] for name in keys if name in metrics), None)
+def remove_load_rounding(trained: NDArray[Any], base: NDArray[Any]) -> NDArray[Any]:
+    """Return `trained`, with the value of `base` wherever a lower precision only rounded it.
+
+    The precision is taken from the values, because a client may convert them back to float32.
+    """
+    codes = {CODE_BY_DTYPE.get(trained.dtype), CODE_BY_DTYPE.get(base.dtype)}
+    if trained.shape != base.shape or not codes <= FLOAT_CODES:
+        return trained
+    result = trained
+    for dtype in (DTYPE_BY_CODE[code] for code in FLOAT_CODES):
+        with np.errstate(over="ignore"):
+            # The first values almost always rule a precision out, without a pass over the array.
+            if (
+                dtype.itemsize <= base.itemsize
+                and dtype != base.dtype
+                and all((part.astype(dtype) == part).all() for part in (trained.flat[:64], trained))
+            ):
+                result = np.where(trained == base.astype(dtype).astype(trained.dtype), base, result)
+    return result

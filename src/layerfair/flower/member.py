@@ -1,67 +1,72 @@
-"""Run an unchanged Flower NumPyClient as a member."""
+"""Run an unchanged Flower client as a member."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from os import PathLike
-from pathlib import Path
 from typing import Any, Unpack
 
-from flwr.client import NumPyClient
-from numpy.typing import NDArray
+from flwr.app import Context, RecordDict
+from flwr.client import Client, NumPyClient
+from flwr.clientapp import ClientApp
 
 from layerfair.client import Model
-from layerfair.client.member import MemberOptions, iterate_versions
-from layerfair.errors import InvalidModelError, InvalidUpdateError
-from layerfair.flower.conversion import (
-    ACCURACY_KEYS,
-    find_metric,
-    generate_tensor_names,
-    name_arrays,
-    sort_positional_names,
-)
+from layerfair.client.member import LocalModel, MemberOptions, iterate_versions
+from layerfair.errors import InvalidModelError
+from layerfair.flower.clients import MessageTrainer, Trainer, create_trainer
+from layerfair.flower.conversion import remove_load_rounding, sort_positional_names
+from layerfair.flower.metrics import create_evaluation
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
-from layerfair.tensors.model_file import write_model
 
 ConfigFunction = Callable[[int], dict[str, Any]]
 
 
-def _create_default_config(server_round: int) -> dict[str, Any]:
-    return {"server_round": server_round}
-
-
-def save_initial_model(
-    arrays: Sequence[NDArray[Any]],
-    path: str | PathLike[str],
-    tensor_names: Sequence[str] | None = None,
-) -> None:
-    """Write the result of `get_parameters` as the file for `layerfair init --model`."""
-    write_model(name_arrays(arrays, tensor_names or generate_tensor_names(arrays)), Path(path))
-
-
 def run_member(
     kit_directory: str | PathLike[str],
-    client: NumPyClient,
+    client: NumPyClient | Client | ClientApp,
     *,
     tensor_names: Sequence[str] | None = None,
     accuracy_key: str | None = None,
-    on_fit_config_fn: ConfigFunction = _create_default_config,
-    on_evaluate_config_fn: ConfigFunction = _create_default_config,
+    loss_key: str | None = None,
+    node_config: Mapping[str, Any] | None = None,
+    run_config: Mapping[str, Any] | None = None,
+    on_fit_config_fn: ConfigFunction | None = None,
+    on_evaluate_config_fn: ConfigFunction | None = None,
     **options: Unpack[MemberOptions],
 ) -> None:
-    """Call `client.evaluate` and `client.fit` on each published version.
+    """Have `client` evaluate and train each published version.
 
     `tensor_names` is the order of the client's arrays. It is needed only if the model file has
     its own names and the client has no PyTorch module with those names as an attribute.
+    `loss_key`, and `node_config` and `run_config` for its Context, apply to a ClientApp.
     """
-    model = _FlowerModel(client, list(tensor_names or ()), accuracy_key, on_evaluate_config_fn)
+    context = Context(0, 0, dict(node_config or {}), RecordDict(), dict(run_config or {}))
+    trainer = create_trainer(client, context, loss_key, has_order=bool(tensor_names))
+    round_key = "server-round" if isinstance(trainer, MessageTrainer) else "server_round"
+
+    def create_config(function: ConfigFunction | None, server_round: int) -> dict[str, Any]:
+        return function(server_round) if function else {round_key: server_round}
+
+    def evaluate(weights: Weights, version: int) -> Evaluation:
+        result = trainer.evaluate(weights, create_config(on_evaluate_config_fn, version))
+        return create_evaluation(result, accuracy_key)
+
+    model = _FlowerModel(
+        lambda names: tensor_names or _infer_tensor_names(client, trainer, names), evaluate
+    )
     for version in iterate_versions(kit_directory, model, **options):
-        model.trained_arrays = client.fit(model.copy_arrays(), on_fit_config_fn(version + 1))[0]
+        model.trained = trainer.fit(model.published, create_config(on_fit_config_fn, version + 1))
 
 
-def _infer_tensor_names(client: NumPyClient, published_names: Collection[str]) -> list[str]:
+def _infer_tensor_names(
+    client: object, trainer: Trainer, published_names: Collection[str]
+) -> list[str]:
+    if positional_names := sort_positional_names(published_names):
+        return positional_names
+    if isinstance(trainer, MessageTrainer):
+        return list(published_names)  # Its records are keyed by name.
     mismatch = ""
-    for attribute_name, attribute in vars(client).items():
+    for attribute_name, attribute in vars(getattr(client, "numpy_client", client)).items():
         if hasattr(attribute, "named_parameters") and hasattr(attribute, "state_dict"):
             names = list(attribute.state_dict())
             if not (different_names := set(names) ^ set(published_names)):
@@ -71,8 +76,6 @@ def _infer_tensor_names(client: NumPyClient, published_names: Collection[str]) -
                 f"{sorted(different_names)!s:.300}; layerfair.torch.save_initial_model writes a "
                 "model file with every name, tied weights included"
             )
-    if positional_names := sort_positional_names(published_names):
-        return positional_names
     raise InvalidModelError(
         "the order of the client's arrays is unknown; pass tensor_names, the published names in "
         f"that order: {sorted(published_names)!s:.300}{mismatch}"
@@ -80,39 +83,30 @@ def _infer_tensor_names(client: NumPyClient, published_names: Collection[str]) -
 
 
 @dataclass
-class _FlowerModel:
-    client: NumPyClient
-    tensor_names: list[str]
-    accuracy_key: str | None
-    create_evaluate_config: ConfigFunction
-    base: Model = field(init=False)
-    trained_arrays: Sequence[NDArray[Any]] = ()
+class _FlowerModel(LocalModel):
+    sort_names: Callable[[Collection[str]], Sequence[str]]
+    evaluate: Callable[[Weights, int], Evaluation]
+    version: int = field(init=False)
+    published: Weights = field(init=False)
+    trained: Weights = field(init=False)
 
     def load_weights(self, model: Model) -> Model:
         published = model.published_weights
-        self.tensor_names = self.tensor_names or _infer_tensor_names(self.client, published)
-        if sorted(self.tensor_names) != sorted(published):
+        tensor_names = self.sort_names(published)
+        if sorted(tensor_names) != sorted(published):
             raise InvalidModelError(
                 "tensor_names must list each published tensor once; the names that differ are "
-                f"{sorted(published.keys() ^ self.tensor_names)!s:.300}"
+                f"{sorted(published.keys() ^ tensor_names)!s:.300}"
             )
-        self.base = model
+        self.version = model.version
+        self.published = {name: published[name] for name in tensor_names}
         return model
 
-    def copy_arrays(self) -> list[NDArray[Any]]:
-        """Clients may modify the arrays that they receive."""
-        return [self.base.published_weights[name].copy() for name in self.tensor_names]
-
     def evaluate_weights(self) -> Evaluation:
-        config = self.create_evaluate_config(self.base.version)
-        loss, sample_count, metrics = self.client.evaluate(self.copy_arrays(), config)
-        accuracy = find_metric(metrics, self.accuracy_key, ACCURACY_KEYS)
-        if accuracy is None:
-            raise InvalidUpdateError(
-                f"evaluate returned no accuracy among its metrics {sorted(metrics)}; "
-                f"set accuracy_key (received {self.accuracy_key!r}) to the metric's name"
-            )
-        return Evaluation(loss, accuracy, sample_count)
+        return self.evaluate(self.published, self.version)
 
     def get_weights(self) -> Weights:
-        return name_arrays(self.trained_arrays, self.tensor_names)
+        return {
+            name: remove_load_rounding(array, self.published.get(name, array))
+            for name, array in self.trained.items()
+        }

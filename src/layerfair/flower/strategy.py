@@ -7,8 +7,8 @@ phase missed, which in the first round is all of them.
 
 import inspect
 import logging
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeVar
 
 from flwr.app import (
     Array,
@@ -38,18 +38,16 @@ from flwr.serverapp.strategy import FedAvg as MessageFedAvg
 from flwr.serverapp.strategy import Result
 
 from layerfair.errors import InvalidUpdateError
-from layerfair.flower.conversion import (
-    ACCURACY_KEYS,
-    LOSS_KEYS,
-    find_metric,
-    generate_tensor_names,
-    name_arrays,
-)
+from layerfair.flower.clients import has_positional_keys
+from layerfair.flower.conversion import generate_tensor_names, name_arrays, remove_load_rounding
+from layerfair.flower.metrics import EvaluateResult, create_evaluation, read_evaluate_reply
 from layerfair.in_process import FairAggregator, MemberUpdate
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights, check_delta_layout, compute_delta
 
 logger = logging.getLogger("layerfair.flower")
+
+Reply = TypeVar("Reply")
 
 _EVALUATION_TIMEOUT_SECONDS = 3600.0
 
@@ -61,6 +59,23 @@ class _FairRounds:
         self.aggregator = FairAggregator(weights, **(aggregator_options or {}))
         self.tensor_names = list(weights)
         self.evaluations: dict[str, Evaluation] = {}
+
+    def record_evaluations(
+        self,
+        replies: Mapping[str, Reply],
+        read_reply: Callable[[Reply], EvaluateResult],
+        accuracy_key: str | None,
+    ) -> None:
+        """Log each reply that lacks a required metric, and raise if all of version 0 lack one."""
+        errors = []
+        for client_id, reply in replies.items():
+            try:
+                self.evaluations[client_id] = create_evaluation(read_reply(reply), accuracy_key)
+            except InvalidUpdateError as error:
+                logger.warning("ignored the evaluation of client %s: %s", client_id, error)
+                errors.append(error)
+        if errors and not self.evaluations and self.aggregator.version == 0:
+            raise errors[0]
 
     def aggregate(
         self, server_round: int, results: Iterable[tuple[str, Weights | list[Any]]]
@@ -74,9 +89,9 @@ class _FairRounds:
             except InvalidUpdateError as error:
                 rejections[client_id] = str(error)
         weights = None
-        if updates:
-            evaluations = {k: v for k, v in self.evaluations.items() if v.accuracy is not None}
-            result = self.aggregator.aggregate(updates, evaluations)
+        # A version on which all training diverges leaves only the evaluations that restore it.
+        if updates or (self.evaluations and self.aggregator.version > 0):
+            result = self.aggregator.aggregate(updates, self.evaluations)
             weights = {name: result.weights[name] for name in self.tensor_names}
             rejections |= result.rejections
             self.evaluations = {}
@@ -93,7 +108,10 @@ class _FairRounds:
         evaluation = self.evaluations.get(client_id)
         if evaluation is None:
             raise InvalidUpdateError("the client returned no evaluation of the weights it trained")
-        delta = {name: compute_delta(name, trained[name], array) for name, array in base.items()}
+        delta = {
+            name: compute_delta(name, remove_load_rounding(trained[name], array), array)
+            for name, array in base.items()
+        }
         return MemberUpdate(client_id, delta, evaluation.loss, evaluation.sample_count)
 
 
@@ -163,10 +181,11 @@ class FairStrategy(FedAvg):
         return super().aggregate_evaluate(server_round, results, failures)
 
     def _record_evaluations(self, results: list[tuple[ClientProxy, EvaluateRes]]) -> None:
-        for client, result in results:
-            accuracy = find_metric(result.metrics, self._accuracy_key, ACCURACY_KEYS)
-            evaluation = Evaluation(result.loss, accuracy, result.num_examples)
-            self._rounds.evaluations[client.cid] = evaluation
+        self._rounds.record_evaluations(
+            {client.cid: result for client, result in results},
+            lambda result: (result.loss, result.num_examples, result.metrics),
+            self._accuracy_key,
+        )
 
 
 class FairMessageStrategy(MessageFedAvg):
@@ -175,12 +194,14 @@ class FairMessageStrategy(MessageFedAvg):
     def __init__(
         self,
         *,
+        tensor_names: Sequence[str] | None = None,
         loss_key: str | None = None,
         accuracy_key: str | None = None,
         aggregator_options: Mapping[str, Any] | None = None,
         **options: Any,
     ) -> None:
         super().__init__(**options)
+        self._tensor_names = tensor_names
         self._loss_key = loss_key
         self._accuracy_key = accuracy_key
         self._aggregator_options = aggregator_options
@@ -199,10 +220,9 @@ class FairMessageStrategy(MessageFedAvg):
         if server_round == 1:
             weights = _convert_to_weights([arrays])
             self._record_keys = list(weights)
-            # A record made from a list of arrays has their indexes as its keys.
-            if all(key.isdecimal() for key in weights):
-                arrays_in_order = list(weights.values())
-                weights = name_arrays(arrays_in_order, generate_tensor_names(arrays_in_order))
+            if has_positional_keys(weights):
+                values = list(weights.values())
+                weights = name_arrays(values, self._tensor_names or generate_tensor_names(values))
             self._rounds = _FairRounds(weights, self._aggregator_options)
         messages = list(super().configure_train(server_round, arrays, config, grid))
         evaluate_config = ConfigRecord({**self._evaluate_config, "server-round": server_round})
@@ -220,7 +240,7 @@ class FairMessageStrategy(MessageFedAvg):
     def aggregate_train(
         self, server_round: int, replies: Iterable[Message]
     ) -> tuple[ArrayRecord | None, MetricRecord | None]:
-        contents = {str(r.metadata.src_node_id): r.content for r in replies if not r.has_error()}
+        contents = _get_contents(replies)
         weights, counts = self._rounds.aggregate(
             server_round, ((node_id, self._read_weights(c)) for node_id, c in contents.items())
         )
@@ -244,15 +264,15 @@ class FairMessageStrategy(MessageFedAvg):
         return super().aggregate_evaluate(server_round, replies)
 
     def _record_evaluations(self, replies: Iterable[Message]) -> None:
-        for reply in replies:
-            if not reply.has_error():
-                records = reply.content.metric_records.values()
-                metrics = {key: value for record in records for key, value in record.items()}
-                self._rounds.evaluations[str(reply.metadata.src_node_id)] = Evaluation(
-                    find_metric(metrics, self._loss_key, LOSS_KEYS),
-                    find_metric(metrics, self._accuracy_key, ACCURACY_KEYS),
-                    find_metric(metrics, self.weighted_by_key, ()),
-                )
+        self._rounds.record_evaluations(
+            _get_contents(replies),
+            lambda content: read_evaluate_reply(content, self._loss_key, self.weighted_by_key),
+            self._accuracy_key,
+        )
+
+
+def _get_contents(replies: Iterable[Message]) -> dict[str, RecordDict]:
+    return {str(r.metadata.src_node_id): r.content for r in replies if not r.has_error()}
 
 
 def _convert_to_weights(records: Iterable[ArrayRecord]) -> Weights:

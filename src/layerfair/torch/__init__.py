@@ -1,0 +1,14 @@
+"""Join a federation with a PyTorch module. See docs/members.md."""
+
+from layerfair.torch.evaluation import evaluate_classifier
+from layerfair.torch.member import iterate_rounds, load_best_model, load_latest_model, run_member
+from layerfair.torch.state_dict import save_initial_model
+
+__all__ = [
+    "evaluate_classifier",
+    "iterate_rounds",
+    "load_best_model",
+    "load_latest_model",
+    "run_member",
+    "save_initial_model",
+]

@@ -1,0 +1,113 @@
+"""Run a classifier on one batch, and align its logits with the labels."""
+
+import inspect
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import torch
+from torch import nn
+
+from layerfair.torch.state_dict import unwrap_module
+
+_LABEL_KEYS = ("labels", "label", "targets", "target", "y")
+_IGNORED_LABEL = -100  # The default ignore_index of PyTorch and Hugging Face.
+_PREDICT_HINT = "pass predict=lambda model, batch: (logits, labels)"
+
+
+def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
+    """Return the logits and labels of a batch that is a mapping or a sequence."""
+    device = next(model.parameters()).device
+    signature = inspect.getfullargspec(inspect.unwrap(unwrap_module(model).forward))
+    arguments, keywords, labels = _split_batch(batch, signature)
+    if not isinstance(model, nn.DataParallel):
+        # DistributedDataParallel waits for the other ranks, and Opacus requires cleared gradients.
+        model = unwrap_module(model)
+
+    def move_to_device(value: Any) -> Any:
+        if isinstance(value, Mapping):
+            return {key: move_to_device(item) for key, item in value.items()}
+        return value.to(device) if hasattr(value, "to") else value
+
+    output = model(*map(move_to_device, arguments), **move_to_device(keywords))
+    logits = output.get("logits") if isinstance(output, Mapping) else output
+    if not isinstance(logits, torch.Tensor):
+        raise ValueError(
+            f"the model returned {type(output).__name__}, expected a tensor or a mapping with "
+            f"'logits'; {_PREDICT_HINT}"
+        )
+    return logits, labels
+
+
+def _split_batch(
+    batch: Any, signature: inspect.FullArgSpec
+) -> tuple[Sequence[Any], Mapping[str, Any], Any]:
+    """Return the positional arguments of `forward`, its keyword arguments, and the labels."""
+    if isinstance(batch, Mapping):
+        label_keys = [key for key in _LABEL_KEYS if key in batch]
+        inputs = {key: value for key, value in batch.items() if key not in label_keys}
+        names = signature.args + signature.kwonlyargs
+        keywords = {key: value for key, value in inputs.items() if signature.varkw or key in names}
+        if len(label_keys) != 1 or not (keywords or len(inputs) == 1):
+            raise ValueError(
+                f"a batch has the keys {list(batch)}, expected one of {_LABEL_KEYS} and the "
+                f"parameters of forward; {_PREDICT_HINT}"
+            )
+        return () if keywords else list(inputs.values()), keywords, batch[label_keys[0]]
+    if not isinstance(batch, Sequence) or len(batch) < 2:
+        raise ValueError(
+            f"a batch must be (inputs..., labels) or a mapping, received {batch!r:.80}; "
+            f"{_PREDICT_HINT}"
+        )
+    label_index = (len(batch) if signature.varargs else min(len(batch), len(signature.args))) - 1
+    return batch[:label_index], {}, batch[label_index]
+
+
+def align_rows(logits: torch.Tensor, labels: Any) -> tuple[torch.Tensor, torch.Tensor]:
+    """Return float32 logits of shape (rows, classes) and each row's class index, on the CPU."""
+    logits, labels = _flatten_rows(logits.float().cpu(), torch.as_tensor(labels).cpu().double())
+    if logits.shape[1] == 1:
+        logits = torch.cat([torch.zeros_like(logits), logits], dim=1)
+    if (is_ignored := labels == _IGNORED_LABEL).any():
+        logits, labels = logits[~is_ignored], labels[~is_ignored]
+    is_valid = (labels >= 0) & (labels < logits.shape[1]) & (labels == labels.floor())
+    if not is_valid.all():
+        raise ValueError(
+            f"labels must be class indexes from 0 to {logits.shape[1] - 1}, "
+            f"received {labels[~is_valid][0]:g}"
+        )
+    return logits, labels.long()
+
+
+def _has_several_classes(shape: torch.Size) -> bool:
+    """One logit per row has the shape (N,), (N, 1), (N, T, 1) or, for images, (N, 1, H, W)."""
+    return len(shape) > 1 and shape[1 if len(shape) > 3 else -1] > 1
+
+
+def _flatten_rows(logits: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+    shapes = f"logits of shape {tuple(logits.shape)} and labels of shape {tuple(labels.shape)}"
+    if not labels.numel():
+        return logits.reshape(0, 1), labels.flatten()
+    if logits.shape == labels.shape and _has_several_classes(logits.shape):
+        is_one_hot = ((labels == 0) | (labels == 1)).all() and (labels.sum(dim=-1) == 1).all()
+        if not is_one_hot:
+            raise ValueError(
+                f"{shapes} need labels that are one-hot in the last dimension; for multi-label or "
+                "soft targets, return your own layerfair.Evaluation"
+            )
+        return logits.flatten(end_dim=-2), labels.argmax(dim=-1).flatten()
+    # The class dimension is the second or the last one, and the others are those of the labels.
+    row_shape = labels.squeeze().shape
+    if logits.squeeze().shape == row_shape:
+        return logits.reshape(-1, 1), labels.flatten()
+    if logits.ndim < 2:
+        logits = logits.reshape(1, -1)
+    if logits.ndim == 2 and len(logits) == labels.numel():
+        return logits, labels.flatten()
+    layouts = [logits.movedim(dimension, -1) for dimension in {1, logits.ndim - 1}]
+    layouts = [layout for layout in layouts if layout[..., 0].squeeze().shape == row_shape]
+    if len(layouts) != 1:
+        raise ValueError(
+            f"{shapes} do not determine the class dimension; {_PREDICT_HINT} with the shapes "
+            "(rows, classes) and (rows,)"
+        )
+    return layouts[0].flatten(end_dim=-2), labels.flatten()

@@ -1,0 +1,65 @@
+"""One member loop for all ranks of a torch.distributed job. Only rank 0 contacts the servers."""
+
+from collections.abc import Callable, Iterator
+from datetime import timedelta
+from typing import Any, Literal
+
+from torch import distributed
+
+from layerfair.client.member import LocalModel
+from layerfair.protocol.evaluation import Evaluation
+from layerfair.torch.local_model import ModuleState, TorchModel
+from layerfair.torch.state_dict import convert_to_array, get_tensors, load_arrays
+
+_Command = Literal["evaluate", "train", "discard", "stop"]
+# The other ranks wait through rounds and outages, which exceed the default group's timeout.
+_COMMAND_TIMEOUT = timedelta(days=365)
+
+
+class DistributedModel(TorchModel):
+    """Repeats rank 0's steps on the other ranks, and copies its `settings` to them."""
+
+    def __init__(
+        self, state: ModuleState, evaluate: Callable[[], Evaluation], settings: dict[str, Any]
+    ) -> None:
+        super().__init__(state, evaluate)
+        self._settings = settings
+        self._group = distributed.new_group(backend="gloo", timeout=_COMMAND_TIMEOUT)
+
+    def iterate_versions(self, run_loop: Callable[[LocalModel], Iterator[int]]) -> Iterator[int]:
+        """Yield on every rank the versions of `run_loop`, which is called on rank 0."""
+        if distributed.get_rank() == 0:
+            for version in run_loop(self):
+                self._send_command("train", version)
+                yield version
+            self._send_command("stop")
+        else:
+            yield from self._receive_commands()
+
+    def evaluate_weights(self) -> Evaluation:
+        arrays = {n: convert_to_array(n, t) for n, t in get_tensors(self.state.module).items()}
+        self._send_command("evaluate", arrays, self._settings)
+        return super().evaluate_weights()
+
+    def discard_training(self) -> None:
+        self._send_command("discard")
+        super().discard_training()
+
+    def _send_command(self, command: _Command, *arguments: object) -> None:
+        distributed.broadcast_object_list([(command, *arguments)], src=0, group=self._group)
+
+    def _receive_commands(self) -> Iterator[int]:
+        while True:
+            messages: list[Any] = [None]
+            distributed.broadcast_object_list(messages, src=0, group=self._group)
+            match messages[0]:
+                case ("evaluate", arrays, settings):
+                    load_arrays(self.state.module, arrays)
+                    self._settings.update(settings)
+                    self.call_evaluate()
+                case ("train", version):
+                    yield version
+                case ("discard",):
+                    super().discard_training()
+                case ("stop",):
+                    return

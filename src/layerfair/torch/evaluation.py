@@ -1,0 +1,94 @@
+"""Evaluate a classifier on a member's held-out rows."""
+
+import inspect
+import math
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from layerfair.protocol.evaluation import MAX_CLASS_COUNT, Evaluation
+from layerfair.torch.batches import align_rows, predict_batch
+
+# AUC needs every row's scores in memory, which per-pixel labels would exhaust.
+_MAX_AUC_SCORE_COUNT = 100_000_000
+
+
+def evaluate_classifier(
+    model: nn.Module,
+    batches: Iterable[Any],
+    *,
+    predict: Callable[[Any, Any], tuple[torch.Tensor, Any]] = predict_batch,
+) -> Evaluation:
+    """Return the cross-entropy, accuracy, confusion matrix and AUC over `batches`.
+
+    A batch is (inputs..., labels) or a mapping, and `model` returns one logit per class, or a
+    single logit for class 1 of two. For other forms, `predict(model, batch)` returns the logits
+    and labels.
+    """
+    may_be_exhausted = isinstance(batches, Iterator) and not (
+        inspect.isgenerator(batches) and inspect.getgeneratorstate(batches) == inspect.GEN_CREATED
+    )
+    loss_sum, class_count, row_count, has_auc = 0.0, 0, 0, False
+    labels_by_batch, predictions_by_batch, scores_by_batch = [], [], []
+    with use_evaluation_mode(model):
+        for batch in batches:
+            may_be_exhausted = False
+            logits, labels = align_rows(*predict(model, batch))
+            if not len(labels):
+                continue
+            row_count, class_count = row_count + len(labels), logits.shape[1]
+            loss_sum += nn.functional.cross_entropy(logits, labels, reduction="sum").item()
+            labels_by_batch.append(labels)
+            predictions_by_batch.append(logits.argmax(dim=1))
+            has_auc = class_count <= min(MAX_CLASS_COUNT, _MAX_AUC_SCORE_COUNT / row_count)
+            if has_auc:
+                scores_by_batch.append(_compute_class_scores(logits))
+    if may_be_exhausted:
+        raise ValueError("batches is empty; pass a DataLoader or a list, not a used iterator")
+    if not row_count or math.isnan(loss_sum):
+        return Evaluation(math.nan, None, row_count)
+    labels, predictions = torch.cat(labels_by_batch), torch.cat(predictions_by_batch)
+    matrix, metrics = None, None
+    if class_count <= MAX_CLASS_COUNT:
+        counts = torch.bincount(labels * class_count + predictions, minlength=class_count**2)
+        matrix = counts.reshape(class_count, class_count).tolist()
+    if has_auc and (labels != labels[0]).any():
+        metrics = {"auc": _compute_auc(torch.cat(scores_by_batch).numpy(), labels.numpy())}
+    accuracy = int((labels == predictions).sum()) / row_count
+    return Evaluation(loss_sum / row_count, accuracy, row_count, matrix, metrics)
+
+
+@contextmanager
+def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
+    """Disable training mode and gradients in the block, then restore each submodule's own mode."""
+    modes = [(submodule, submodule.training) for submodule in module.modules()]
+    module.eval()
+    try:
+        with torch.no_grad():
+            yield
+    finally:
+        for submodule, is_training in modes:
+            submodule.training = is_training
+
+
+def _compute_class_scores(logits: torch.Tensor) -> torch.Tensor:
+    """Return values that order the rows as each class's probability does."""
+    if logits.shape[1] == 2:  # Unlike probabilities, log-odds do not saturate into ties.
+        return logits - logits.flip(1)
+    return logits.double().log_softmax(dim=1).float()
+
+
+def _compute_auc(scores: NDArray[np.float32], labels: NDArray[np.int64]) -> float:
+    """Return the mean one-versus-rest ROC AUC of the classes in `labels`. A tie counts half."""
+    areas = []
+    for class_index in np.flatnonzero(np.bincount(labels)):
+        is_positive, column = labels == class_index, scores[:, class_index]
+        positives, negatives = np.sort(column[is_positive]), np.sort(column[~is_positive])
+        ranks = negatives.searchsorted(positives) + negatives.searchsorted(positives, "right")
+        areas.append(ranks.mean() / (2 * len(negatives)))
+    return float(np.mean(areas))

@@ -1,0 +1,155 @@
+"""A PyTorch module as the member loop's `LocalModel`."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+from weakref import WeakSet
+
+from numpy.typing import NDArray
+from torch import nn
+from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
+
+from layerfair._support.files import stage_file
+from layerfair.client import Model
+from layerfair.errors import InvalidModelError, InvalidUpdateError
+from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.tensors import Weights, check_delta_layout
+from layerfair.tensors.model_file import map_weights, write_model
+from layerfair.torch.evaluation import use_evaluation_mode
+from layerfair.torch.state_dict import (
+    convert_to_array,
+    find_tied_names,
+    get_tensors,
+    load_arrays,
+    match_local_names,
+    normalize_name,
+)
+
+
+class ModuleState:
+    """Loads and reads a module's tensors, of which those matching `local_tensors` are local."""
+
+    def __init__(
+        self, module: nn.Module, local_tensors: Sequence[str], state_directory: Path
+    ) -> None:
+        self.module = module
+        self.local_names = match_local_names(get_tensors(module), local_tensors)
+        self._local_path = state_directory / "local.safetensors"
+
+    def load_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
+        """Load `published`, and return it with the values that the module holds afterwards.
+
+        They differ in a module of lower precision, and that rounding must not be sent as a change.
+        """
+        tensors = {n: t for n, t in get_tensors(self.module).items() if n not in self.local_names}
+        shared = {normalize_name(name): array for name, array in published.items()}
+        shared = {name: array for name, array in shared.items() if name not in self.local_names}
+        # safetensors.torch.save_model stores one name of each tied group.
+        tied_names = {
+            name for group in find_tied_names(tensors) if shared.keys() & group for name in group
+        }
+        shapes = {
+            n: tuple(t.shape) for n, t in tensors.items() if n in shared or n not in tied_names
+        }
+        try:
+            check_delta_layout({name: array.shape for name, array in shared.items()}, shapes)
+        except InvalidUpdateError as error:
+            raise InvalidModelError(
+                f"the module's state_dict does not match the published model: {error}. Get the "
+                "current model definition from the operator, or list the tensors that are this "
+                "member's own in local_tensors"
+            ) from None
+        load_arrays(self.module, shared)
+        return {
+            name: array.copy()
+            if normalize_name(name) in tied_names or array.dtype != published[name].dtype
+            else published[name]
+            for name, array in self.get_shared_weights(published).items()
+        }
+
+    def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
+        """Return the module's values of `published`. A local tensor keeps its published value."""
+        tensors = get_tensors(self.module)
+        return {
+            name: array
+            if normalize_name(name) in self.local_names
+            else convert_to_array(name, tensors[normalize_name(name)])
+            for name, array in published.items()
+        }
+
+    def get_local_weights(self) -> Weights:
+        tensors = get_tensors(self.module)
+        return {name: convert_to_array(name, tensors[name]).copy() for name in self.local_names}
+
+    def save_local_weights(self) -> None:
+        if self.local_names:
+            with stage_file(self._local_path) as temporary_path:
+                write_model(self.get_local_weights(), temporary_path)
+
+    def restore_local_weights(self) -> set[str]:
+        """Load what `save_local_weights` wrote, and return the local names that it lacks."""
+        if not self.local_names or not self._local_path.exists():
+            return self.local_names
+        try:
+            saved = map_weights(self._local_path)[0]
+            load_arrays(self.module, {n: saved[n] for n in self.local_names & saved.keys()})
+        except (ValueError, RuntimeError) as error:
+            raise InvalidModelError(
+                f"cannot load the local tensors from {self._local_path}: {error}. "
+                "Delete the file to start from the module's own values"
+            ) from error
+        return self.local_names - saved.keys()
+
+
+class TorchModel:
+    def __init__(self, state: ModuleState, evaluate: Callable[[], Evaluation]) -> None:
+        self.state = state
+        self._evaluate = evaluate
+        self._published_weights: Weights = {}
+        self._local_weights: Weights = {}
+        self._optimizers: WeakSet[Optimizer] = WeakSet()
+
+    def load_weights(self, model: Model) -> Model:
+        if not self._published_weights:
+            self.state.restore_local_weights()
+        self._published_weights = self.state.load_shared_weights(model.published_weights)
+        self._local_weights = self.state.get_local_weights()
+        return replace(model, published_weights=self._published_weights)
+
+    def evaluate_weights(self) -> Evaluation:
+        evaluation = validate_evaluation(self.call_evaluate())
+        return replace(evaluation, uses_local_tensors=True) if self._local_weights else evaluation
+
+    def call_evaluate(self) -> Evaluation:
+        with use_evaluation_mode(self.state.module):
+            return self._evaluate()
+
+    def get_weights(self) -> Weights:
+        return self.state.get_shared_weights(self._published_weights)
+
+    def get_local_weights(self) -> Weights:
+        return self._local_weights
+
+    def commit_training(self) -> None:
+        self.state.save_local_weights()
+
+    def discard_training(self) -> None:
+        """Restore the local tensors, and reset the optimizers, whose moments would stay NaN."""
+        load_arrays(self.state.module, self._local_weights)
+        self.state.module.zero_grad()
+        for optimizer in self._optimizers:
+            optimizer.state.clear()
+
+    @contextmanager
+    def track_optimizers(self) -> Iterator[None]:
+        """Record the optimizers that update the module's parameters inside the block."""
+        parameters = set(self.state.module.parameters())
+
+        def record_optimizer(optimizer: Optimizer, *_: object) -> None:
+            if any(not parameters.isdisjoint(group["params"]) for group in optimizer.param_groups):
+                self._optimizers.add(optimizer)
+
+        with register_optimizer_step_post_hook(record_optimizer):
+            yield

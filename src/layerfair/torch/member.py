@@ -1,0 +1,106 @@
+"""The member loop for a PyTorch module, and loading of versions for inference."""
+
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from os import PathLike
+from typing import TypeVar, Unpack
+
+from torch import nn
+
+from layerfair.client import Client
+from layerfair.client.best_versions import find_state_directory, load_best_version
+from layerfair.client.member import MemberOptions, iterate_versions
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.evaluation import Evaluation
+from layerfair.torch.distributed import DistributedModel
+from layerfair.torch.local_model import ModuleState, TorchModel
+
+Module = TypeVar("Module", bound=nn.Module)
+
+
+def run_member(
+    kit_directory: str | PathLike[str],
+    model: Module,
+    train: Callable[[Module], object],
+    evaluate: Callable[[Module], Evaluation],
+    *,
+    local_tensors: Sequence[str] = (),
+    distributed: bool = False,
+    **options: Unpack[MemberOptions],
+) -> None:
+    """Load each published version into `model`, evaluate it, train it and upload the change.
+
+    Runs until interrupted, unless `round_count` or `once` is given, and retries through outages.
+    Tensors that match a glob pattern in `local_tensors` are neither loaded nor uploaded. With
+    `distributed`, every rank of a torch.distributed job makes this call.
+    """
+    for _ in iterate_rounds(
+        kit_directory,
+        model,
+        evaluate,
+        local_tensors=local_tensors,
+        distributed=distributed,
+        **options,
+    ):
+        train(model)
+
+
+def iterate_rounds(
+    kit_directory: str | PathLike[str],
+    model: Module,
+    evaluate: Callable[[Module], Evaluation],
+    *,
+    local_tensors: Sequence[str] = (),
+    distributed: bool = False,
+    **options: Unpack[MemberOptions],
+) -> Iterator[int]:
+    """Like `run_member`, with the loop body as `train`. Yields the version that `model` holds.
+
+    The change is uploaded when the body ends. A `break` or an exception discards it.
+    """
+    state_directory = find_state_directory(kit_directory, options.get("state_directory"))
+    state = ModuleState(model, local_tensors, state_directory)
+    run_loop = partial(iterate_versions, kit_directory, **options)
+    local_model: TorchModel
+    if distributed:
+        local_model = DistributedModel(state, partial(evaluate, model), {})
+        versions = local_model.iterate_versions(run_loop)
+    else:
+        local_model = TorchModel(state, partial(evaluate, model))
+        versions = run_loop(local_model)
+    with local_model.track_optimizers():
+        yield from versions
+
+
+def load_latest_model(
+    kit_directory: str | PathLike[str],
+    model: nn.Module,
+    timeout: float | None = None,
+    *,
+    local_tensors: Sequence[str] = (),
+    state_directory: str | PathLike[str] | None = None,
+) -> int:
+    """Load the latest published weights and the saved `local_tensors`, and return the version."""
+    with Client(kit_directory, state_directory=state_directory) as client:
+        state = ModuleState(model, local_tensors, client.transport.state_directory)
+        if missing_names := state.restore_local_weights():
+            raise ConfigurationError(
+                f"local tensor {min(missing_names)!r} is not saved in "
+                f"{client.transport.state_directory}; pass the member loop's state_directory"
+            )
+        latest = client.fetch_model(timeout=timeout)
+    state.load_shared_weights(latest.published_weights)
+    return latest.version
+
+
+def load_best_model(
+    kit_directory: str | PathLike[str],
+    model: nn.Module,
+    *,
+    state_directory: str | PathLike[str] | None = None,
+) -> int:
+    """Load the version that `keep_best_of` kept, with its local tensors, and return its number."""
+    best = load_best_version(kit_directory, state_directory)
+    state = ModuleState(model, (), find_state_directory(kit_directory, state_directory))
+    state.load_shared_weights(best.weights)
+    return best.version

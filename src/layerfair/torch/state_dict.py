@@ -1,0 +1,122 @@
+"""Convert between a module's state_dict and arrays with wrapper-independent names."""
+
+import json
+import re
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import nn
+
+from layerfair.errors import InvalidModelError
+from layerfair.tensors.grouping import match_names
+from layerfair.tensors.model_file import (
+    BUFFERS_METADATA_KEY,
+    FROZEN_METADATA_KEY,
+    TIED_METADATA_KEY,
+    write_model,
+)
+from layerfair.tensors.schema import DTYPE_BY_CODE
+
+# torch.compile and Opacus insert these components into the names of the module that they wrap.
+_WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
+_WRAPPED_MODULE_NAMES = ("module", "_module", "_orig_mod")
+_SUPPORTED_DTYPES = {getattr(torch, dtype.name) for dtype in DTYPE_BY_CODE.values()}
+
+
+def save_initial_model(
+    model: nn.Module,
+    path: str | PathLike[str],
+    *,
+    local_tensors: Sequence[str] = (),
+    frozen: Sequence[str] | None = None,
+) -> None:
+    """Write the file for `layerfair init --model`, with tied, frozen and buffer tensors marked.
+
+    Both options are glob patterns. `local_tensors` are left out of the file. `frozen` defaults to
+    the parameters with `requires_grad=False`; non-finite buffers are always frozen.
+    """
+    tensors = get_tensors(model)
+    local_names = match_local_names(tensors, local_tensors)
+    tensors = {name: tensor for name, tensor in tensors.items() if name not in local_names}
+    weights = {name: convert_to_array(name, tensor) for name, tensor in tensors.items()}
+    buffer_names = {name for name in tensors if not isinstance(tensors[name], nn.Parameter)}
+    if frozen is None:
+        frozen = [n for n in tensors if n not in buffer_names and not tensors[n].requires_grad]
+    constant_names = {name for name in buffer_names if not np.isfinite(weights[name]).all()}
+    metadata = {
+        TIED_METADATA_KEY: json.dumps(find_tied_names(tensors)),
+        BUFFERS_METADATA_KEY: json.dumps(sorted(buffer_names)),
+        FROZEN_METADATA_KEY: json.dumps(sorted(match_names(tensors, frozen) | constant_names)),
+    }
+    write_model(weights, Path(path), metadata)
+
+
+def unwrap_module(module: nn.Module) -> nn.Module:
+    """Remove the outer wrappers of torch.compile, data parallelism and Opacus."""
+    is_parallel = isinstance(module, nn.DataParallel | nn.parallel.DistributedDataParallel)
+    if is_parallel or type(module).__module__.startswith(("torch._dynamo.", "opacus.")):
+        for name, child in module.named_children():
+            if name in _WRAPPED_MODULE_NAMES:
+                return unwrap_module(child)
+    return module
+
+
+def normalize_name(name: str) -> str:
+    return _WRAPPER_COMPONENT.sub("", name)
+
+
+def get_tensors(module: nn.Module) -> dict[str, torch.Tensor]:
+    """Return the module's parameters and persistent buffers by normalized name."""
+    state = unwrap_module(module).state_dict(keep_vars=True)
+    return {normalize_name(n): value for n, value in state.items() if torch.is_tensor(value)}
+
+
+def load_arrays(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
+    """Copy `arrays` into the tensors with those normalized names, and keep the other tensors."""
+    module = unwrap_module(module)
+    key_by_name = {normalize_name(key): key for key in module.state_dict()}
+    state = {key_by_name[name]: _convert_to_tensor(array) for name, array in arrays.items()}
+    module.load_state_dict(state, strict=False)
+
+
+def find_tied_names(tensors: Mapping[str, torch.Tensor]) -> list[list[str]]:
+    names_by_address = defaultdict(list)
+    for name, tensor in tensors.items():
+        if tensor.numel() and tensor.layout == torch.strided:
+            names_by_address[tensor.device, tensor.data_ptr(), tensor.numel()].append(name)
+    return [names for names in names_by_address.values() if len(names) > 1]
+
+
+def match_local_names(tensors: Mapping[str, torch.Tensor], patterns: Sequence[str]) -> set[str]:
+    local_names = match_names(tensors, patterns)
+    for group in find_tied_names(tensors):
+        if local_names.intersection(group) and not local_names.issuperset(group):
+            raise InvalidModelError(
+                f"local_tensors must match all or none of the tied tensors {group}"
+            )
+    return local_names
+
+
+def convert_to_array(name: str, tensor: torch.Tensor) -> NDArray[Any]:
+    """Return the tensor as an array, which shares memory with a CPU tensor."""
+    if tensor.dtype not in _SUPPORTED_DTYPES:
+        raise InvalidModelError(f"tensor {name!r} has unsupported dtype {tensor.dtype}")
+    if tensor.layout != torch.strided:
+        raise InvalidModelError(f"tensor {name!r} has unsupported layout {tensor.layout}")
+    if tensor.dtype == torch.bfloat16:
+        bits = tensor.detach().view(torch.int16).numpy(force=True)
+        return bits.view(DTYPE_BY_CODE["BF16"])
+    return tensor.numpy(force=True)
+
+
+def _convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
+    """Return a copy, because PyTorch ignores the array's read-only flag."""
+    if array.dtype == DTYPE_BY_CODE["BF16"]:
+        return torch.from_numpy(array.view(np.int16).copy()).view(torch.bfloat16)
+    return torch.from_numpy(array.copy())

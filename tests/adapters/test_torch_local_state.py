@@ -1,0 +1,88 @@
+"""Local tensors and the best version, which a member keeps in its state directory."""
+
+import numpy as np
+import pytest
+from support.cluster import wait_until
+from support.torch_models import Network, adapter, create_cluster, evaluate, nn, torch, train
+
+from layerfair import Client, Evaluation
+from layerfair.client.best_versions import keep_version, load_best_version
+from layerfair.errors import ConfigurationError, InvalidModelError
+
+LOCAL = {"local_tensors": ["head.*"]}
+
+
+def create_member_model():
+    model = Network()
+    model.head = nn.Linear(8, 3)
+    return model
+
+
+def copy_state(model):
+    return {name: tensor.clone() for name, tensor in model.state_dict().items()}
+
+
+@pytest.mark.parametrize("omitted_patterns", [["head.*"], []], ids=["omitted", "published"])
+def test_local_tensors_are_not_sent_and_survive_a_restart(tmp_path, omitted_patterns):
+    with create_cluster(tmp_path, Network(), omitted_patterns) as cluster:
+        kit_directory, model = cluster.member_kits["a"], create_member_model()
+        with pytest.raises(InvalidModelError, match=r"head\.bias.*local_tensors"):
+            adapter.run_member(kit_directory, model, train, evaluate)
+        with pytest.raises(ConfigurationError, match=r"'head\.bias' is not saved"):
+            adapter.load_latest_model(kit_directory, model, **LOCAL)
+        adapter.run_member(kit_directory, model, train, evaluate, round_count=2, **LOCAL)
+        deployed, restarted = create_member_model(), create_member_model()
+        adapter.load_latest_model(kit_directory, deployed, **LOCAL)
+        next(adapter.iterate_rounds(kit_directory, restarted, evaluate, **LOCAL))
+        with Client(kit_directory) as client:
+            published = client.fetch_model().weights
+            report = wait_until(lambda: client.get_report(2))
+    assert not torch.equal(model.head.weight, create_member_model().head.weight)
+    for other in (deployed, restarted):
+        torch.testing.assert_close(other.state_dict(), model.state_dict(), rtol=0, atol=0)
+    if omitted_patterns:
+        assert "head.weight" not in published
+    else:
+        assert np.array_equal(published["head.weight"], Network().head.weight.detach())
+    assert report["members"]["a"]["uses_local_tensors"] is True
+
+
+@pytest.mark.parametrize(
+    ("pattern", "message"), [("haed.*", "matches no tensor"), ("decoder.*", "all or none")]
+)
+def test_invalid_local_patterns_are_refused(tmp_path, pattern, message):
+    with pytest.raises(InvalidModelError, match=message):
+        adapter.save_initial_model(Network(), tmp_path / "model", local_tensors=[pattern])
+
+
+def test_the_best_version_loads_offline_with_the_local_tensors_of_its_evaluation(tmp_path):
+    losses, states = iter([0.50, 0.52, 0.51, 0.53, 0.54]), []
+
+    def record_state(model):
+        states.append(copy_state(model))
+        return Evaluation(next(losses), 0.9, 10)
+
+    with create_cluster(tmp_path, Network()) as cluster:
+        kit_directory, model = cluster.member_kits["a"], create_member_model()
+        with pytest.raises(ConfigurationError, match="keep_best_of"):
+            adapter.load_best_model(kit_directory, model)
+        adapter.run_member(
+            kit_directory, model, train, record_state, round_count=4, keep_best_of=4, **LOCAL
+        )
+    assert adapter.load_best_model(kit_directory, model) == 2
+    torch.testing.assert_close(model.state_dict(), states[2], rtol=0, atol=0)
+
+
+def test_the_kept_version_is_the_minimum_of_every_window(tmp_path):
+    kit_directory = create_cluster(tmp_path, Network()).member_kits["a"]
+    with Client(kit_directory) as client:
+        directory = client.transport.state_directory
+    losses = np.random.default_rng(0).standard_normal(40).tolist()
+    for version, loss in enumerate(losses):
+        keep_version(directory, version, loss, {"weight": np.array(loss)}, window_size=5)
+        best = load_best_version(kit_directory)
+        assert best.loss == min(losses[: version + 1][-5:])
+        assert best.weights["weight"] == losses[best.version] == best.loss
+        assert len(list(directory.glob("*.safetensors"))) <= 5
+    keep_version(directory, 40, 100.0, {"weight": np.ones(2)}, window_size=5)
+    assert load_best_version(kit_directory).version == 40
