@@ -15,8 +15,8 @@ async def start_metadata_cluster(tmp_path):
     """Starts a cluster that holds version 1, and in which every server has recorded the others."""
     clusters = []
 
-    async def start(server_count):
-        cluster = create_metadata_cluster(tmp_path, server_count)
+    async def start(server_count, **settings):
+        cluster = create_metadata_cluster(tmp_path, server_count, **settings)
         clusters.append(cluster)
         await start_servers(cluster.servers)
         await write_value(cluster.servers[0], b"1")

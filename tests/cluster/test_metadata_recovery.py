@@ -6,6 +6,7 @@ import shutil
 import psutil
 import pytest
 from support.cluster import wait_until
+from support.etcd_versions import parametrize_etcd
 from support.metadata_cluster import (
     connect,
     copy_disk,
@@ -184,8 +185,9 @@ async def test_paused_rejoin_neither_blocks_nor_harms_another(start_metadata_clu
 
 
 @pytest.mark.parametrize("damage", ["log", "database", "missing log", "record"])
-async def test_corrupt_disk_rejoins(start_metadata_cluster, damage):
-    cluster = await start_metadata_cluster(3)
+@parametrize_etcd
+async def test_corrupt_disk_rejoins(start_metadata_cluster, damage, etcd_executable):
+    cluster = await start_metadata_cluster(3, etcd_executable=etcd_executable)
     a, _, c = cluster.servers
     old_member_id = await read_member_id(c)
     c.kill()

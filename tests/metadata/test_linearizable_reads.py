@@ -14,7 +14,7 @@ from support.peer_delays import (
 )
 
 from layerfair.cluster.ports import LOOPBACK_HOST
-from layerfair.supervisor.etcd_process import run_etcd
+from layerfair.supervisor.etcd_process import check_etcd, run_etcd
 from layerfair.supervisor.stores import open_local_etcd
 
 
@@ -38,9 +38,11 @@ async def test_deposed_leader_never_returns_an_overwritten_value(tmp_path, etcd_
             port = server.config.address.etcd_peer_port  # The next port is reserved and unused.
             await proxy.listen((LOOPBACK_HOST, port), index, (LOOPBACK_HOST, port + 1))
             config = replace(server.config, etcd_peer_listen_port=port + 1)
-            process = await stack.enter_async_context(run_etcd(config, peer_urls, True))
-            stack.callback(process.kill)
-            processes.append(psutil.Process(process.pid))
+            etcd = await stack.enter_async_context(
+                run_etcd(config, check_etcd(config), peer_urls, True)
+            )
+            stack.callback(etcd.child.kill)
+            processes.append(psutil.Process(etcd.child.pid))
             stores.append(open_local_etcd(config))
             stack.push_async_callback(stores[-1].close)
         for kind in REQUEST_KINDS:

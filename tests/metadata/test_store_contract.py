@@ -4,6 +4,7 @@ import asyncio
 import random
 
 import pytest
+from support.etcd_versions import NEWER_ETCD, requires_newer_etcd
 from support.metadata_cluster import (
     connect,
     create_metadata_cluster,
@@ -24,9 +25,15 @@ from layerfair.supervisor.stores import open_metadata_store
 PREFIX = Range("t/", is_prefix=True)
 
 
-@pytest.fixture(scope="module", params=[1, 3], ids=["sqlite", "etcd"])
+@pytest.fixture(
+    scope="module", params=["sqlite", "etcd", pytest.param(NEWER_ETCD, marks=requires_newer_etcd)]
+)
 def cluster(request, tmp_path_factory):
-    cluster = create_metadata_cluster(tmp_path_factory.mktemp("contract"), request.param)
+    directory = tmp_path_factory.mktemp("contract")
+    if request.param == "sqlite":
+        cluster = create_metadata_cluster(directory, 1)
+    else:
+        cluster = create_metadata_cluster(directory, 3, etcd_executable=request.param)
     try:
         asyncio.run(start_servers(cluster.servers))
         yield cluster

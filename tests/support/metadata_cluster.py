@@ -107,8 +107,8 @@ def use_metadata_server(server):
     server.command = [sys.executable, "-P", str(script_path), str(server.config.directory)]
 
 
-def create_metadata_cluster(directory, server_count):
-    cluster = start_cluster(directory, server_count=server_count, member_count=0)
+def create_metadata_cluster(directory, server_count, **settings):
+    cluster = start_cluster(directory, server_count=server_count, member_count=0, **settings)
     for server in cluster.servers:
         use_metadata_server(server)
     return cluster

@@ -13,6 +13,8 @@ def start_server(
     ] = False,
 ) -> None:
     """Run one server. The same command starts, restarts and rejoins it."""
+    import asyncio
+
     from layerfair.config import load_server_config
     from layerfair.processes import start_fork_server
 
@@ -20,10 +22,11 @@ def start_server(
     if not check:
         start_fork_server()
 
-    from layerfair.supervisor.preflight import check_server_directory
+    from layerfair.supervisor.preflight import check_etcd_compatibility, check_server_directory
 
     check_server_directory(config)
     if check:
+        asyncio.run(check_etcd_compatibility(config))
         typer.echo(f"{config.address.name} of {len(config.servers)} at {config.address.url}: valid")
         return
 

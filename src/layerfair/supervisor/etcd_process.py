@@ -6,6 +6,7 @@ import hashlib
 import logging
 import os
 import platform
+import re
 import shutil
 import signal
 import subprocess
@@ -14,14 +15,17 @@ import threading
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
+from layerfair.supervisor.etcd_versions import EtcdVersion, check_supported_version, parse_version
 
 STOP_TIMEOUT_SECONDS = 2.0
+VERSION_TIMEOUT_SECONDS = 120.0
 POLL_INTERVAL_SECONDS = 0.05
 _PR_SET_PDEATHSIG = 1
 
@@ -43,12 +47,32 @@ _FIXED_FLAGS = {
     "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
-    # Behind NAT, or with several interfaces, a peer's source address is not in its certificate.
-    "experimental-peer-skip-client-san-verification": "true",
     "logger": "zap",
     "log-outputs": "stderr",
     "log-level": "error",
 }
+
+# Messages of etcd that show damaged contents of its files. Any other failure, such as a bad flag,
+# a used port or a denied permission, says nothing about them (journal/etcd-failures.md).
+_DAMAGE_PATTERN = re.compile(
+    rb"crc mismatch|wal: (max entry size|file not found|snapshot (not found|mismatch)|conflicting)"
+    rb"|wal: slice bounds|failed to (read WAL, cannot be repaired|repair WAL)|cannot use none as id"
+    rb"|raft log corrupted|state\.commit \d+ is out of range|failed to find database snapshot file"
+    rb'|"(fatal|panic)".*(failed to unmarshal|"proto: |"unexpected EOF")'
+    rb"|failed to open database.*(invalid database|version mismatch|checksum error|size too small)"
+    rb"|^panic: freepages: "
+)
+# bbolt has no page checksums, so damage usually appears as a crash in its code.
+_CRASH_PATTERN = re.compile(
+    rb"panic: (runtime error|assertion failed|invalid page|page \d)|unexpected fault address"
+)
+_DATABASE_FRAME_PREFIX = b"go.etcd.io/bbolt"
+
+
+@dataclass
+class EtcdProcess:
+    child: subprocess.Popen[bytes]
+    has_reported_damage: bool = False
 
 
 def find_etcd(executable: str) -> str:
@@ -75,7 +99,7 @@ def get_peer_listen_port(config: ServerConfig) -> int:
 
 
 def _build_command(
-    config: ServerConfig, peer_urls: Mapping[str, str], is_new_cluster: bool
+    config: ServerConfig, version: EtcdVersion, peer_urls: Mapping[str, str], is_new_cluster: bool
 ) -> list[str]:
     address = config.address
     flags = _FIXED_FLAGS | {
@@ -89,6 +113,9 @@ def _build_command(
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         "initial-cluster-token": hashlib.sha256(config.bootstrap_path.read_bytes()).hexdigest(),
     }
+    # Behind NAT, or with several interfaces, a peer's source address is not in its certificate.
+    san_flag = "peer-skip-client-san-verification"
+    flags[san_flag if version >= (3, 6) else f"experimental-{san_flag}"] = "true"
     for prefix in ("", "peer-"):
         flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = config.identity_path
         flags[f"{prefix}trusted-ca-file"] = config.ca_path
@@ -108,6 +135,37 @@ def _build_environment(config: ServerConfig) -> dict[str, str]:
     return environment
 
 
+def _query_version(config: ServerConfig, command: list[str]) -> EtcdVersion:
+    """Run `command` with `--version`, which makes etcd parse its flags and exit."""
+    try:
+        output = subprocess.run(
+            [*command, "--version"],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=_build_environment(config),
+            timeout=VERSION_TIMEOUT_SECONDS,
+            errors="replace",
+            check=False,
+        ).stdout
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise ConfigurationError(f"cannot run etcd_executable {command[0]}: {error}") from error
+    if version := parse_version(output.partition("etcd Version: ")[2]):
+        return version
+    first_line = output.partition("\n")[0]
+    raise ConfigurationError(
+        f"etcd_executable {command[0]} printed {first_line!r} instead of its version"
+    )
+
+
+def check_etcd(config: ServerConfig) -> EtcdVersion:
+    """Return etcd's version. Raises ConfigurationError if it is unsupported or refuses a flag."""
+    executable = find_etcd(config.etcd_executable)
+    version = _query_version(config, [executable])
+    check_supported_version(executable, version)
+    return _query_version(config, _build_command(config, version, {}, is_new_cluster=False))
+
+
 def _create_parent_death_hook() -> Callable[[], None] | None:
     if sys.platform != "linux":
         return None
@@ -121,10 +179,19 @@ def _create_parent_death_hook() -> Callable[[], None] | None:
     return request_kill_on_parent_death
 
 
-def _forward_output(output: IO[bytes]) -> None:
-    """Keep the server's log one stream of JSON lines."""
+def _forward_output(output: IO[bytes], etcd: EtcdProcess) -> None:
+    """Copy etcd's output to the server's log, and record whether it reports damaged files."""
+    is_in_crash_trace, goroutine_count = False, 0
     with output:
         for line in output:
+            is_in_crash_trace |= bool(_CRASH_PATTERN.match(line))
+            goroutine_count += line.startswith(b"goroutine ")  # The first is the one that crashed.
+            if _DAMAGE_PATTERN.search(line) or (
+                is_in_crash_trace
+                and goroutine_count == 1
+                and line.startswith(_DATABASE_FRAME_PREFIX)
+            ):
+                etcd.has_reported_damage = True
             # gRPC ignores etcd's log level, and warns of closed connections at every shutdown.
             level = logging.DEBUG if line.startswith(b"WARNING: ") else logging.ERROR
             logger.log(level, "%s", line.decode(errors="replace").rstrip())
@@ -132,20 +199,22 @@ def _forward_output(output: IO[bytes]) -> None:
 
 @asynccontextmanager
 async def run_etcd(
-    config: ServerConfig, peer_urls: Mapping[str, str], is_new_cluster: bool
-) -> AsyncIterator[subprocess.Popen[bytes]]:
-    """Run etcd for the duration of the block. With a Raft log it ignores the other arguments."""
+    config: ServerConfig, version: EtcdVersion, peer_urls: Mapping[str, str], is_new_cluster: bool
+) -> AsyncIterator[EtcdProcess]:
+    """Run etcd during the block. With a Raft log it ignores `peer_urls` and `is_new_cluster`."""
     process = subprocess.Popen(
-        _build_command(config, peer_urls, is_new_cluster),
+        _build_command(config, version, peer_urls, is_new_cluster),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         env=_build_environment(config),
         preexec_fn=_create_parent_death_hook(),
     )
+    etcd = EtcdProcess(process)
+    reader = threading.Thread(target=_forward_output, args=(process.stdout, etcd), daemon=True)
     try:
-        threading.Thread(target=_forward_output, args=(process.stdout,), daemon=True).start()
-        yield process
+        reader.start()
+        yield etcd
     finally:
         try:
             process.terminate()  # A leader hands over first, which avoids an election.
@@ -155,3 +224,4 @@ async def run_etcd(
         finally:
             process.kill()
             process.wait()
+    await asyncio.to_thread(reader.join, STOP_TIMEOUT_SECONDS)

@@ -16,6 +16,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.etcd_versions import EtcdVersion, parse_version
 from layerfair.tls.contexts import create_peer_client_context, create_peer_server_context
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
@@ -124,6 +125,19 @@ class Peers:
 
         await asyncio.gather(*map(fetch_listed_id, self.list_others()))
         return listed_ids
+
+    async def fetch_cluster_version(self) -> EtcdVersion | None:
+        """Return the highest cluster version that a reachable etcd member reports."""
+
+        async def fetch_version(server: ServerAddress) -> EtcdVersion | None:
+            try:
+                async with self._session.get(f"{server.etcd_peer_url}/version") as response:
+                    return parse_version((await response.json())["etcdcluster"])
+            except (aiohttp.ClientError, OSError, ValueError):
+                return None
+
+        versions = await asyncio.gather(*map(fetch_version, self.list_others()))
+        return max(filter(None, versions), default=None)
 
     async def fetch_database_hash(
         self, server: ServerAddress, revision: int

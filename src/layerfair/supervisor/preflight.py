@@ -5,7 +5,9 @@ from datetime import UTC, datetime
 
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
-from layerfair.supervisor.etcd_process import find_etcd
+from layerfair.supervisor.etcd_process import check_etcd
+from layerfair.supervisor.etcd_versions import check_cluster_version
+from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.standalone import check_database
 from layerfair.tls.certificates import read_expiry_time
 from layerfair.tls.contexts import create_api_context
@@ -27,6 +29,17 @@ def check_server_directory(config: ServerConfig) -> None:
             "run `layerfair cluster renew-certificates`"
         )
     if len(config.servers) > 1:
-        find_etcd(config.etcd_executable)
+        check_etcd(config)
     else:
         check_database(config)
+
+
+async def check_etcd_compatibility(config: ServerConfig) -> None:
+    """Refuse an etcd version that cannot join the reachable servers."""
+    if len(config.servers) == 1:
+        return
+    peers = Peers(config)
+    try:
+        check_cluster_version(check_etcd(config), await peers.fetch_cluster_version())
+    finally:
+        await peers.close()

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import shutil
-import signal
 import subprocess
 import time
 from typing import NoReturn
@@ -18,11 +17,12 @@ from layerfair.supervisor import disk, etcd_cluster
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
-    find_etcd,
+    check_etcd,
     get_peer_listen_port,
     has_raft_log,
     run_etcd,
 )
+from layerfair.supervisor.etcd_versions import check_cluster_version
 from layerfair.supervisor.peers import PeerReport, Peers, serve_report
 from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.scrub import wait_for_corruption
@@ -33,13 +33,11 @@ from layerfair.tls.certificates import warn_before_expiry
 
 RECORD_INTERVAL_SECONDS = 0.5
 STABLE_RUN_SECONDS = 60.0
-MAX_CONSECUTIVE_FAILURES = 3
+MAX_DAMAGE_REPORTS = 3
 # Doubles after each expiry, so that a large database on a slow link eventually has enough time.
 FIRST_PROMOTION_TIMEOUT_SECONDS = 45.0
 MAX_RESTART_DELAY_SECONDS = 5.0
 MIN_FREE_DISK_BYTES = 128 * 2**20  # etcd preallocates two log segments of 64 MB.
-# An operator or the out-of-memory killer ended etcd, which says nothing about its disk.
-_EXTERNAL_EXIT_STATUSES = (-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT)
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +48,7 @@ class _Supervisor:
         self._peers = peers
         self._record = disk.load_record(config)
         self._is_etcd_running = False
-        self._failure_count = 0
+        self._damage_report_count = 0
         self._is_corrupt = False
         self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
@@ -77,27 +75,35 @@ class _Supervisor:
                 min(RETRY_DELAY_SECONDS * restart_count**2, MAX_RESTART_DELAY_SECONDS)
             )
 
+    async def _find_fault(self) -> str | None:
+        """Return why the local member must be replaced, or None if it may resume."""
+        if self._record is None:
+            return "the disk holds no usable etcd member"
+        if self._is_corrupt:
+            return "the etcd database is corrupt"
+        # A promotion that timed out may have taken effect, so the quorum may need this disk.
+        is_failing = (
+            self._has_promotion_timed_out or self._damage_report_count >= MAX_DAMAGE_REPORTS
+        )
+        return await find_disk_fault(self._config, self._record, self._peers, is_failing)
+
     async def _run_member(self) -> None:
         """Start etcd once it is safe to, and return when it has exited."""
         config, address = self._config, self._config.address
         self._record = disk.load_record(config)
-        if self._record is None:
-            fault: str | None = "the disk holds no usable etcd member"
-        elif self._is_corrupt:
-            fault = "the etcd database is corrupt"
-        else:
-            # A promotion that timed out may have taken effect, so the quorum may need this disk.
-            is_failing = (
-                self._has_promotion_timed_out or self._failure_count >= MAX_CONSECUTIVE_FAILURES
-            )
-            fault = await find_disk_fault(config, self._record, self._peers, is_failing)
+        # A package upgrade can replace the executable while the server runs.
+        version = await asyncio.to_thread(check_etcd, config)
+        fault, cluster_version = await asyncio.gather(
+            self._find_fault(), self._peers.fetch_cluster_version()
+        )
+        check_cluster_version(version, cluster_version)
         self._has_promotion_timed_out = False
 
         if self._record is None or fault is not None:
             logger.warning("rejoining as a new etcd member, because %s", fault)
             self._record = None
             disk.discard_disk(config)
-            self._failure_count, self._is_corrupt = 0, False
+            self._damage_report_count, self._is_corrupt = 0, False
             learner = await add_learner(config, self._peers)
             record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
             await self._save_record(record)
@@ -109,15 +115,16 @@ class _Supervisor:
             record, is_new_cluster = self._record, True
             peer_urls = {server.name: server.etcd_peer_url for server in config.configured_servers}
 
-        start_time = time.monotonic()
-        async with run_etcd(config, peer_urls, is_new_cluster) as process:
-            await self._monitor_process(process, record)
-        logger.warning("etcd exited with status %s", process.returncode)
-        if time.monotonic() - start_time > STABLE_RUN_SECONDS:
-            self._failure_count = 0
+        async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
+            await self._monitor_process(etcd.child, record)
         is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
-        if process.returncode not in _EXTERNAL_EXIT_STATUSES and not is_disk_full:
-            self._failure_count += 1
+        is_damaged = etcd.has_reported_damage and not is_disk_full
+        self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
+        logger.warning(
+            "etcd exited with status %s, and reported %s",
+            etcd.child.returncode,
+            "damaged files" if etcd.has_reported_damage else "no damage to its files",
+        )
 
     async def _monitor_process(self, process: subprocess.Popen[bytes], record: DiskRecord) -> None:
         store = open_local_etcd(self._config)
@@ -214,7 +221,6 @@ async def supervise_metadata(config: ServerConfig) -> NoReturn:
     if len(config.servers) == 1:
         prepare_database(config)
         await warn_before_expiry(config.identity_path)  # Never returns: SQLite needs no process.
-    find_etcd(config.etcd_executable)
     _check_etcd_ports(config)
     peers = Peers(config)
     expiry_task = asyncio.create_task(warn_before_expiry(config.identity_path))
