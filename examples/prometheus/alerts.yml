@@ -13,6 +13,20 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or cut off from the majority."}
+      - alert: LayerfairServerDegraded
+        expr: avg_over_time(layerfair_server_problem[10m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }}: {{ $labels.code }}; see `layerfair status`."}
+      - alert: LayerfairServerRefused
+        expr: max by (peer) (layerfair_peer_refused) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The configuration or version of {{ $labels.peer }} differs."}
+      - alert: LayerfairWorkersRestarting
+        expr: increase(layerfair_worker_restarts_total[1h]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "Workers of {{ $labels.instance }} keep exiting or hanging."}
       - alert: LayerfairRepairIncomplete
         expr: layerfair_missing_shards > 0
         for: 1h
@@ -49,6 +63,20 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "No version for three round lengths; `layerfair status` says why."}
+      - alert: LayerfairStorageFull
+        expr: min(layerfair_accepting_updates) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No update can be stored: the disks or etcd's database are full."}
+      - alert: LayerfairRoundFailing
+        expr: max(layerfair_round_failed_attempts) > 30
+        labels: {severity: critical}
+        annotations: {summary: "The closed round keeps failing; `layerfair status` has the error."}
+      - alert: LayerfairRollbackPending
+        expr: max(layerfair_rollback_pending) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A rollback is not published yet; `layerfair status` says why."}
       - alert: LayerfairWorstMembersFalling
         expr: >-
           max(avg_over_time(layerfair_worst_decile_accuracy[1h]))

@@ -117,5 +117,5 @@ def test_status_names_every_server_without_a_majority(tmp_path):
             server.kill()
         wait_until(lambda: not cluster.servers[0].is_ready())
         message = run_command(cluster.admin_kit, "status", expected_code=1)
-    assert all(server.url in message for server in cluster.servers)
-    assert "majority" in message
+    assert f"{cluster.servers[0].url} answers: no majority" in message
+    assert all(f"{server.url} does not answer" in message for server in cluster.servers[1:])

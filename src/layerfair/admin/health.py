@@ -1,16 +1,49 @@
-"""Wait until the deployment has its full redundancy, as before stopping a server."""
+"""Read the deployment's health, and wait until it has its full redundancy."""
 
-import json
 import time
 from collections.abc import Callable
 
 from layerfair.admin.session import Session
 from layerfair.client.call import Call
-from layerfair.client.errors import RequestTimeoutError, RetryableError
+from layerfair.client.errors import RequestTimeoutError, RetryableError, ServerFailedError
+from layerfair.client.pool import Probe
 from layerfair.errors import UnavailableError
+from layerfair.protocol.status import Status
 
 _POLL_SECONDS = 0.25
 _REQUEST_TIMEOUT_SECONDS = 5.0
+_PROBE_TIMEOUT_SECONDS = 2.0
+
+
+def fetch_status(session: Session) -> Status:
+    """Return the status, or raise an UnavailableError that lists which servers answer."""
+    try:
+        return Status.model_validate(session.transport.get_status())
+    except RequestTimeoutError:
+        pool, deadline = session.transport.pool, time.monotonic() + _PROBE_TIMEOUT_SECONDS
+    probes = [pool.start_probe(url) for url in sorted(pool.urls)]
+    while any(probe.duration is None for probe in probes) and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+    if any(probe.is_ready for probe in probes):
+        summary = "the health is unknown: the status request timed out, although a server is ready"
+    elif any(isinstance(probe.error, ServerFailedError) for probe in probes):
+        summary = (
+            "no server that answers has a majority. Rounds are delayed until a majority runs, and "
+            "nothing is lost"
+        )
+    else:
+        summary = "the health is unknown: no server answers"
+    advice = (
+        "Start the servers that are down with `layerfair server DIRECTORY`, and check their logs "
+        "and the network."
+    )
+    raise UnavailableError("\n".join([f"{summary}.", *map(_describe_probe, probes), advice]))
+
+
+def _describe_probe(probe: Probe) -> str:
+    if probe.is_ready or isinstance(probe.error, ServerFailedError):
+        return f"  {probe.url} answers: {probe.error or 'ready'}"
+    return f"  {probe.url} does not answer: {probe.error or 'timed out'}"
 
 
 def _find_problem(session: Session, url: str) -> str | None:
@@ -20,13 +53,17 @@ def _find_problem(session: Session, url: str) -> str | None:
         call.url = url
         try:
             with call.open_response("GET", "/v1/status") as connection:
-                servers = json.loads(connection.read_body())["servers"]
+                servers = Status.model_validate_json(connection.read_body()).servers
         except RetryableError as error:
             return f"{url}: {error}"
-        states = (
-            f"{one['name']} is {one['state']}" for one in servers if one["state"] != "healthy"
+        descriptions = (
+            " ".join(
+                [f"{server.name} is {server.state}", *(f"({p.detail})" for p in server.problems)]
+            )
+            for server in servers
+            if server.state != "healthy"
         )
-        return ", ".join(states) or None
+        return ", ".join(descriptions) or None
 
     return session.transport.execute(f"GET {url}/v1/status", attempt, _REQUEST_TIMEOUT_SECONDS)
 

@@ -1,12 +1,16 @@
 """`layerfair status`."""
 
-from typing import Any
+from typing import TYPE_CHECKING
 
 import typer
 
 from layerfair._support.quorum import get_majority_count
+from layerfair._support.text import format_count
 from layerfair.cli.output import format_size, print_json, print_table
 from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
+
+if TYPE_CHECKING:
+    from layerfair.protocol.status import ServerStatus
 
 _STATUS_TIMEOUT_SECONDS = 5.0
 
@@ -16,33 +20,40 @@ def show_status(
 ) -> None:
     """Show what the current round waits for, and the servers' health. A member kit also works."""
     with connect(kit, timeout, is_member_allowed=True) as session:
-        status = session.transport.get_status()
+        from layerfair.admin.health import fetch_status
+
+        status = fetch_status(session)
     if as_json:
-        print_json(status)
+        print_json(status.model_dump(exclude_unset=True))
         return
-    reason, servers = status["waiting_reason"], status["servers"]
-    healthy_count = sum(server["state"] == "healthy" for server in servers)
+    reason, servers = status.waiting_reason, status.servers
+    healthy_count = sum(server.state == "healthy" for server in servers)
     spare_count = max(0, healthy_count - get_majority_count(len(servers)))
     typer.echo(
         f"{reason[0].upper()}{reason[1:]}.\n\n"
-        f"Published version  {status['published_version']} (SHA-256 {status['digest'][:12]})\n"
-        f"Committed version  {status['committed_version']}\n"
-        f"Open round         {status['open_round']}, with updates from "
-        f"{status['update_count']} of {status['member_count']} members\n"
+        f"Published version  {status.published_version} (SHA-256 {status.digest[:12]})\n"
+        f"Committed version  {status.committed_version}\n"
+        f"Open round         {status.open_round}, with updates from "
+        f"{status.update_count} of {format_count(status.member_count, 'member')}\n"
         f"Servers            {healthy_count} of {len(servers)} healthy; "
         f"{spare_count} more may fail\n"
     )
     headers = ["Server", "State", "URL"]
-    if status["member_id"] is None:
+    if status.member_id is None:
         headers += [">Free disk", ">Missing shards"]
-    print_table(headers, (_describe_server(one, status["coordinator"]) for one in servers))
+    print_table(headers, (_describe_server(server, status.coordinator) for server in servers))
+    problem_lines = [
+        f"{server.name}: {problem.detail}." for server in servers for problem in server.problems
+    ]
+    if problem_lines:
+        typer.echo("\n" + "\n".join(problem_lines))
 
 
-def _describe_server(server: dict[str, Any], coordinator_name: str | None) -> list[object]:
-    role = ", coordinator" if server["name"] == coordinator_name else ""
-    row = [server["name"], server["state"] + role, server["url"]]
-    if "free_disk_bytes" not in server:
+def _describe_server(server: "ServerStatus", coordinator_name: str | None) -> list[object]:
+    role = ", coordinator" if server.name == coordinator_name else ""
+    row: list[object] = [server.name, server.state + role, server.url]
+    if server.free_disk_bytes is None:
         return row
-    if server["state"] == "down":  # Its last heartbeat's values are out of date.
+    if server.state in ("down", "unknown"):  # Its last heartbeat's values are out of date.
         return [*row, None, None]
-    return [*row, format_size(server["free_disk_bytes"]), server["missing_shard_count"]]
+    return [*row, format_size(server.free_disk_bytes), server.missing_shard_count]

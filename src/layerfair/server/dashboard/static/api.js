@@ -2,6 +2,7 @@
 
 const STORAGE_KEY = "layerfair-credential";
 const REQUEST_TIMEOUT_MILLISECONDS = 15_000;
+const READINESS_TIMEOUT_MILLISECONDS = 3000;
 
 /** `code` is the problem's code, or "unreachable" when there was no answer from layerfair. */
 export class ApiError extends Error {
@@ -46,6 +47,21 @@ async function requestBody(path, readBody, signal) {
 
 export function requestJson(path, signal) {
   return requestBody(path, (response) => response.json(), signal);
+}
+
+/** Returns what this page's server knows without a majority, or null if it does not answer. */
+export async function requestReadiness() {
+  try {
+    const signal = AbortSignal.timeout(READINESS_TIMEOUT_MILLISECONDS);
+    const response = await fetch("readyz", { cache: "no-store", signal });
+    const reachableUrls = response.headers.get("Layerfair-Reachable-Servers");
+    return {
+      detail: response.ok ? null : (await response.json()).detail,
+      reachableUrls: reachableUrls ? reachableUrls.split(" ") : null,
+    };
+  } catch {
+    return null;
+  }
 }
 
 export function requestBlob(path) {

@@ -1,11 +1,19 @@
 // Sign-in and the refresh loop.
 
-import { ApiError, clearCredential, hasCredential, requestJson, setCredential } from "./api.js";
+import {
+  ApiError,
+  clearCredential,
+  hasCredential,
+  requestJson,
+  requestReadiness,
+  setCredential,
+} from "./api.js";
 import { getElement } from "./dom.js";
 import { capitalizeText } from "./format.js";
 import { initializeMembers } from "./page-members.js";
 import { loadReports } from "./reports.js";
-import { initializeToolbar, renderOutage, renderPage, renderStatus } from "./shell.js";
+import { initializeToolbar, renderPage } from "./shell.js";
+import { renderOutage, renderStatus } from "./status-bar.js";
 import { readView } from "./view.js";
 
 const REFRESH_MILLISECONDS = 5000;
@@ -17,6 +25,7 @@ const state = {
   view: readView(),
   status: null,
   isStatusCurrent: false,
+  readiness: null,
   updatedAt: null,
   reports: null,
 };
@@ -44,6 +53,18 @@ function reportError(error) {
   if (!(error instanceof ApiError)) console.error(error);
 }
 
+async function refreshStatus(signal) {
+  try {
+    state.status = await requestJson("status", signal);
+  } catch (error) {
+    const readiness = signal.aborted ? null : await requestReadiness();
+    if (!signal.aborted) Object.assign(state, { isStatusCurrent: false, readiness });
+    throw error;
+  }
+  Object.assign(state, { isStatusCurrent: true, updatedAt: new Date() });
+  renderStatus(state);
+}
+
 /** Renders the page only if its data or the view changed. */
 async function refreshReports(maxAgeMilliseconds, signal) {
   const reports = await loadReports(state.view, state.status, maxAgeMilliseconds, signal);
@@ -64,10 +85,7 @@ async function refreshData(isViewNew = false) {
   const { signal } = (refreshController = new AbortController());
   try {
     if (isViewNew && state.status) await refreshReports(Infinity, signal);
-    state.isStatusCurrent = false;
-    state.status = await requestJson("status", signal);
-    Object.assign(state, { isStatusCurrent: true, updatedAt: new Date() });
-    renderStatus(state);
+    await refreshStatus(signal);
     await refreshReports(MAX_REPORT_AGE_MILLISECONDS, signal);
     renderOutage(state, null);
   } catch (error) {

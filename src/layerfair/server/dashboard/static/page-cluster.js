@@ -4,7 +4,9 @@ import { createBadge, createCell, createRow, createTile } from "./components.js"
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { MISSING, formatBytes, formatCount, formatNumber } from "./format.js";
 
-const STATE_COLORS = { healthy: "green", repairing: "orange", down: "red" };
+const STATE_COLORS = { healthy: "green", repairing: "orange", degraded: "orange", down: "red" };
+// In any other state, the figures of the last heartbeat are out of date.
+const MEASURED_STATES = ["healthy", "repairing", "degraded"];
 // The status has these fields only for the administrator.
 const ADMINISTRATOR_COLUMNS = [
   { label: "Free disk", field: "free_disk_bytes", formatValue: formatBytes },
@@ -62,14 +64,38 @@ function renderServers({ servers, coordinator, member_id: memberId }) {
       createCell([
         createBadge(server.state, STATE_COLORS[server.state] ?? "gray"),
         server.name === coordinator && createBadge("coordinator", "blue"),
+        server.problems.map(({ detail }) =>
+          createElement("div", { class: "hint server-problem" }, detail),
+        ),
       ]),
       createCell(server.url, "muted"),
       columns.map(({ field, formatValue }) =>
-        createCell(server.state === "down" ? MISSING : formatValue(server[field]), "number"),
+        createCell(
+          MEASURED_STATES.includes(server.state) ? formatValue(server[field]) : MISSING,
+          "number",
+        ),
       ),
     ]),
   );
   updateChildren(getElement("server-rows"), rows);
+}
+
+/** `status` is the last one received. `reachableUrls` is null if the server did not list them. */
+export function renderClusterOutage(status, { label, color }, reachableUrls) {
+  const detail = reachableUrls
+    ? `${reachableUrls.length} of ${formatCount(status.servers.length, "server")} reachable`
+    : "Open another server to see its view";
+  updateChildren(getElement("cluster-tiles"), createTile("Servers", label, detail, color));
+  const getState = ({ url }) => {
+    if (reachableUrls) return reachableUrls.includes(url) ? "reachable" : "down";
+    return new URL(url).origin === location.origin ? "down" : "unknown";
+  };
+  const servers = status.servers.map((server) => ({
+    ...server,
+    state: getState(server),
+    problems: [],
+  }));
+  renderServers({ ...status, servers, coordinator: null });
 }
 
 export function renderCluster(status) {

@@ -1,9 +1,7 @@
-// Everything around the pages: navigation, the status bar, the toolbar and notices.
+// Everything around the pages: navigation, the toolbar and notices.
 
-import { createBadge } from "./components.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
-import { capitalizeText, formatCount, formatTime } from "./format.js";
-import { assessHealth, renderCluster } from "./page-cluster.js";
+import { getElement, updateChildren } from "./dom.js";
+import { capitalizeText, formatTime } from "./format.js";
 import { renderLayers } from "./page-layers.js";
 import { renderMembers } from "./page-members.js";
 import { renderOverview } from "./page-overview.js";
@@ -27,47 +25,6 @@ export function initializeToolbar() {
   for (const name of ["range", "metric"]) {
     getElement(name).onchange = (event) => changeView({ [name]: event.target.value });
   }
-}
-
-export function renderStatus({ status, updatedAt }) {
-  const { healthyCount, color } = assessHealth(status.servers);
-  getElement("identity").textContent = status.member_id ?? "Administrator";
-  updateChildren(
-    getElement("status-bar"),
-    createBadge(
-      `${healthyCount} of ${formatCount(status.servers.length, "server")} healthy`,
-      color,
-    ),
-    status.settings.paused && createBadge("Paused", "orange"),
-    createElement("strong", {}, capitalizeText(status.waiting_reason)),
-    createElement(
-      "span",
-      { class: "muted" },
-      `${formatCount(status.update_count, "update")} in round ${status.open_round}`,
-    ),
-    createElement("span", { class: "hint" }, `Updated ${updatedAt.toLocaleTimeString()}`),
-  );
-  renderCluster(status);
-}
-
-/** `error` is null when the last refresh succeeded. The status can be current despite an error. */
-export function renderOutage({ status, updatedAt, isStatusCurrent }, error) {
-  const notice = getElement("outage");
-  notice.hidden = error === null;
-  document.body.classList.toggle("is-stale", !isStatusCurrent);
-  if (error === null) return;
-  const problem = isStatusCurrent ? "Cannot load reports" : "Cannot refresh";
-  const otherServers = (status?.servers ?? []).filter(
-    (server) => new URL(server.url).origin !== location.origin,
-  );
-  updateChildren(
-    notice,
-    createElement("strong", {}, `${problem}: ${error.message}.`),
-    status && !isStatusCurrent && ` This page shows the state at ${updatedAt.toLocaleString()}.`,
-    " It keeps retrying.",
-    otherServers.length > 0 && " Other servers:",
-    otherServers.map((server) => [" ", createElement("a", { href: server.url }, server.name)]),
-  );
 }
 
 function renderNavigation(view) {
