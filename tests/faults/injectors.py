@@ -5,12 +5,13 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import psutil
 from faults.namespaces import find_libfaketime, run_command
 from faults.testbed import RECOVERY_TIMEOUT_SECONDS, RESERVED_DISK_BYTES, get_name
 from support.cluster import wait_until
+from support.processes import has_exited, list_processes
 
 _CLOCK_OFFSETS_SECONDS = (-3600, -30, 30, 3600, 3 * 86400)
 
@@ -87,6 +88,35 @@ def inject_pause(testbed, server, generator):
     pause_running_server(server)
     yield
     server.resume()
+
+
+@contextmanager
+def inject_process_kill(kind, testbed, server, generator):
+    process = generator.choice(wait_until(lambda: list_processes(server, kind)))
+    process.kill()
+    wait_until(lambda: has_exited(process), interval=0.005)
+    force_helper_use(kind, server)
+    yield
+    if kind == "control":
+        wait_until(lambda: not server.is_running())
+        server.start()  # As a service manager would. The server itself replaces any other process.
+
+
+@contextmanager
+def inject_process_pause(kind, testbed, server, generator):
+    process = generator.choice(wait_until(lambda: list_processes(server, kind)))
+    process.suspend()
+    wait_until(lambda: process.status() == psutil.STATUS_STOPPED, interval=0.005)
+    force_helper_use(kind, server)
+    yield
+    with suppress(psutil.NoSuchProcess):  # The server may have replaced it.
+        process.resume()
+
+
+def force_helper_use(kind, server):
+    """Kill a worker if `kind` is a process that matters only while a worker starts."""
+    if kind in ("fork_server", "resource_tracker"):
+        list_processes(server, "http_worker")[0].kill()
 
 
 @contextmanager

@@ -10,6 +10,7 @@ from faults import injectors
 from faults.namespaces import find_libfaketime
 from faults.testbed import Testbed
 from support.cluster import wait_until
+from support.processes import PROCESS_KINDS
 from typer.testing import CliRunner
 
 from layerfair.cli.main import app
@@ -17,6 +18,7 @@ from layerfair.verification import Workload
 
 PROGRESS_TIMEOUT_SECONDS = 60
 _OUTAGE_SECONDS = 3
+MAX_STALL_SECONDS = 15
 
 PORTABLE_INJECTORS = {
     "kill": injectors.inject_kill,
@@ -120,6 +122,19 @@ def rely_on_repaired_servers(injector, trial):
 def fail_one_server(injector, trial):
     with trial.inject_faults(injector, trial.choose_servers(1)):
         trial.hold_fault()
+
+
+def fail_single_processes(injector, trial):
+    """Fail one process on each server of a minority, and measure the longest wait for a version."""
+    stall_seconds = 0
+    with trial.inject_faults(injector, trial.choose_minority()):
+        for _ in range(4):
+            started_at = time.monotonic()
+            trial.workload.wait_for_rounds(1, PROGRESS_TIMEOUT_SECONDS)
+            stall_seconds = max(stall_seconds, time.monotonic() - started_at)
+    trial.notes.append(f"longest wait for a version: {stall_seconds:.1f} s")
+    if stall_seconds > MAX_STALL_SECONDS:
+        trial.stalls.append(f"no version for {stall_seconds:.1f} s with a healthy majority")
 
 
 def fail_minority_differently(trial):
@@ -270,6 +285,12 @@ def list_scenarios(use_namespaces):
         "lost_write_empty_disk": partial(replay_lost_write, True),
         "lost_write_old_disk": partial(replay_lost_write, False),
     }
+    for kind in PROCESS_KINDS:
+        for prefix, injector in (
+            ("killed", injectors.inject_process_kill),
+            ("paused", injectors.inject_process_pause),
+        ):
+            scenarios[f"{prefix}_{kind}"] = partial(fail_single_processes, partial(injector, kind))
     if find_libfaketime():
         scenarios["clock_skew"] = partial(fail_one_server, injectors.inject_clock_skew)
     if use_namespaces:
