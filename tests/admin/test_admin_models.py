@@ -70,3 +70,12 @@ def test_rollback_is_a_new_version_and_a_retry_changes_nothing(cluster, admin, c
 
     run_command(cluster.admin_kit, "model", "rollback", 4)
     assert client.fetch_model(after_version=4, timeout=60).digest == following.digest
+
+
+def test_every_export_is_audited_once(cluster, admin, tmp_path):
+    run_command(cluster.admin_kit, "model", "export", cwd=tmp_path)
+    for offset in (1, 100):  # The second request resumes the first.
+        query = {"offset": offset, "request_id": "resumed"}
+        admin.request_bytes("GET", "/v1/admin/versions/0/model", query=query)
+    entries = read_json(cluster.admin_kit, "audit")
+    assert [(e["action"], e["details"]) for e in entries] == [("model.export", {"version": 0})] * 2

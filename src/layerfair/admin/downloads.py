@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import uuid
 from pathlib import Path
 
 from layerfair.admin.session import Session
@@ -15,13 +16,16 @@ _STALL_TIMEOUT_SECONDS = 60.0
 def download_file(session: Session, target: str, size: int, path: Path) -> str:
     """Write the `size` bytes at `target` to `path` durably, and return their SHA-256 digest."""
     digest, buffer = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES))
+    request_id = uuid.uuid4().hex  # All attempts share one audit entry.
     with path.open("wb") as file:
 
         def attempt(call: Call) -> None:
             if file.tell() == size:
                 return
             with call.open_response(
-                "GET", f"{target}?offset={file.tell()}", stall_timeout=_STALL_TIMEOUT_SECONDS
+                "GET",
+                f"{target}?offset={file.tell()}&request_id={request_id}",
+                stall_timeout=_STALL_TIMEOUT_SECONDS,
             ) as connection:
                 while file.tell() < size:
                     block = buffer[: connection.read_into(buffer[: size - file.tell()])]

@@ -140,7 +140,7 @@ def _import_initial_model(plan: DeploymentPlan, destination_path: Path) -> Model
             plan.model_path, destination_path, plan.layers, plan.buffers, plan.frozen
         )
     except InvalidModelError as error:
-        if plan.model_path.suffix == ".safetensors":
+        if plan.model_path.suffix in (".safetensors", ".json"):
             raise
         raise InvalidModelError(
             f"{error}. From PyTorch, write the file with "

@@ -19,6 +19,7 @@ from layerfair.tensors.header import (
     parse_header,
 )
 from layerfair.tensors.schema import CODE_BY_DTYPE, ModelSchema, Weights
+from layerfair.tensors.sharded_checkpoint import find_shard_index, read_shard_index
 
 T = TypeVar("T")
 
@@ -79,19 +80,42 @@ def write_model(
             file.write(np.ascontiguousarray(weights[name]).reshape(-1).view(np.uint8).data)
 
 
-def _parse_metadata(header: Header, key: str, value_type: type[T]) -> T | None:
+def _map_checkpoint(path: Path) -> tuple[Weights, dict[str, str]]:
+    """Return the tensors and metadata of a model file, or of all shards in an index file."""
+    if path.suffix != ".json":
+        if index_path := find_shard_index(path):
+            raise ValueError(f"it is one shard of a checkpoint; pass its index, {index_path}")
+        weights, header = map_weights(path)
+        return weights, header.metadata
+    weights, metadata = {}, {}
+    for shard_path, listed_names in read_shard_index(path).items():
+        try:
+            shard, header = map_weights(shard_path)
+        except ValueError as error:
+            raise ValueError(f"shard {shard_path.name}: {error}") from error
+        if missing_names := listed_names - shard.keys():
+            raise ValueError(f"shard {shard_path.name} lacks tensor {min(missing_names)!r}")
+        if extra_names := shard.keys() - listed_names:
+            raise ValueError(
+                f"shard {shard_path.name} has the unlisted tensor {min(extra_names)!r}"
+            )
+        weights.update(shard)
+        metadata.update(header.metadata)
+    return weights, metadata
+
+
+def _parse_metadata(metadata: Mapping[str, str], key: str, value_type: type[T]) -> T | None:
     from layerfair._support.serialization import (
         decode_json,  # Keeps pydantic out of the client's imports.
     )
 
-    if key not in header.metadata:
+    if key not in metadata:
         return None
     try:
-        return decode_json(value_type, str(header.metadata[key]).encode())
+        return decode_json(value_type, str(metadata[key]).encode())
     except ValueError:
         raise SafetensorsError(
-            f"metadata {key!r} must be JSON of type {value_type}, "
-            f"received {header.metadata[key]!r:.200}"
+            f"metadata {key!r} must be JSON of type {value_type}, received {metadata[key]!r:.200}"
         ) from None
 
 
@@ -104,13 +128,13 @@ def import_model(
 ) -> ModelSchema:
     """Validate a user's model file, write it in the published layout and return its schema."""
     try:
-        weights, header = map_weights(source_path)
+        weights, metadata = _map_checkpoint(source_path)
         schema = build_schema(
             weights,
             layers,
-            [*buffers, *(_parse_metadata(header, BUFFERS_METADATA_KEY, list[str]) or ())],
-            _parse_metadata(header, TIED_METADATA_KEY, list[list[str]]),
-            [*frozen, *(_parse_metadata(header, FROZEN_METADATA_KEY, list[str]) or ())],
+            [*buffers, *(_parse_metadata(metadata, BUFFERS_METADATA_KEY, list[str]) or ())],
+            _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]]),
+            [*frozen, *(_parse_metadata(metadata, FROZEN_METADATA_KEY, list[str]) or ())],
         )
     except (OSError, ValueError) as error:
         raise InvalidModelError(f"cannot use model file {source_path}: {error}") from error

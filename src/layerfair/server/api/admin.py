@@ -10,6 +10,7 @@ from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 from layerfair.admin_actions import administration, enrollment
 from layerfair.admin_actions.audit import (
     Action,
+    Change,
     Origin,
     apply_action,
     get_entry_count,
@@ -17,6 +18,7 @@ from layerfair.admin_actions.audit import (
 )
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
+from layerfair.metadata import Transaction
 from layerfair.protocol.kit import validate_member_id
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
@@ -185,6 +187,8 @@ async def export_model(request: web.Request) -> web.StreamResponse:
     retained = administration.get_retained_version(snapshot, version)
     if offset >= (size := retained.model.reference.size):
         raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
+    change = Change(Transaction(), {"version": version})
+    await _apply_action(request, Action("model.export", version, [], lambda _: change))
     return await send_model(request, retained, range(offset, size) if offset else None)
 
 
