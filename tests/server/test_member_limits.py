@@ -4,7 +4,7 @@ import time
 from contextlib import ExitStack
 
 from support.cluster import start_cluster, wait_until
-from support.raw_api import connect_members, encode_delta
+from support.raw_api import connect_members, encode_delta, read_response
 
 from layerfair.config import Limits
 from layerfair.server.admission import MAX_UPDATES_PER_ROUND
@@ -19,7 +19,7 @@ def get_status_code(member):
 
 def test_concurrency_is_limited_per_member_and_freed_by_a_disconnect(tmp_path):
     limits = Limits(member_concurrency=2)
-    with start_cluster(tmp_path, limits=limits, http_worker_count=1) as cluster:
+    with start_cluster(tmp_path, limits=limits, http_worker_count=4) as cluster:
         noisy, quiet, _ = connect_members(cluster)
         model = quiet.fetch_model()
         content = encode_delta(model.create_delta())
@@ -36,13 +36,26 @@ def test_concurrency_is_limited_per_member_and_freed_by_a_disconnect(tmp_path):
             wait_until(lambda: get_status_code(noisy) == 200, timeout=30)
 
 
+def test_concurrency_is_counted_over_all_http_workers(tmp_path):
+    limits = Limits(member_concurrency=2)
+    with start_cluster(tmp_path, limits=limits, http_worker_count=4) as cluster:
+        member, path = connect_members(cluster)[0], "/v1/model?after_version=9&wait=5"
+        with ExitStack() as stack:
+            connections = [
+                stack.enter_context(member.start_request("GET", path)) for _ in range(24)
+            ]
+            statuses = [read_response(connection).status for connection in connections]
+        assert sorted(statuses) == [204] * 2 + [429] * 22
+
+
 def test_request_rate_is_limited_per_member(tmp_path):
     limits = Limits(member_requests_per_second=0.5)
-    with start_cluster(tmp_path, limits=limits, http_worker_count=1) as cluster:
+    with start_cluster(tmp_path, limits=limits, http_worker_count=4) as cluster:
         noisy, quiet, _ = connect_members(cluster)
         codes = [get_status_code(noisy) for _ in range(20)]
         assert codes[0] == 200
         assert codes.count(429) > 10
+        assert codes[1:4] == [429] * 3
         assert get_status_code(quiet) == 200
         wait_until(lambda: get_status_code(noisy) == 200)
 

@@ -1,5 +1,7 @@
 import hashlib
 import os
+import subprocess
+import time
 import uuid
 
 import pytest
@@ -84,6 +86,28 @@ def test_round_closes_despite_broken_uploads_and_their_files_are_reclaimed(tmp_p
         for server in cluster.servers:
             for directory in ("shards-v1/incoming", "scratch/uploads"):
                 wait_until(lambda s=server, d=directory: not list_files(s, d))
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", tmp_path]).returncode:
+        pytest.skip("needs permission to mount a file system")
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_abandoned_uploads_are_evicted_when_disk_space_is_short(small_disk):
+    weights, limits = create_large_weights(500_000), Limits(reserved_disk_bytes=1 << 20)
+    with start_cluster(small_disk, weights, 1, 20, limits=limits, **FAST_ROUNDS) as cluster:
+        active, *others = connect_members(cluster)
+        model = active.fetch_model()
+        content = encode_delta(model.create_delta())
+        for member in others * 2:
+            headers = {"Layerfair-Upload-Id": uuid.uuid4().hex}
+            with member.start_update("abandoned", model, content, len(content) - 1, headers):
+                time.sleep(0.1)
+        assert active.complete_round().version == 1
+        assert list_files(cluster.servers[0], "scratch/uploads")
 
 
 def test_upload_that_misses_the_close_joins_the_next_round_unless_it_is_stale(tmp_path):

@@ -25,7 +25,7 @@ from layerfair.server.heartbeats import (
 )
 from layerfair.server.listener import start_listener
 from layerfair.server.node import Node
-from layerfair.server.spool import delete_expired_uploads
+from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
 from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.tls.contexts import create_peer_server_context
 
@@ -136,7 +136,9 @@ class ControlPlane:
         await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, _READY_SECONDS)
 
     async def _reclaim_space(self) -> None:
-        await asyncio.to_thread(delete_expired_uploads, self._node.scratch.uploads)
+        uploads = self._node.scratch.uploads
+        await asyncio.to_thread(delete_expired_uploads, uploads)
+        await asyncio.to_thread(evict_partial_uploads, uploads, self._node.reserved_bytes)
         maintainer = self._maintainer
         await maintainer.collect_garbage()
         # Decoded chunks stand in for absent servers' shards, and for this server's missing ones.

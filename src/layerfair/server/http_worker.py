@@ -22,7 +22,8 @@ from layerfair.server.api import (
     status,
     updates,
 )
-from layerfair.server.api.access import LIMITER, RateLimiter, control_access
+from layerfair.server.api.access import LIMITER, close_unauthenticated, control_access
+from layerfair.server.api.member_limits import MemberLimiter
 from layerfair.server.api.parsing import MAX_JSON_BYTES
 from layerfair.server.api.peer_routes import create_peer_application
 from layerfair.server.api.problems import report_problems
@@ -56,7 +57,8 @@ def create_api_application(node: Node) -> web.Application:
     batch_ratio = max(1, _MIN_SLOT_BYTES // (COORDINATE_BYTES * node.schema.coordinate_count))
     application[NODE] = node
     application[COUNTERS] = RequestCounters(node.scratch.root)
-    application[LIMITER] = RateLimiter(node.config.limits)
+    application[LIMITER] = MemberLimiter(node.config.limits, node.scratch.root)
+    application.on_response_prepare.append(close_unauthenticated)
     application[updates.INGEST_SLOTS] = PrioritySemaphore(
         min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
     )

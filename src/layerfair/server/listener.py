@@ -1,5 +1,6 @@
 """Listen on one of a server's TLS ports."""
 
+import asyncio
 import ssl
 from typing import Any
 
@@ -11,10 +12,12 @@ from layerfair._support.sockets import (
     listen_on_port,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.tls.acceptor import Acceptor
 
 _BACKLOG = 4096
 # Longer than the clients' own limit, so that they never reuse a connection as it is closed.
 _KEEPALIVE_SECONDS = 120
+_accept_tasks: list[asyncio.Task[None]] = []
 
 
 async def start_listener(
@@ -42,4 +45,7 @@ async def start_listener(
     limit_retransmission_timeout(listener)  # Accepted connections inherit the options.
     if receive_buffer_bytes:
         limit_receive_buffer(listener, receive_buffer_bytes)
-    await web.SockSite(runner, listener, ssl_context=tls, backlog=_BACKLOG).start()
+    listener.listen(_BACKLOG)
+    assert runner.server is not None  # For the type checker: `setup` has created it.
+    acceptor = Acceptor(tls, runner.server)
+    _accept_tasks.append(asyncio.create_task(acceptor.accept_connections(listener)))

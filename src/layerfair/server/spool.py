@@ -6,9 +6,11 @@ when a server fails, and lets a broken upload resume.
 
 import asyncio
 import errno
+import fcntl
 import hashlib
 import os
 import re
+import shutil
 import tempfile
 import time
 from collections.abc import Iterator
@@ -130,11 +132,36 @@ def _open_named(path: Path) -> BinaryIO:
         others.sort(key=lambda other: other.stat().st_mtime, reverse=True)
         for other in others[_PARTIAL_UPLOADS_PER_MEMBER - 1 :]:
             other.unlink()
-    return open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0)
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    with suppress(BlockingIOError):  # It is being evicted, which only prevents a later resumption.
+        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    return open(descriptor, "r+b", buffering=0)
+
+
+def _list_uploads(directory: Path) -> list[tuple[float, Path]]:
+    """Return (modification time, path) pairs, oldest first."""
+    uploads = []
+    for path in directory.iterdir():
+        with suppress(FileNotFoundError):
+            uploads.append((path.stat().st_mtime, path))
+    return sorted(uploads)
 
 
 def delete_expired_uploads(directory: Path) -> None:
-    for path in directory.iterdir():
-        with suppress(FileNotFoundError):
-            if time.time() - path.stat().st_mtime > _EXPIRY_SECONDS:
-                path.unlink()
+    for modified_at, path in _list_uploads(directory):
+        if time.time() - modified_at > _EXPIRY_SECONDS:
+            path.unlink(missing_ok=True)
+
+
+def evict_partial_uploads(directory: Path, reserved_bytes: int) -> None:
+    """Delete the oldest inactive uploads until twice `reserved_bytes` are free."""
+
+    def has_space() -> bool:
+        return shutil.disk_usage(directory).free >= 2 * reserved_bytes
+
+    for _, path in [] if has_space() else _list_uploads(directory):
+        with suppress(FileNotFoundError, BlockingIOError), path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            path.unlink()
+        if has_space():
+            return

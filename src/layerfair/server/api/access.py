@@ -1,56 +1,17 @@
 """Authenticate each request, and limit each credential's rate and concurrency."""
 
-import time
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass, field
-
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from layerfair.config import Limits
-from layerfair.errors import LayerfairError, RequestError
+from layerfair.errors import RequestError
 from layerfair.protocol.kit import hash_credential
 from layerfair.rounds.members import Caller, authenticate
+from layerfair.server.api.member_limits import MemberLimiter
 from layerfair.server.node import NODE
+from layerfair.tls.acceptor import is_authenticated, mark_authenticated
 
 CALLER = web.RequestKey("caller", Caller)
-
-
-@dataclass
-class _Usage:
-    tokens: float
-    refilled_at: float = field(default_factory=time.monotonic)
-    active_count: int = 0
-
-
-@dataclass
-class RateLimiter:
-    """A token bucket and a count of active requests per known credential, in one process."""
-
-    limits: Limits
-    usage_by_hash: dict[str, _Usage] = field(default_factory=dict)
-
-    @contextmanager
-    def admit(self, credential_hash: str) -> Iterator[None]:
-        rate, concurrency = self.limits.member_requests_per_second, self.limits.member_concurrency
-        capacity, now = max(1.0, rate), time.monotonic()
-        usage = self.usage_by_hash.setdefault(credential_hash, _Usage(capacity, now))
-        usage.tokens = min(capacity, usage.tokens + (now - usage.refilled_at) * rate)
-        usage.refilled_at = now
-        if usage.active_count >= concurrency:
-            raise RequestError("rate_limited", f"more than {concurrency} concurrent requests")
-        if usage.tokens < 1:
-            raise RequestError("rate_limited", f"more than {rate:g} requests a second")
-        usage.tokens -= 1
-        usage.active_count += 1
-        try:
-            yield
-        finally:
-            usage.active_count -= 1
-
-
-LIMITER = web.AppKey("limiter", RateLimiter)
+LIMITER = web.AppKey("limiter", MemberLimiter)
 
 
 @web.middleware
@@ -65,17 +26,21 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
             "unauthenticated", "expected the header Authorization: Bearer CREDENTIAL"
         )
     credential_hash = hash_credential(credential.strip())
-    with limiter.admit(credential_hash):
-        try:
-            caller = await authenticate(request.app[NODE].metadata, credential_hash)
-        except LayerfairError:
-            limiter.usage_by_hash.pop(credential_hash, None)  # Unknown ones must not accumulate.
-            raise
+    with limiter.admit_request(credential_hash):
+        caller = await authenticate(request.app[NODE].metadata, credential_hash)
+        mark_authenticated(request.transport)
         request[CALLER] = caller
         path = route.resource.canonical if route.resource else ""
         if caller.member_id is not None and path.startswith(("/v1/admin", "/metrics")):
             raise RequestError("forbidden", "this endpoint needs the administrator's credential")
         return await handler(request)
+
+
+async def close_unauthenticated(request: web.Request, response: web.StreamResponse) -> None:
+    """Allow only one request on a connection that has not presented a valid credential."""
+    if not is_authenticated(request.transport):
+        response.force_close()
+        response.headers["Connection"] = "close"
 
 
 def get_member_id(request: web.Request) -> str:

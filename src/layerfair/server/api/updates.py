@@ -1,5 +1,7 @@
 """The routes that members write to: updates, their receipts, and evaluations."""
 
+import asyncio
+
 from aiohttp import web
 
 from layerfair._support.concurrency import PrioritySemaphore
@@ -16,7 +18,12 @@ from layerfair.server.api.parsing import (
 )
 from layerfair.server.ingest import UpdateStream, ingest_update, open_update_file
 from layerfair.server.node import NODE
-from layerfair.server.spool import get_upload_path, get_upload_size, open_spool
+from layerfair.server.spool import (
+    evict_partial_uploads,
+    get_upload_path,
+    get_upload_size,
+    open_spool,
+)
 from layerfair.tensors.update_file import get_max_file_size
 
 INGEST_SLOTS = web.AppKey("ingest_slots", PrioritySemaphore)
@@ -63,6 +70,7 @@ async def put_update(request: web.Request) -> web.Response:
     fate = await node.ledger.find_fate(member_id, submission.update_id, snapshot)
     if fate is None:
         check_admissible(snapshot, submission)
+        await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
         if node.network.local.get_free_bytes() < node.reserved_bytes + size:
             raise RequestError(
                 "insufficient_storage", f"{node.config.address.name} is out of disk space"
