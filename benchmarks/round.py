@@ -89,6 +89,7 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
     rounds = RoundSettings(
         round_seconds=0.05,
         min_updates=workload.live_count,
+        report_visibility="named",
         evaluation_timeout=arguments.timeout,
         strategy=arguments.strategy,
     )

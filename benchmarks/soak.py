@@ -160,9 +160,9 @@ def audit_receipts(kit, update_ids, rounds_by_update):
     ]
 
 
-def audit_updates(update_ids_by_kit, executor):
+def audit_updates(admin_kit, update_ids_by_kit, executor):
     rounds_by_update = {}
-    with Client(next(iter(update_ids_by_kit))) as client:
+    with Client(admin_kit) as client:
         time.sleep(2)  # The last updates may still close one round and commit another.
         for number in range(1, client.get_status()["committed_version"] + 1):
             for update in client.get_report(number)["updates"]:
@@ -215,7 +215,7 @@ def run_soak(arguments, directory):
             "seconds": round(time.monotonic() - started_at),
             "faults": faults.result(),
             "acknowledged_update_count": sum(map(len, update_ids.values())),
-            "violations": audit_updates(update_ids, executor),
+            "violations": audit_updates(cluster.admin_kit, update_ids, executor),
             "fits": fit_slopes(samples, arguments.warmup_rounds),
             "samples": samples,
         }

@@ -186,6 +186,8 @@ def _exit_on_error(function: Callable[..., None], *arguments: Any) -> None:
 def _check_deployment(workload: Workload, options: LoadOptions) -> None:
     with Client(options.kit_directories[options.shard_index]) as client:
         status = client.get_status(options.timeout)
+    if status["settings"].get("report_visibility", "named") != "named":
+        raise BenchmarkError("members record whole reports; set report_visibility=named")
     min_updates = status["settings"].get("min_updates", workload.live_count)
     if status["published_version"] != 0 or min_updates != workload.live_count:
         raise BenchmarkError(

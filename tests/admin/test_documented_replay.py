@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 from support.commands import run_command
-from support.raw_api import connect_members
+from support.raw_api import RawApi, connect_members
 
 
 def test_documented_replay_reproduces_every_version(cluster):
@@ -28,7 +28,7 @@ def test_documented_replay_reproduces_every_version(cluster):
     models.append(members[0].fetch_model(4))
     complete_round(members[0])
 
-    reports = [members[0].wait_for_report(model.version) for model in models[1:]]
+    reports = [RawApi(cluster.admin_kit).wait_for_report(model.version) for model in models[1:]]
     replayed = namespace["replay_rounds"](models[0].weights, reports, lambda *key: deltas[key])
     for model, weights in zip(models[1:], replayed, strict=True):
         for name, array in model.weights.items():

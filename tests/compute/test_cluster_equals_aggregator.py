@@ -83,7 +83,13 @@ def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_cou
     aggregator = FairAggregator(initial, strategy=strategy)
     settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": LIVE_COUNT}
     with start_cluster(
-        tmp_path, initial, server_count, MEMBER_COUNT, strategy=strategy, **settings
+        tmp_path,
+        initial,
+        server_count,
+        MEMBER_COUNT,
+        strategy=strategy,
+        report_visibility="named",
+        **settings,
     ) as cluster:
         clients = [Client(kit) for kit in cluster.member_kits.values()]
         model, history_shares = clients[0].fetch_model(), []

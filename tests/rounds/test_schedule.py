@@ -14,10 +14,11 @@ def create_state(
     have_participants_evaluated=False,
     paused=False,
     rollback_version=None,
+    restoring_version=None,
 ):
     return RoundState(
         settings=LiveSettings(round_seconds=10, evaluation_timeout=5, min_updates=2, paused=paused),
-        open_round=OpenRound(8 + is_closed, opened_at=0),
+        open_round=OpenRound(8 + is_closed, opened_at=0, restoring_version=restoring_version),
         published=Published(7, model=None, published_at=0, participant_count=3),
         committed_version=6 + is_committed,
         update_count=update_count,
@@ -54,6 +55,21 @@ def test_decision_and_its_reason(fields, seconds, action, reason):
     assert reason in decision.reason
 
 
+@pytest.mark.parametrize("evaluation_count", [0, 1])
+@pytest.mark.parametrize(
+    ("fields", "action"),
+    [
+        ({"rollback_version": 3}, "commit"),
+        ({"rollback_version": 0, "is_closed": True}, "commit"),
+        ({"restoring_version": 0, "is_closed": True}, "commit"),
+        ({"restoring_version": 3}, "wait"),  # That rollback is the published version.
+    ],
+)
+def test_rollback_does_not_wait_for_evaluations(fields, action, evaluation_count):
+    state = create_state(is_committed=False, evaluation_count=evaluation_count, **fields)
+    assert decide_action(state, 0, 0).action == action
+
+
 def test_no_state_allows_a_transition_out_of_order():
     flags = (False, True)
     for *values, open_seconds, published_seconds in itertools.product(
@@ -64,7 +80,7 @@ def test_no_state_allows_a_transition_out_of_order():
         is_allowed = {
             "close": not is_closed,
             "publish": is_closed and is_committed,
-            "commit": not is_committed and state.evaluation_count > 0,
+            "commit": not is_committed and (state.evaluation_count > 0 or state.rollback_version),
             "wait": not (is_closed and is_committed),
         }
         assert is_allowed[decide_action(state, open_seconds, published_seconds).action], state

@@ -19,7 +19,7 @@ def members(tmp_path_factory):
     """Round 1 is committed with the first member's evaluation, and the next two follow it."""
     directory = tmp_path_factory.mktemp("reports")
     write_model(create_small_weights(), directory / "model")
-    settings = RoundSettings(round_seconds=0.01, evaluation_timeout=0)
+    settings = RoundSettings(round_seconds=0.01, evaluation_timeout=0, report_visibility="named")
     with LocalCluster.create(directory, directory / "model", 1, MEMBER_IDS, settings) as cluster:
         members = sorted(connect_members(cluster), key=lambda m: MEMBER_IDS.index(m.member_id))
         assert members[3].put_evaluation(members[3].fetch_model(), accuracy=0.1).status == 204
@@ -67,3 +67,9 @@ def test_csv_keeps_member_ids_as_text(members):
         'Crédit "Nord", 2': "",
         "'-1+2": "",
     }
+
+
+def test_csv_with_text_ids_has_string_formulas(members):
+    body = members[0].request("GET", "/v1/reports/1?format=csv-text-ids").body
+    cells = {row["member_id"] for row in csv.DictReader(io.StringIO(body.decode("utf-8-sig")))}
+    assert {'="=SUM(A1:A9)"', '="Crédit ""Nord"", 2"', '="-1+2"'} < cells

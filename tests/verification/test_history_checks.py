@@ -7,8 +7,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from faults.testbed import create_weights
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 
+from layerfair.client import Transport
 from layerfair.tensors.model_file import write_model
 from layerfair.verification import Event, Fault, Workload, check_history, load_history
 from layerfair.verification.gaps import measure_gaps
@@ -154,6 +155,7 @@ def lose_evaluation(editor):
     def remove_accuracies(report):
         for entry in report["members"].values():
             entry["accuracy"] = None
+            entry.pop("sample_count", None)
 
     editor.edit_reports(remove_accuracies)
 
@@ -218,6 +220,19 @@ ANOMALIES = [
         ),
     ),
     ("P5.unevaluated", commit_unreceived_version),
+    ("P5.unevaluated", lose_evaluation),
+    (
+        "P5.score",
+        lambda e: e.edit_reports(lambda r: r["headline"]["all_members"].update(worst_decile=1)),
+    ),
+    (
+        "P5.anonymous_report",
+        lambda e: e.find_event("anonymous_report").response["other_accuracies"].append(1.0),
+    ),
+    (
+        "privacy.report",
+        lambda e: e.find_event("anonymous_report").response.update(x=[*e.reports[5]["members"]]),
+    ),
     ("fairness.layer", lambda e: e.edit_reports(lambda r: r["layers"][0].update(min_cosine=-0.1))),
     ("replay.weights", lambda e: e.edit_reports(lambda r: r["updates"].pop())),
     (
@@ -257,6 +272,23 @@ def test_wrong_step_is_detected(recorded_history, tmp_path, step_factor):
     [violation] = check_history(history).violations
     assert violation.check == "replay.weights"
     assert violation.detail.startswith(f"round 5 changes {name}")
+
+
+def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path):
+    with (
+        start_cluster(tmp_path, member_count=4, round_seconds=0.2) as cluster,
+        Transport(cluster.admin_kit) as admin,
+        Workload(cluster.member_kits.values(), tmp_path / "history", interval=0.5) as workload,
+    ):
+        workload.wait_for_rounds(2)
+        for index in range(12):
+            number, query = admin.get_status()["open_round"], {"request_id": str(index)}
+            admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
+            wait_until(lambda number=number: admin.get_status()["open_round"] > number, interval=0)
+        workload.wait_for_rounds(2)
+    history = load_history(tmp_path / "history")
+    assert any(report["evaluation_count"] == 0 for report in history.final_reports.values())
+    assert check_history(history).violations == []
 
 
 def test_gaps_count_only_first_acknowledgements(recorded_history):

@@ -1,7 +1,6 @@
 """One server's SQLite index of the archive. It is derived data, rebuilt when it is missing."""
 
 import asyncio
-import json
 import logging
 import sqlite3
 import zlib
@@ -9,26 +8,34 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from pydantic_core import from_json, to_json
+
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.frames import decode_frames
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
+from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateFate
 from layerfair.rounds.records import CommittedRound, Receipt, get_archive
-from layerfair.rounds.reports import RoundSummary, summarize_round
+from layerfair.rounds.reports import describe_own_results, summarize_round
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import read_object
 
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "archive-index-v1.sqlite"
-_SCHEMA = """
+# Increase this when the tables or the fields of a summary change, so that indexes are rebuilt.
+_INDEX_VERSION = 2
+_SCHEMA = f"""
 PRAGMA journal_mode = WAL;
+PRAGMA user_version = {_INDEX_VERSION};
 CREATE TABLE IF NOT EXISTS rounds (
-    number INTEGER PRIMARY KEY, summary TEXT NOT NULL,
-    accuracies TEXT NOT NULL, content BLOB NOT NULL
+    number INTEGER PRIMARY KEY, summary BLOB NOT NULL, content BLOB NOT NULL
 );
+CREATE TABLE IF NOT EXISTS member_results (
+    number INTEGER, member_id TEXT, results BLOB NOT NULL, PRIMARY KEY (number, member_id)
+) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS watermarks (last_round INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS updates (
     member_id TEXT, update_id TEXT, content_digest TEXT NOT NULL,
@@ -40,15 +47,17 @@ _SYNC_WAIT_SECONDS = 5.0
 
 
 def prepare_index(data_directory: Path) -> None:
-    """Create the index, or replace a corrupt one. No other process may have it open."""
+    """Create the index, or replace a corrupt or outdated one. No other process may use it."""
     path = data_directory / _FILE_NAME
     try:
         with closing(sqlite3.connect(path)) as connection:
             is_intact = connection.execute("PRAGMA quick_check").fetchone() == ("ok",)
+            is_current = connection.execute("PRAGMA user_version").fetchone() == (_INDEX_VERSION,)
     except sqlite3.DatabaseError:
-        is_intact = False
+        is_intact = is_current = False
     if not is_intact:
         logger.warning("%s is corrupt and will be rebuilt from the archive", path)
+    if not (is_intact and is_current):
         for file in data_directory.glob(f"{_FILE_NAME}*"):
             file.unlink()
     with closing(sqlite3.connect(path)) as connection:
@@ -80,19 +89,18 @@ class ArchiveIndex:
             )
         return decode_json(CommittedRound, zlib.decompress(rows[0][0]))
 
-    def list_summaries(self, numbers: range, member_id: str | None) -> list[RoundSummary]:
-        """Each summary's accuracies are limited to `member_id`. Safe to call from any thread."""
+    def list_summaries(
+        self, numbers: range, member_id: str | None
+    ) -> list[tuple[Summary, OwnResults | None]]:
+        """Return each summary with the results of `member_id`. Safe to call from any thread."""
         with closing(sqlite3.connect(self._path)) as connection:
             rows = connection.execute(
-                "SELECT summary, CASE WHEN ?1 IS NOT NULL"
-                " THEN (SELECT value FROM json_each(accuracies) WHERE key = ?1) END"
-                " FROM rounds WHERE number >= ?2 AND number < ?3 ORDER BY number",
+                "SELECT summary, results FROM rounds LEFT JOIN member_results"
+                " ON member_results.number = rounds.number AND member_id = ?"
+                " WHERE rounds.number >= ? AND rounds.number < ? ORDER BY rounds.number",
                 (member_id, numbers.start, numbers.stop),
             )
-            return [
-                RoundSummary(json.loads(summary), {member_id: accuracy} if member_id else {})
-                for summary, accuracy in rows
-            ]
+            return [(from_json(summary), own and from_json(own)) for summary, own in rows]
 
     async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> None:
         """Index the rounds archived since the last call, then wait for the archive to change."""
@@ -107,14 +115,17 @@ class ArchiveIndex:
         with closing(sqlite3.connect(self._path)) as connection, connection:
             connection.execute("INSERT INTO watermarks VALUES (?)", (last_round,))
             for archived in decode_frames(content, after_round):
-                summary = summarize_round(archived.committed)
+                committed, number = archived.committed, archived.committed.record.number
+                summary = to_json(summarize_round(committed))
                 connection.execute(
-                    "INSERT INTO rounds VALUES (?, ?, ?, ?)",
+                    "INSERT INTO rounds VALUES (?, ?, ?)",
+                    (number, summary, zlib.compress(encode_json(committed))),
+                )
+                connection.executemany(
+                    "INSERT INTO member_results VALUES (?, ?, ?)",
                     (
-                        archived.committed.record.number,
-                        json.dumps(summary.fields),
-                        json.dumps(summary.accuracies, separators=(",", ":")),
-                        zlib.compress(encode_json(archived.committed)),
+                        (number, evaluation.member_id, to_json(describe_own_results(evaluation)))
+                        for evaluation in committed.evaluations
                     ),
                 )
                 connection.executemany(

@@ -7,18 +7,20 @@ from dataclasses import dataclass, field
 from layerfair.archive.index import ArchiveIndex
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot
+from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateFate, derive_fate
 from layerfair.rounds.records import (
     CommittedRound,
     RoundRecord,
+    StoredEvaluation,
     Update,
     find_record,
     get_archive,
     get_record,
     list_evaluations,
 )
-from layerfair.rounds.reports import RoundSummary, summarize_round
+from layerfair.rounds.reports import describe_own_results, summarize_round
 
 _INDEX_WAIT_SECONDS = 2.0
 
@@ -31,7 +33,8 @@ def list_fate_keys(member_id: str, update_id: str) -> list[str]:
 class Ledger:
     metadata: MetadataStore
     index: ArchiveIndex
-    _summaries: dict[int, RoundSummary] = field(default_factory=dict)
+    _summaries: dict[int, Summary] = field(default_factory=dict)
+    _summary_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def find_fate(
         self, member_id: str, update_id: str, snapshot: Snapshot | None = None
@@ -72,22 +75,33 @@ class Ledger:
         await self._wait_for_index(number)
         return self.index.get_round(number)
 
-    async def list_summaries(self, numbers: range, member_id: str | None) -> list[RoundSummary]:
-        """`numbers` must be committed rounds. The accuracies include at least `member_id`'s."""
+    async def list_summaries(
+        self, numbers: range, member_id: str | None = None
+    ) -> list[tuple[Summary, OwnResults]]:
+        """Return the summaries of the committed rounds `numbers`, each with a member's results."""
         watermark = get_archive(await self.metadata.read(keys.ARCHIVE)).watermark
         archived = range(numbers.start, min(numbers.stop, watermark + 1))
         recent = range(max(numbers.start, watermark + 1), numbers.stop)
         await self._wait_for_index(watermark)
         self._summaries = {n: summary for n, summary in self._summaries.items() if n > watermark}
-        summaries = await asyncio.to_thread(self.index.list_summaries, archived, member_id)
-        return summaries + await asyncio.gather(*map(self._get_recent_summary, recent))
+        rows = await asyncio.to_thread(self.index.list_summaries, archived, member_id)
+        rows += await asyncio.gather(*(self._get_recent_summary(n, member_id) for n in recent))
+        no_results: OwnResults = {} if member_id is None else describe_own_results(None)
+        return [(summary, own or no_results) for summary, own in rows]
 
-    async def _get_recent_summary(self, number: int) -> RoundSummary:
-        evaluation_count = await self.count_evaluations(number)
+    async def _get_recent_summary(
+        self, number: int, member_id: str | None
+    ) -> tuple[Summary, OwnResults | None]:
+        own_key = keys.build_key(keys.EVALUATIONS, number, member_id or "")
+        evaluation = find_record(await self.metadata.read(own_key), own_key, StoredEvaluation)
+        if (evaluation_count := await self.count_evaluations(number)) is None:
+            await self._wait_for_index(number)  # The round has been archived meanwhile.
+            return self.index.list_summaries(range(number, number + 1), member_id)[0]
         summary = self._summaries.get(number)
-        if summary is None or len(summary.accuracies) != evaluation_count:
-            summary = self._summaries[number] = summarize_round(await self.get_round(number))
-        return summary
+        if summary is None or summary["evaluation_count"] != evaluation_count:
+            async with self._summary_lock:  # Other tasks get to run between two rounds.
+                summary = self._summaries[number] = summarize_round(await self.get_round(number))
+        return summary, describe_own_results(evaluation) if evaluation else None
 
     async def _wait_for_index(self, watermark: int) -> None:
         deadline = time.monotonic() + _INDEX_WAIT_SECONDS

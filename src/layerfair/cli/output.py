@@ -31,6 +31,11 @@ def format_percentage(fraction: float | None) -> str:
     return "-" if fraction is None else f"{100 * fraction:.1f}%"
 
 
+def format_score(value: float | None) -> str:
+    """Format a loss or a named score with four significant digits."""
+    return "-" if value is None else f"{value:#.4g}".removesuffix(".")
+
+
 def format_time(timestamp: float) -> str:
     return f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%SZ}"
 

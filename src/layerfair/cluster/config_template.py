@@ -21,6 +21,7 @@ _COMMENTS = {
     "max_staleness": "An update trained on a model more than this many versions old is refused.",
     "retained_versions": "Model versions to keep, besides pinned ones.",
     "strategy": '"projected", or "min-norm" for the method of the FedLF paper.',
+    "report_visibility": '"anonymous", or "named" to let members read the results of all others.',
     "member_concurrency": "Simultaneous requests from one member.",
     "member_requests_per_second": "Sustained request rate of one member.",
     "reserved_disk_bytes": "Uploads are refused when they would leave less free space than this.",

@@ -118,6 +118,18 @@ def _build_publication(
     )
 
 
+def plan_closed_round(
+    record: RoundRecord, checkpoint: Checkpoint, updates: Sequence[Update]
+) -> RoundPlan:
+    inputs = RoundInputs(
+        _summarize_updates(updates),
+        record.evaluations,
+        record.restore_version,
+        record.removed_member_ids,
+    )
+    return plan_round(AggregationSettings(strategy=record.strategy), checkpoint.state, inputs)
+
+
 async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
     """Have the servers cache the Gram entries that the open round would need if it closed now."""
     admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
@@ -146,13 +158,7 @@ async def publish_closed_round(
     record = replace(record, removed_member_ids=removed_ids)
     if previous.direction and _is_lost(term, previous.direction):
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
-    inputs = RoundInputs(
-        _summarize_updates(updates),
-        record.evaluations,
-        record.restore_version,
-        record.removed_member_ids,
-    )
-    plan = plan_round(AggregationSettings(strategy=record.strategy), checkpoint.state, inputs)
+    plan = plan_closed_round(record, checkpoint, updates)
     base = await _read_base_model(term, previous, plan.base_version)
     row_ids = _list_row_ids(plan, updates, checkpoint, previous)
     outcome, solutions = await job.solve(plan, row_ids)

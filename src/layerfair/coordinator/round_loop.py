@@ -9,6 +9,7 @@ from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_jo
 from layerfair.compute.exclusions import Exclusions
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.bootstrap import bootstrap_deployment
+from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
@@ -53,6 +54,7 @@ class Coordinator:
         self._open_age = _Stopwatch()
         self._published_age = _Stopwatch()
         self._grams = GramMemory()
+        self._guard_check = GuardCheck(term)
         self._precomputer = Precomputer(term, self._create_job)
 
     async def run(self) -> None:
@@ -95,6 +97,7 @@ class Coordinator:
                 case "publish":
                     await self._publish_round(state, basis)
                 case "wait":
+                    await self._guard_check.close_round_if_regressed(state, basis, open_seconds)
                     await self._precomputer.start_pass_if_due(state, open_seconds)
                     await self._wait_for_progress(state, basis, open_seconds, published_seconds)
 

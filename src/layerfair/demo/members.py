@@ -22,10 +22,13 @@ _POLL_SECONDS = 0.02
 class DemoMembers:
     """`acknowledged` lists the (member ID, update ID) of every acknowledged update."""
 
-    def __init__(self, federation: ScenarioFederation, kits: Mapping[str, Path]) -> None:
+    def __init__(
+        self, federation: ScenarioFederation, kits: Mapping[str, Path], admin_kit: Path
+    ) -> None:
         self.federation = federation
         self.clients = {member_id: Client(kits[member_id]) for member_id in federation.member_ids}
         self.acknowledged: list[tuple[str, str]] = []
+        self._administrator = Client(admin_kit)
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
 
     def _get_client(self, index: int) -> Client:
@@ -82,7 +85,7 @@ class DemoMembers:
 
     def wait_for_report(self, round_number: int) -> dict[str, Any]:
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        while (report := self._get_client(0).get_report(round_number, TIMEOUT_SECONDS)) is None:
+        while (report := self._administrator.get_report(round_number, TIMEOUT_SECONDS)) is None:
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     f"round {round_number} was not committed within {TIMEOUT_SECONDS:g} s"
@@ -93,5 +96,5 @@ class DemoMembers:
     def close(self) -> None:
         """Call this while the servers run, or requests in progress retry until their timeout."""
         self._executor.shutdown(cancel_futures=True)
-        for client in self.clients.values():
+        for client in (self._administrator, *self.clients.values()):
             client.close()

@@ -143,7 +143,10 @@ def run_demo(server_count: int, round_count: int | None, seed: int) -> None:
             f"members see different patterns.\n"
             f"Starting {', '.join(server.url for server in cluster.servers)}"
         )
-        with cluster, closing(DemoMembers(federation, cluster.member_kits)) as members:
+        with (
+            cluster,
+            closing(DemoMembers(federation, cluster.member_kits, cluster.admin_kit)) as members,
+        ):
             fair = _train_fair_model(cluster, members, round_count, console)
             _audit_members(members, round_count, console)
         console.print("Training plain averaging (FedAvg) in this process, on the same batches.")

@@ -89,6 +89,12 @@ def _score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[floa
     return scores
 
 
+def _count_balanced_samples(counts: Sequence[Sequence[int]] | None) -> int | None:
+    """Return the number of classes with rows, times the harmonic mean of their row counts."""
+    totals = [total for total in map(sum, counts or ()) if total]
+    return round(len(totals) ** 2 / sum(1 / total for total in totals)) if totals else None
+
+
 def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
     """Replace the confusion matrix by its scores."""
     evaluation = bound.evaluation
@@ -104,4 +110,5 @@ def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
         precision=precision,
         metrics=dict(evaluation.metrics) if evaluation.metrics else None,
         uses_local_tensors=evaluation.uses_local_tensors,
+        balanced_sample_count=_count_balanced_samples(evaluation.confusion_matrix),
     )

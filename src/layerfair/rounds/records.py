@@ -8,6 +8,7 @@ from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerRepor
 from layerfair.config import RoundSettings
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
+from layerfair.protocol.report import EvaluationState
 from layerfair.rounds import keys
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
@@ -106,9 +107,11 @@ class StoredEvaluation:
     precision: float | None = None
     metrics: dict[str, float] | None = None
     uses_local_tensors: bool = False
+    balanced_sample_count: int | None = None
+    """The size of a sample with equal classes that gives `balanced_accuracy` the same variance."""
 
     @property
-    def state(self) -> Literal["evaluated", "failed", "no_rows"]:
+    def state(self) -> EvaluationState:
         """Only the state "evaluated" enters scores."""
         if self.sample_count == 0:
             return "no_rows"
@@ -126,6 +129,7 @@ class LastKnownScores(NamedTuple):
     precision: float | None = None
     metrics: dict[str, float] | None = None
     loss: float | None = None
+    balanced_sample_count: int | None = None
 
 
 @dataclass(frozen=True)

@@ -1,75 +1,112 @@
 """Build a round's report from its record and the evaluations of its version, with no I/O."""
 
-import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from operator import attrgetter
+from typing import Literal
 
-from layerfair.aggregation import compute_confidence_interval, summarize_accuracies
+from layerfair.aggregation import LayerReport, compute_confidence_interval, summarize_accuracies
 from layerfair.errors import RequestError
+from layerfair.protocol.report import (
+    SCORE_NAMES,
+    Layer,
+    MemberResult,
+    OwnResults,
+    Report,
+    ReportedUpdate,
+    ScoreName,
+    Summary,
+)
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
+    LastKnownScores,
     Publication,
     RoundRecord,
     StoredEvaluation,
+    UpdateInput,
 )
-
-_CONFUSION_METRICS = ("balanced_accuracy", "recall", "precision")
-_LARGEST_MEMBER_COUNT = 5
+from layerfair.rounds.scores import ScoreTable, build_score_table, compute_headline_interval
 
 
 @dataclass(frozen=True)
-class RoundSummary:
-    """The report's fields that do not grow with the members or layers, and the accuracies."""
+class _Revision:
+    """The inputs of one revision of a report."""
 
-    fields: dict[str, Any]
-    accuracies: dict[str, float | None]
-
-
-def _get_committed_parts(record: RoundRecord) -> tuple[Publication, Commitment]:
-    if record.publication is None or record.commitment is None:
-        raise RequestError("report_not_found", f"round {record.number} is not committed")
-    return record.publication, record.commitment
+    number: int
+    record: RoundRecord
+    publication: Publication
+    commitment: Commitment
+    evaluations: dict[str, StoredEvaluation]
+    table: ScoreTable
 
 
-def summarize_round(committed: CommittedRound, revision: int | None = None) -> RoundSummary:
-    """Summarize one revision of the report, by default the latest."""
+def _select_revision(committed: CommittedRound, number: int | None) -> _Revision:
     record = committed.record
-    publication, commitment = _get_committed_parts(record)
-    last_revision = len(committed.evaluations) - commitment.evaluation_count + 1
-    revision = last_revision if revision is None else revision
-    if not 1 <= revision <= last_revision:
+    publication, commitment = record.publication, record.commitment
+    if publication is None or commitment is None:
+        raise RequestError("report_not_found", f"round {record.number} is not committed")
+    last_number = len(committed.evaluations) - commitment.evaluation_count + 1
+    number = last_number if number is None else number
+    if not 1 <= number <= last_number:
         raise RequestError(
             "report_not_found",
-            f"round {record.number} has revisions 1 to {last_revision}, not {revision}",
+            f"round {record.number} has revisions 1 to {last_number}, not {number}",
         )
-    evaluations = committed.evaluations[: commitment.evaluation_count + revision - 1]
-    scored = [evaluation for evaluation in evaluations if evaluation.state == "evaluated"]
-    accuracies = dict.fromkeys(evaluation.member_id for evaluation in evaluations) | {
-        evaluation.member_id: evaluation.accuracy for evaluation in scored
-    }
-    member_count = len(accuracies.keys() | commitment.last_known.keys())
-    scored.sort(key=lambda evaluation: (-evaluation.sample_count, evaluation.member_id))
-    values = [evaluation.accuracy for evaluation in scored if evaluation.accuracy is not None]
-    scores = summarize_accuracies(values) if values else None
-    fields = {
+    evaluations = committed.evaluations[: commitment.evaluation_count + number - 1]
+    table = build_score_table(evaluations, commitment.last_known)
+    by_member = {evaluation.member_id: evaluation for evaluation in evaluations}
+    return _Revision(number, record, publication, commitment, by_member, table)
+
+
+def summarize_round(committed: CommittedRound) -> Summary:
+    """Summarize the latest revision of the report."""
+    return _build_summary(_select_revision(committed, None))
+
+
+def _build_summary(revision: _Revision) -> Summary:
+    record, publication, table = revision.record, revision.publication, revision.table
+    evaluations = revision.evaluations.values()
+    member_count = len(revision.evaluations.keys() | revision.commitment.last_known.keys())
+    accuracies = table.list_values(attrgetter("accuracy"), includes_absent=False)
+    fairness = summarize_accuracies(accuracies) if accuracies else None
+    scores = table.summarize_scores()
+
+    def get_evaluated(
+        name: ScoreName, statistic: Literal["mean", "worst_decile", "largest_members"]
+    ) -> float | None:
+        evaluated = scores[name]["evaluated"] if name in scores else None
+        return evaluated[statistic] if evaluated else None
+
+    return {
         "round_number": record.number,
         "version": record.number,
         "digest": publication.digest,
-        "revision": revision,
+        "revision": revision.number,
         "update_count": len(publication.participant_ids),
+        "rejected_update_count": len(publication.rejections),
+        "outlier_count": len(publication.outlier_member_ids),
         "member_count": member_count,
         "evaluation_count": len(evaluations),
-        "coverage": len(evaluations) / member_count,
         "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
-        "fairness_score": scores and scores.fairness_score,
-        "fairness_angle": scores and scores.fairness_angle,
-        "accuracy_standard_deviation": scores and scores.standard_deviation,
-        "mean_accuracy": scores and scores.mean,
-        "worst_decile_accuracy": scores and scores.worst_decile,
-        "largest_members_accuracy": scores and statistics.fmean(values[:_LARGEST_MEMBER_COUNT]),
-        **_summarize_confusion_metrics(scored),
+        "local_tensor_evaluation_count": sum(entry.uses_local_tensors for entry in evaluations),
+        "coverage": len(evaluations) / max(1, member_count),
+        "headline": table.summarize_headline(),
+        "scores": scores,
+        "metrics": table.summarize_named_metrics(),
+        "loss_summary": table.summarize_metric(attrgetter("loss")),
+        "fairness_score": fairness.fairness_score if fairness else None,
+        "fairness_angle": fairness.fairness_angle if fairness else None,
+        "accuracy_standard_deviation": fairness.standard_deviation if fairness else None,
+        "mean_accuracy": get_evaluated("accuracy", "mean"),
+        "worst_decile_accuracy": get_evaluated("accuracy", "worst_decile"),
+        "largest_members_accuracy": get_evaluated("accuracy", "largest_members"),
+        "mean_balanced_accuracy": get_evaluated("balanced_accuracy", "mean"),
+        "worst_decile_balanced_accuracy": get_evaluated("balanced_accuracy", "worst_decile"),
+        "mean_recall": get_evaluated("recall", "mean"),
+        "worst_decile_recall": get_evaluated("recall", "worst_decile"),
+        "mean_precision": get_evaluated("precision", "mean"),
+        "worst_decile_precision": get_evaluated("precision", "worst_decile"),
         "strategy": record.strategy,
         "step_size": publication.step_size,
         "restored_version": publication.restored_version,
@@ -77,81 +114,137 @@ def summarize_round(committed: CommittedRound, revision: int | None = None) -> R
         "opened_at": record.opened_at,
         "closed_at": record.closed_at,
         "published_at": publication.published_at,
-        "committed_at": commitment.committed_at,
+        "committed_at": revision.commitment.committed_at,
         "timings": publication.timings,
     }
-    return RoundSummary(fields, accuracies)
 
 
 def build_report(
-    committed: CommittedRound, tensor_names: dict[str, tuple[str, ...]], revision: int | None = None
-) -> dict[str, Any]:
-    """`tensor_names` maps each layer's name to its tensors."""
-    summary, record = summarize_round(committed, revision), committed.record
-    publication, commitment = _get_committed_parts(record)
-    members = {
-        member_id: {"accuracy": None}
-        | (
-            dict(zip(("last_known_version", "last_known_accuracy"), known[:2], strict=True))
-            if known
-            else {}
-        )
-        for member_id, known in commitment.last_known.items()
-    } | {
-        evaluation.member_id: _describe_evaluation(evaluation)
-        for evaluation in committed.evaluations
-        if evaluation.member_id in summary.accuracies
-    }
-    rejections = publication.rejections
-    return summary.fields | {
-        "updates": [vars(u) for u in publication.updates if u.member_id not in rejections],
+    committed: CommittedRound,
+    tensor_names: Mapping[str, Sequence[str]],
+    revision: int | None = None,
+) -> Report:
+    """Build the whole report, by default its latest revision. `tensor_names` is by layer name."""
+    selected = _select_revision(committed, revision)
+    record, publication, summary = selected.record, selected.publication, _build_summary(selected)
+    rejections, last_known = publication.rejections, selected.commitment.last_known
+    headline = summary["headline"]
+    return {
+        **summary,
+        "visibility": "named",
+        "members": {
+            member_id: _describe_member(
+                selected.evaluations.get(member_id), last_known.get(member_id)
+            )
+            for member_id in sorted(selected.evaluations.keys() | last_known.keys())
+        },
+        "other_accuracies": [],
+        "behind_member_ids": selected.table.list_behind_members(headline) if headline else [],
+        "outlier_member_ids": list(publication.outlier_member_ids),
+        "layers": [_describe_layer(layer, tensor_names) for layer in publication.layers],
+        "updates": [
+            _describe_update(update)
+            for update in publication.updates
+            if update.member_id not in rejections
+        ],
         "rejected_updates": [
-            vars(update) | {"reason": rejections[update.member_id]}
+            {**_describe_update(update), "reason": rejections[update.member_id]}
             for update in publication.updates
             if update.member_id in rejections
         ],
-        "evaluations": {member_id: vars(one) for member_id, one in record.evaluations.items()},
+        "evaluations": {
+            key: {
+                "loss": value.loss,
+                "accuracy": value.accuracy,
+                "sample_count": value.sample_count,
+            }
+            for key, value in record.evaluations.items()
+        },
         "restore_version": record.restore_version,
-        "removed_member_ids": record.removed_member_ids,
-        "outlier_member_ids": publication.outlier_member_ids,
-        "members": dict(sorted(members.items())),
-        "layers": [
-            vars(layer)
-            | {"tensor_names": [t for name in layer.layer_names for t in tensor_names[name]]}
-            for layer in publication.layers
-        ],
+        "removed_member_ids": list(record.removed_member_ids),
     }
 
 
-def _describe_evaluation(evaluation: StoredEvaluation) -> dict[str, Any]:
-    description: dict[str, Any] = {
-        "state": evaluation.state,
-        "accuracy": None,
-        "sample_count": evaluation.sample_count,
+def describe_own_results(evaluation: StoredEvaluation | None) -> OwnResults:
+    """Return the fields that a summary has for the member that sent `evaluation`, if any."""
+    if evaluation is None or evaluation.state != "evaluated":
+        return {"own_accuracy": None, "own_scores": {}, "own_metrics": {}}
+    scores = {name: getattr(evaluation, name) for name in SCORE_NAMES}
+    return {
+        "own_accuracy": evaluation.accuracy,
+        "own_scores": {name: score for name, score in scores.items() if score is not None},
+        "own_metrics": evaluation.metrics or {},
     }
-    if evaluation.uses_local_tensors:
-        description["uses_local_tensors"] = True
-    if evaluation.state != "evaluated":
-        return description
-    description |= {"accuracy": evaluation.accuracy, "loss": evaluation.loss}
+
+
+def _describe_update(update: UpdateInput) -> ReportedUpdate:
+    return {
+        "member_id": update.member_id,
+        "update_id": update.update_id,
+        "base_version": update.base_version,
+        "loss": update.loss,
+        "sample_count": update.sample_count,
+    }
+
+
+def _describe_layer(layer: LayerReport, tensor_names: Mapping[str, Sequence[str]]) -> Layer:
+    return {
+        "layer_names": list(layer.layer_names),
+        "tensor_names": [tensor for name in layer.layer_names for tensor in tensor_names[name]],
+        "status": layer.status,
+        "min_cosine": layer.min_cosine,
+        "history_share": layer.history_share,
+        "conflict_count": layer.conflict_count,
+        "relaxed_count": len(layer.relaxed_member_ids),
+        "relaxed_member_ids": list(layer.relaxed_member_ids),
+    }
+
+
+def _describe_member(
+    evaluation: StoredEvaluation | None, last_known: LastKnownScores | None
+) -> MemberResult:
+    result: MemberResult = {"accuracy": None}
+    if evaluation:
+        result |= {"state": evaluation.state, "sample_count": evaluation.sample_count}
+        if evaluation.uses_local_tensors:
+            result["uses_local_tensors"] = True
+        if evaluation.state == "evaluated":
+            return result | _describe_scores(evaluation)
+    return result | _describe_last_known(last_known) if last_known else result
+
+
+def _describe_scores(evaluation: StoredEvaluation) -> MemberResult:
+    result: MemberResult = {"accuracy": evaluation.accuracy, "loss": evaluation.loss}
     if evaluation.accuracy is not None:
-        description["confidence_interval"] = compute_confidence_interval(
+        result["confidence_interval"] = compute_confidence_interval(
             evaluation.accuracy, evaluation.sample_count
         )
+    if evaluation.balanced_accuracy is not None and (
+        interval := compute_headline_interval(evaluation)
+    ):
+        result |= {
+            "balanced_accuracy": evaluation.balanced_accuracy,
+            "balanced_confidence_interval": interval,
+            "recall": evaluation.recall,
+            "precision": evaluation.precision,
+        }
     if evaluation.metrics:
-        description["metrics"] = evaluation.metrics
-    if evaluation.balanced_accuracy is not None:
-        description |= {metric: getattr(evaluation, metric) for metric in _CONFUSION_METRICS}
-    return description
+        result["metrics"] = evaluation.metrics
+    return result
 
 
-def _summarize_confusion_metrics(
-    evaluations: Sequence[StoredEvaluation],
-) -> dict[str, float | None]:
-    fields: dict[str, float | None] = {}
-    for metric in _CONFUSION_METRICS:
-        values = [value for one in evaluations if (value := getattr(one, metric)) is not None]
-        scores = summarize_accuracies(values) if values else None
-        fields[f"mean_{metric}"] = scores.mean if scores else None
-        fields[f"worst_decile_{metric}"] = scores.worst_decile if scores else None
-    return fields
+def _describe_last_known(scores: LastKnownScores) -> MemberResult:
+    result: MemberResult = {
+        "accuracy": None,
+        "last_known_version": scores.version,
+        "last_known_accuracy": scores.accuracy,
+    }
+    if scores.balanced_accuracy is not None:
+        result |= {
+            "last_known_balanced_accuracy": scores.balanced_accuracy,
+            "last_known_recall": scores.recall,
+            "last_known_precision": scores.precision,
+        }
+    if scores.metrics:
+        result["last_known_metrics"] = scores.metrics
+    return result

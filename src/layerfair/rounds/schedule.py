@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from layerfair._support.text import format_count, format_duration
 from layerfair.rounds.records import LiveSettings, OpenRound, Published
 
 
@@ -23,6 +24,13 @@ class RoundState:
     def has_closed_round(self) -> bool:
         return self.open_round.number > self.published.version + 1
 
+    @property
+    def has_pending_rollback(self) -> bool:
+        """Whether a rollback has been requested and is not published yet."""
+        return self.rollback_version is not None or (
+            self.has_closed_round and self.open_round.restoring_version is not None
+        )
+
 
 @dataclass(frozen=True)
 class Decision:
@@ -36,15 +44,17 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
     evaluation_wait = None
     if state.committed_version < version:
         remaining = settings.evaluation_timeout - published_seconds
+        if state.has_pending_rollback:  # Members may be unable to evaluate a broken version.
+            return Decision("commit", f"round {version} is being committed before a rollback")
         if not state.evaluation_count:
             evaluation_wait = f"round {version} cannot commit: no member has evaluated its model"
         elif state.have_participants_evaluated or remaining <= 0:
             return Decision("commit", f"round {version} is being committed")
         else:
             evaluation_wait = (
-                f"round {version} commits in {remaining:.0f} s, or once its "
-                f"{state.published.participant_count} participant(s) have evaluated its model "
-                f"({state.evaluation_count} evaluation(s) so far)"
+                f"round {version} commits in {format_duration(remaining)}, or once its model is "
+                f"evaluated by its {format_count(state.published.participant_count, 'participant')}"
+                f" ({format_count(state.evaluation_count, 'evaluation')} so far)"
             )
     if state.has_closed_round:
         if evaluation_wait:
@@ -57,11 +67,11 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
     if settings.paused:
         return Decision("wait", f"round {number} stays open: an administrator paused training")
     if (remaining := settings.round_seconds - open_seconds) > 0:
-        reason = f"round {number} closes in {remaining:.0f} s"
+        reason = f"round {number} closes in {format_duration(remaining)}"
     elif state.update_count < settings.min_updates:
         reason = (
-            f"round {number} has {state.update_count} of the {settings.min_updates} "
-            "update(s) that it needs to close"
+            f"round {number} has {state.update_count} of the "
+            f"{format_count(settings.min_updates, 'update')} that it needs to close"
         )
     else:
         return Decision("close", f"round {number} is closing")

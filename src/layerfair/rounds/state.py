@@ -19,10 +19,10 @@ async def read_round_state(
     metadata: MetadataStore, configured: RoundSettings
 ) -> tuple[RoundState, Snapshot]:
     """Return the state, and the snapshot whose revisions a transition from it must compare."""
-    basis = await metadata.read(*STATE_KEYS)
-    open_round = get_record(basis, keys.OPEN_ROUND, OpenRound)
-    published = get_record(basis, keys.PUBLISHED, Published)
-    committed_version = get_record(basis, keys.COMMITTED, int)
+    guard_snapshot = await metadata.read(*STATE_KEYS)
+    open_round = get_record(guard_snapshot, keys.OPEN_ROUND, OpenRound)
+    published = get_record(guard_snapshot, keys.PUBLISHED, Published)
+    committed_version = get_record(guard_snapshot, keys.COMMITTED, int)
     admissions = keys.build_range(keys.ADMISSIONS, open_round.number, count_only=True)
     evaluations = keys.build_range(keys.EVALUATIONS, published.version, count_only=True)
     counts = await metadata.read(admissions, evaluations)
@@ -34,16 +34,16 @@ async def read_round_state(
         and await _have_participants_evaluated(metadata, published.version)
     )
     state = RoundState(
-        settings=get_settings(basis, configured),
+        settings=get_settings(guard_snapshot, configured),
         open_round=open_round,
         published=published,
         committed_version=committed_version,
         update_count=counts.count(admissions.key),
         evaluation_count=evaluation_count,
         have_participants_evaluated=have_participants_evaluated,
-        rollback_version=find_record(basis, keys.ROLLBACK, int),
+        rollback_version=find_record(guard_snapshot, keys.ROLLBACK, int),
     )
-    return state, basis
+    return state, guard_snapshot
 
 
 async def _have_participants_evaluated(metadata: MetadataStore, version: int) -> bool:

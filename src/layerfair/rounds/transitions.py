@@ -35,14 +35,10 @@ def list_close_ranges(state: RoundState) -> list[Range]:
     return [build_range(keys.MEMBERS), build_range(keys.EVALUATIONS, state.published.version)]
 
 
-def close_round(state: RoundState, basis: Snapshot, details: Snapshot, now: float) -> Transaction:
-    """Freeze the open round and open the next. `basis` is the snapshot that gave `state`.
-
-    Admissions compare the open round's key, so none joins this round afterwards.
-    """
-    number = state.open_round.number
-    record = RoundRecord(
-        number=number,
+def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundRecord:
+    """Return the open round's record as of `details`, a snapshot of `list_close_ranges`."""
+    return RoundRecord(
+        number=state.open_round.number,
         opened_at=state.open_round.opened_at,
         closed_at=now,
         strategy=state.settings.strategy,
@@ -58,8 +54,19 @@ def close_round(state: RoundState, basis: Snapshot, details: Snapshot, now: floa
             if member.revoked_at is not None
         ),
     )
+
+
+def close_round(
+    state: RoundState, guard_snapshot: Snapshot, details: Snapshot, now: float
+) -> Transaction:
+    """Freeze the open round and open the next. `guard_snapshot` gave `state`.
+
+    Admissions compare the open round's key, so none joins this round afterwards.
+    """
+    number = state.open_round.number
+    record = freeze_inputs(state, details, now)
     return Transaction(
-        get_revisions(basis, *STATE_KEYS),
+        get_revisions(guard_snapshot, *STATE_KEYS),
         puts={
             build_key(keys.ROUNDS, number): encode_json(record),
             keys.OPEN_ROUND: encode_json(OpenRound(number + 1, now, state.rollback_version)),
@@ -69,9 +76,9 @@ def close_round(state: RoundState, basis: Snapshot, details: Snapshot, now: floa
 
 
 def publish_round(
-    basis: Snapshot, record: RoundRecord, publication: Publication, published: Published
+    guard_snapshot: Snapshot, record: RoundRecord, publication: Publication, published: Published
 ) -> Transaction:
-    """Fix the version, its digest and the fate of each update. The objects must be durable."""
+    """Fix the version, its digest and the outcome of each update. The objects must be durable."""
     version = published.version
     puts = {
         keys.PUBLISHED: encode_json(published),
@@ -81,7 +88,7 @@ def publish_round(
     if publication.rejections:
         puts[build_key(keys.REJECTIONS, version)] = encode_json(publication.rejections)
     return Transaction(
-        get_revisions(basis, keys.PUBLISHED, keys.COMMITTED),
+        get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED),
         puts,
         delete_prefixes=[keys.build_prefix(keys.ADMISSIONS, version)],
     )
@@ -100,7 +107,9 @@ def list_commit_ranges(state: RoundState) -> list[Range]:
     return [round_range, build_range(keys.LATEST_EVALUATIONS), *list_close_ranges(state)]
 
 
-def commit_round(state: RoundState, basis: Snapshot, details: Snapshot, now: float) -> Transaction:
+def commit_round(
+    state: RoundState, guard_snapshot: Snapshot, details: Snapshot, now: float
+) -> Transaction:
     """Commit the published round together with what fixes its report."""
     version = state.published.version
     evaluations = list_evaluations(details, version)
@@ -121,6 +130,6 @@ def commit_round(state: RoundState, basis: Snapshot, details: Snapshot, now: flo
     commitment = Commitment(now, len(evaluations), last_known)
     record = replace(get_record(details, round_key, RoundRecord), commitment=commitment)
     return Transaction(
-        get_revisions(basis, keys.PUBLISHED, keys.COMMITTED),
+        get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED),
         puts={keys.COMMITTED: encode_json(version), round_key: encode_json(record)},
     )

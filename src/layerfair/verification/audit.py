@@ -31,7 +31,7 @@ def audit_deployment(members: Sequence[Member], session: HttpSession, timeout: f
         while True:
             report = repeat_request(partial(session.get_report, round_number), timeout).response
             entries = [report.get("members", {}).get(member_id, {}) for member_id in expected]
-            if all(e.get("accuracy") is not None for e in entries) or time.monotonic() > deadline:
+            if all("sample_count" in entry for entry in entries) or time.monotonic() > deadline:
                 break
             time.sleep(_POLL_INTERVAL_SECONDS)
     for server_url in session.server_urls:

@@ -6,10 +6,18 @@ from collections.abc import Iterator
 
 from layerfair.verification.check_reports import get_evaluated_members, list_distinct_reports
 from layerfair.verification.history import Document, Event, History, Violation
-from layerfair.verification.timeline import build_committed_watermark, iterate_published_versions
+from layerfair.verification.timeline import (
+    bound_newest_version,
+    build_committed_watermark,
+    iterate_published_versions,
+)
 from layerfair.verification.updates import build_update_traces
 
-_EVALUATION_FIELDS = ("loss", "accuracy", "sample_count")
+_FIELDS_BY_STATE = {
+    "evaluated": ("loss", "accuracy", "sample_count"),
+    "failed": ("loss", "sample_count"),
+    "no_rows": ("sample_count",),
+}
 _MIN_EVALUATION_WINDOW_ROUNDS = 32
 
 _MemberVersion = tuple[str, int]
@@ -22,8 +30,8 @@ def check_evaluation_responses(history: History) -> Iterator[Violation]:
         version = event.request["version"]
         has_right_digest = event.request["evaluation"]["digest"] == digests[version]
         if event.status == 410:
-            # The newest committed round is at most 2 beyond those that members know of.
-            if committed.get_value_before(event.end) + 2 - version < _MIN_EVALUATION_WINDOW_ROUNDS:
+            newest_possible = bound_newest_version(history, committed.get_value_before(event.end))
+            if newest_possible - version < _MIN_EVALUATION_WINDOW_ROUNDS:
                 yield Violation("P5.window", f"version {version}: {event.describe()}")
         elif has_right_digest != (event.status == 204):
             yield Violation("P5.wrong_digest", f"{event.request}: {event.describe()}")
@@ -54,7 +62,8 @@ def _iterate_reported_values(report: Document) -> Iterator[tuple[str, int, Docum
         (report["version"] - 1, report["evaluations"]),
     ):
         for member_id, entry in entries.items():
-            yield member_id, version, {field: entry[field] for field in _EVALUATION_FIELDS}
+            fields = _FIELDS_BY_STATE[entry.get("state", "evaluated")]
+            yield member_id, version, {field: entry.get(field) for field in fields}
     for member_id, entry in report["members"].items():
         if entry.get("last_known_version") is not None:
             yield member_id, entry["last_known_version"], {"accuracy": entry["last_known_accuracy"]}

@@ -81,27 +81,61 @@ def check_removed_members(history: History) -> Iterator[Violation]:
 def check_report_statistics(history: History) -> Iterator[Violation]:
     for report in list_distinct_reports(history):
         name = f"round {report['round_number']} revision {report['revision']}"
-        accuracies = sorted(entry["accuracy"] for entry in get_evaluated_members(report).values())
-        if len(report["members"]) != history.header["member_count"] or not accuracies:
+        if len(report["members"]) != history.header["member_count"]:
             yield Violation("P5.members", f"{name} has the members {report['members']}")
             continue
-        square_sum = len(accuracies) * sum(value**2 for value in accuracies)
-        expected_values = {
-            "version": report["round_number"],
-            "update_count": len(report["updates"]),
-            "evaluation_count": len(accuracies),
-            "accuracy_standard_deviation": statistics.pstdev(accuracies),
-            "coverage": len(accuracies) / len(report["members"]),
-            "fairness_score": sum(accuracies) ** 2 / square_sum if square_sum else 1.0,
-            "mean_accuracy": statistics.fmean(accuracies),
-            "worst_decile_accuracy": statistics.fmean(accuracies[: -(-len(accuracies) // 10)]),
-        }
-        for field, expected in expected_values.items():
-            if not math.isclose(report[field], expected, rel_tol=1e-9):
-                yield Violation("P5.score", f"{name} has {field}={report[field]}; {expected=}")
+        actual_values = report | (report.get("headline") or {}).get("all_members", {})
+        for field, expected in _compute_statistics(report).items():
+            actual = actual_values.get(field)
+            is_close = None not in (actual, expected) and math.isclose(
+                actual_values[field], expected, rel_tol=1e-9
+            )
+            if actual != expected and not is_close:
+                yield Violation("P5.score", f"{name} has {field}={actual}; {expected=}")
+        if not get_evaluated_members(report) and not precedes_rollback(history, report["version"]):
+            yield Violation("P5.unevaluated", f"{name} was committed without an evaluation")
         for layer in report["layers"]:
             if layer["min_cosine"] < _MIN_COSINE or layer["history_share"] >= _MAX_HISTORY_SHARE:
                 yield Violation("fairness.layer", f"{name} has the layer {layer}")
+
+
+def _compute_statistics(report: Document) -> Document:
+    """Return the fields that follow from the listed members. `worst_decile` is the headline's."""
+    members, evaluated = report["members"].values(), get_evaluated_members(report)
+    accuracies = [entry["accuracy"] for entry in members if entry["accuracy"] is not None]
+    counts = {
+        "version": report["round_number"],
+        "update_count": len(report["updates"]),
+        "evaluation_count": len(evaluated),
+        "coverage": len(evaluated) / len(members),
+    }
+    if not accuracies:
+        return counts | dict.fromkeys(("fairness_score", "mean_accuracy", "worst_decile_accuracy"))
+    square_sum = len(accuracies) * sum(value**2 for value in accuracies)
+    scores = {
+        "accuracy_standard_deviation": statistics.pstdev(accuracies),
+        "fairness_score": sum(accuracies) ** 2 / square_sum if square_sum else 1.0,
+        "mean_accuracy": statistics.fmean(accuracies),
+        "worst_decile_accuracy": _compute_worst_decile(accuracies),
+    }
+    if (report.get("headline") or {}).get("metric") == "accuracy":
+        last_known = [entry.get("last_known_accuracy") for entry in members]
+        known = accuracies + [accuracy for accuracy in last_known if accuracy is not None]
+        scores["worst_decile"] = _compute_worst_decile(known)
+    return counts | scores
+
+
+def _compute_worst_decile(accuracies: list[float]) -> float:
+    return statistics.fmean(sorted(accuracies)[: math.ceil(len(accuracies) / 10)])
+
+
+def precedes_rollback(history: History, version: int) -> bool:
+    """Return whether a rollback may have been pending when round `version` was committed.
+
+    A rollback closes the open round, and one round may be closed between that and `version`.
+    """
+    reports = [history.final_reports.get(version + distance) for distance in (1, 2)]
+    return any(report and report["restore_version"] is not None for report in reports)
 
 
 def list_distinct_reports(history: History) -> list[Document]:
@@ -110,4 +144,5 @@ def list_distinct_reports(history: History) -> list[Document]:
 
 
 def get_evaluated_members(report: Document) -> dict[str, Document]:
-    return {key: entry for key, entry in report["members"].items() if entry["accuracy"] is not None}
+    """Return the members that sent an evaluation, even a failed one or one without an accuracy."""
+    return {key: entry for key, entry in report["members"].items() if "sample_count" in entry}

@@ -4,7 +4,11 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from layerfair.verification.history import History, Violation
-from layerfair.verification.timeline import Watermark, build_published_watermark
+from layerfair.verification.timeline import (
+    Watermark,
+    bound_newest_version,
+    build_published_watermark,
+)
 from layerfair.verification.updates import UpdateTrace, build_update_traces, get_entry_key
 
 
@@ -23,9 +27,7 @@ def check_stale_refusals(history: History) -> Iterator[Violation]:
     published = build_published_watermark(history)
     max_staleness = history.header["settings"]["max_staleness"]
     for event in history.select_events("update", 409):
-        # A version is published only after a member has received the one before it. The margin
-        # of 2 also covers a server that counts the closed round.
-        newest_possible = published.get_value_before(event.end) + 2
+        newest_possible = bound_newest_version(history, published.get_value_before(event.end))
         is_recent = newest_possible - event.request["base_version"] <= max_staleness
         if event.code == "stale_update" and is_recent:
             yield Violation("P1.staleness", f"a recent base was refused: {event.describe()}")

@@ -9,6 +9,7 @@ from layerfair.verification import (
     check_responses,
     check_updates,
     check_versions,
+    check_visibility,
 )
 from layerfair.verification.gaps import FaultGap, measure_gaps
 from layerfair.verification.history import History, Violation
@@ -28,6 +29,7 @@ _CHECKS = (
     check_reports.check_report_statistics,
     check_evaluations.check_evaluation_responses,
     check_evaluations.check_reported_evaluations,
+    check_visibility.check_anonymous_reports,
     check_responses.check_errors,
     check_responses.check_completion,
 )

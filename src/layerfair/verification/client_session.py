@@ -63,12 +63,14 @@ class ClientSession:
 
         return self._record("receipt", {"update_id": update_id}, call)
 
-    def get_report(self, round_number: int | None, revision: int | None = None) -> Event:
+    def get_report(
+        self, round_number: int | None, revision: int | None = None, kind: str = "report"
+    ) -> Event:
         def call() -> Document | None:
             get_report = self._client.get_report
             return get_report(round_number or "latest", _TIMEOUT_SECONDS, revision=revision)
 
-        return self._record("report", {"round_number": round_number, "revision": revision}, call)
+        return self._record(kind, {"round_number": round_number, "revision": revision}, call)
 
     def get_status(self) -> Event:
         return self._record("status", {}, lambda: self._client.get_status(_TIMEOUT_SECONDS))

@@ -40,7 +40,7 @@ class HttpSession:
     def __init__(
         self, kit: Kit, writer: HistoryWriter, generator: random.Random, server_urls: Sequence[str]
     ) -> None:
-        self.member_id = str(kit.member_id)
+        self.member_id = kit.member_id or "the administrator"
         self.server_urls = server_urls
         self._credential = kit.credential
         self._context = ssl.create_default_context(cafile=kit.ca_path)
@@ -117,11 +117,13 @@ class HttpSession:
         reply = self._send("GET", f"/v1/updates/{quote(update_id, safe='')}")
         return self._record("receipt", {"update_id": update_id}, reply)
 
-    def get_report(self, round_number: int | None, revision: int | None = None) -> Event:
+    def get_report(
+        self, round_number: int | None, revision: int | None = None, kind: str = "report"
+    ) -> Event:
         """`round_number=None` requests the latest report."""
         query = "" if revision is None else f"?revision={revision}"
         reply = self._send("GET", f"/v1/reports/{round_number or 'latest'}{query}")
-        return self._record("report", {"round_number": round_number, "revision": revision}, reply)
+        return self._record(kind, {"round_number": round_number, "revision": revision}, reply)
 
     def get_status(self) -> Event:
         return self._record("status", {}, self._send("GET", "/v1/status"))

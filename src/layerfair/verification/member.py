@@ -22,13 +22,17 @@ def is_retryable(event: Event) -> bool:
 
 
 class Member:
+    """`admin_session` reads the whole reports. It is None if the member can do so itself."""
+
     def __init__(
         self,
         session: HttpSession | ClientSession,
+        admin_session: HttpSession | None,
         generator: random.Random,
         stop_event: threading.Event,
     ) -> None:
         self.session = session
+        self.admin_session = admin_session
         self.update_ids: list[str] = []
         self.evaluated_versions: set[int] = set()
         self.acknowledgement_count = 0
@@ -103,6 +107,11 @@ class Member:
             self.evaluated_versions.add(base.version)
             self._remember_update(update)
 
+    def close(self) -> None:
+        self.session.close()
+        if self.admin_session:
+            self.admin_session.close()
+
     def _remember_update(self, update: Update) -> None:
         self._last_update = update
         if len(self._old_updates) < _RETAINED_UPDATE_COUNT:
@@ -143,7 +152,12 @@ class Member:
     def _read_report(self) -> None:
         latest = max(2, self.latest_version)
         round_numbers = [None, latest, latest - 1, self._generator.randint(1, latest)]
-        event = self.session.get_report(self._generator.choice(round_numbers))
-        if event.status == 200 and event.response["revision"] > 1:
-            revision = self._generator.randint(1, event.response["revision"])
-            self.session.get_report(event.response["round_number"], revision)
+        session = self.admin_session or self.session
+        event = session.get_report(self._generator.choice(round_numbers))
+        if event.status != 200:
+            return
+        round_number, revision = event.response["round_number"], event.response["revision"]
+        if revision > 1:
+            session.get_report(round_number, self._generator.randint(1, revision))
+        if self.admin_session:
+            self.session.get_report(round_number, revision, "anonymous_report")

@@ -12,9 +12,10 @@ from functools import lru_cache
 import ml_dtypes
 import numpy as np
 
-from layerfair.in_process import FairAggregator, MemberUpdate
+from layerfair.in_process import AggregationResult, FairAggregator, MemberUpdate
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
+from layerfair.verification.check_reports import precedes_rollback
 from layerfair.verification.content import subtract_weights, train_weights
 from layerfair.verification.history import Document, History, Violation
 from layerfair.verification.timeline import iterate_published_versions
@@ -50,6 +51,12 @@ def replay_rounds(history: History) -> ReplayResult:
             raise _ReplayError("P5.unevaluated", f"no member received version {version}")
         return weights
 
+    def is_skipped(version: int) -> bool:
+        """Return whether a rollback replaced `version` before any member downloaded it."""
+        return (
+            precedes_rollback(history, version) and history.load_weights(digests[version]) is None
+        )
+
     round_count, max_error = 0, 0.0
     try:
         aggregator = _create_aggregator(load_published(0), history)
@@ -59,8 +66,11 @@ def replay_rounds(history: History) -> ReplayResult:
             updates = [
                 _rebuild_update(traces.get(get_entry_key(e)), load_published) for e in entries
             ]
-            error = _replay_round(aggregator, report, updates, replayed, load_published)
-            round_count, max_error = round_count + 1, max(max_error, error)
+            result = _replay_round(aggregator, report, updates)
+            replayed[result.version] = result.weights
+            if not any(map(is_skipped, (result.version, result.base_version))):
+                max_error = max(max_error, _compare_steps(result, replayed, load_published))
+            round_count += 1
             replayed.pop(round_count - history.header["settings"]["retained_versions"] - 1, None)
     except _ReplayError as error:
         return ReplayResult(round_count, max_error, Violation(*error.args))
@@ -99,12 +109,8 @@ def _rebuild_update(
 
 
 def _replay_round(
-    aggregator: FairAggregator,
-    report: Document,
-    updates: list[MemberUpdate],
-    replayed: dict[int, Weights],
-    load_published: Callable[[int], Weights],
-) -> float:
+    aggregator: FairAggregator, report: Document, updates: list[MemberUpdate]
+) -> AggregationResult:
     aggregator.settings = replace(aggregator.settings, strategy=report["strategy"])
     result = aggregator.aggregate(
         updates,
@@ -112,13 +118,21 @@ def _replay_round(
         restore_version=report["restore_version"],
         removed_member_ids=report["removed_member_ids"],
     )
-    replayed[result.version] = result.weights
     rejected_ids = {entry["member_id"] for entry in report["rejected_updates"]}
     if set(result.rejections) != rejected_ids:
         raise _ReplayError(
             "replay.rejections",
             f"round {result.version} rejects {sorted(rejected_ids)}; expected {result.rejections}",
         )
+    return result
+
+
+def _compare_steps(
+    result: AggregationResult,
+    replayed: dict[int, Weights],
+    load_published: Callable[[int], Weights],
+) -> float:
+    """Return the largest deviation of the published step, as a fraction of its tolerance."""
     published, published_base = load_published(result.version), load_published(result.base_version)
     steps = subtract_weights(published, published_base)
     expected_steps = subtract_weights(result.weights, replayed[result.base_version])

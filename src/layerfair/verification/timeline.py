@@ -32,6 +32,18 @@ def iterate_published_versions(history: History) -> Iterator[tuple[Event, int, s
             yield event, event.response[key], event.response["digest"]
 
 
+def bound_newest_version(history: History, known_version: int) -> int:
+    """Return the highest version that can exist while members know of `known_version`.
+
+    A version is published only after a member has received the one before it, and a server may
+    also count the closed round. A rollback publishes up to two versions without that wait.
+    """
+    for number, report in history.final_reports.items():
+        if report["restore_version"] is not None and 0 < number - 1 - known_version <= 2:
+            known_version = number - 1
+    return known_version + 2
+
+
 def build_published_watermark(history: History) -> Watermark:
     return Watermark((e.end, version) for e, version, _ in iterate_published_versions(history))
 

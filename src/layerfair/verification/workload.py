@@ -26,6 +26,8 @@ class Workload:
     Up to half of the members are each pinned to one server, which they upload to every
     `interval` seconds. The others alternate between raw HTTP to random servers and `Client`.
     The audit needs a majority of servers, and fails after `audit_timeout` s without progress.
+    Unless reports are named, they are read with `admin_kit`, by default `admin` in the directory
+    of the deployment.
     """
 
     def __init__(
@@ -35,9 +37,13 @@ class Workload:
         seed: int = 0,
         interval: float = 0.25,
         audit_timeout: float = 120.0,
+        admin_kit: Path | None = None,
     ) -> None:
         kits = [load_kit(directory) for directory in member_kits]
         status = _get_initial_status(kits, history_directory, audit_timeout)
+        self._admin_kit = None
+        if status["settings"]["report_visibility"] != "named":
+            self._admin_kit = load_kit(admin_kit or kits[0].directory.parents[1] / "admin")
         self.server_urls = kits[0].server_urls
         self.writer = HistoryWriter(history_directory)
         self.writer.write_header(
@@ -50,7 +56,7 @@ class Workload:
         self._pinned_count = min(len(self.server_urls), len(kits) // 2)
         self._members = [self._create_member(kit, index, seed) for index, kit in enumerate(kits)]
         self._audit_session = HttpSession(
-            kits[0], self.writer, random.Random(seed), self.server_urls
+            self._admin_kit or kits[0], self.writer, random.Random(seed), self.server_urls
         )
         self._pool = ThreadPoolExecutor(len(kits))
         self._futures: list[Future[None]] = []
@@ -98,8 +104,9 @@ class Workload:
             if exception_type is None:
                 self._record_audit()
         finally:
-            for session in [self._audit_session, *(member.session for member in self._members)]:
-                session.close()
+            self._audit_session.close()
+            for member in self._members:
+                member.close()
             self.writer.close()
 
     def _create_member(self, kit: Kit, index: int, seed: int) -> Member:
@@ -111,7 +118,10 @@ class Workload:
             session = HttpSession(kit, self.writer, generator, self.server_urls)
         else:
             session = ClientSession(kit, self.writer)
-        return Member(session, generator, self._stop_event)
+        admin_session = None
+        if self._admin_kit:
+            admin_session = HttpSession(self._admin_kit, self.writer, generator, self.server_urls)
+        return Member(session, admin_session, generator, self._stop_event)
 
     def _record_audit(self) -> None:
         for member in self._members[: self._pinned_count]:

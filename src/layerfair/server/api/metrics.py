@@ -18,6 +18,7 @@ from layerfair.protocol.status import ProblemCode, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
+from layerfair.server.api.score_metrics import list_score_metrics
 from layerfair.server.api.status import read_status
 from layerfair.server.node import NODE, Node
 from layerfair.tls.certificates import read_expiry_time
@@ -80,9 +81,10 @@ def _list_round_metrics(status: Status, published: Published) -> Iterator[Metric
     )
 
 
-def _list_report_metrics(summary: dict[str, Any]) -> Iterator[Metric]:
+def _list_report_metrics(summary: Mapping[str, Any]) -> Iterator[Metric]:
     for name, (field, description) in _REPORT_GAUGES.items():
-        yield _create_gauge(name, description, summary[field])
+        if summary[field] is not None:
+            yield _create_gauge(name, description, summary[field])
     is_restore = summary["restored_version"] is not None
     yield _create_gauge("round_restored", "1 if that round restored earlier weights.", is_restore)
     yield _create_gauge(
@@ -170,7 +172,7 @@ async def get_metrics(request: web.Request) -> web.Response:
         *_list_request_metrics(request.app[COUNTERS]),
     ]
     if number := status.committed_version:
-        for summary in await node.ledger.list_summaries(range(number, number + 1), None):
-            metrics += _list_report_metrics(summary.fields)
+        for summary, _ in await node.ledger.list_summaries(range(number, number + 1)):
+            metrics += [*list_score_metrics(summary), *_list_report_metrics(summary)]
     body = generate_latest(_Scrape(metrics))
     return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})

@@ -1,9 +1,12 @@
 """The JSON Schemas of the API's bodies, for the OpenAPI description."""
 
-from typing import Any, get_args
+from typing import Any
 
-from layerfair.aggregation.records import SolverStatus
+from pydantic import TypeAdapter
+from pydantic.json_schema import GenerateJsonSchema
+
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH
+from layerfair.protocol.report import ListedSummary, Report
 from layerfair.rounds.records import LiveSettings
 from layerfair.server.api.problems import STATUS_BY_CODE
 
@@ -40,35 +43,24 @@ def refer_to(name: str) -> Schema:
     return {"$ref": f"#/components/schemas/{name}"}
 
 
+class _UntitledSchemaGenerator(GenerateJsonSchema):
+    def field_title_should_be_set(self, schema: object) -> bool:
+        return False
+
+
 _SETTINGS = LiveSettings.model_json_schema()["properties"]
-_CONFUSION_METRICS = ("balanced_accuracy", "recall", "precision")
 _EVALUATION = {"loss": allow_null(NUMBER), "sample_count": COUNT}
-_UPDATE = {
-    "member_id": MEMBER_ID,
-    "update_id": STRING,
-    "base_version": COUNT,
-    "loss": NUMBER,
-    "sample_count": COUNT,
-}
-_SUMMARY = {
-    **dict.fromkeys(("round_number", "version", "revision"), COUNT),
-    "digest": DIGEST,
-    **dict.fromkeys(("update_count", "member_count", "evaluation_count"), COUNT),
-    "failed_evaluation_count": COUNT,
-    **dict.fromkeys(("coverage", "fairness_score", "mean_accuracy"), FRACTION),
-    **dict.fromkeys(("worst_decile_accuracy", "largest_members_accuracy"), FRACTION),
-    **dict.fromkeys(("fairness_angle", "accuracy_standard_deviation", "step_size"), NUMBER),
-    **{
-        f"{statistic}_{metric}": allow_null(FRACTION)
-        for metric in _CONFUSION_METRICS
-        for statistic in ("mean", "worst_decile")
-    },
-    "strategy": {"enum": _SETTINGS["strategy"]["enum"]},
-    "restored_version": allow_null(COUNT),
-    "restore_reason": allow_null(STRING),
-    **dict.fromkeys(("opened_at", "closed_at", "published_at", "committed_at"), TIME),
-    "timings": create_map(NUMBER),
-}
+
+
+def _generate_schemas(*types: type) -> dict[str, Schema]:
+    """Return the schemas of `types` and of every type that they contain, by class name."""
+    _, definitions = TypeAdapter.json_schemas(
+        [(item, "serialization", TypeAdapter(item)) for item in types],
+        ref_template=refer_to("{model}")["$ref"],
+        schema_generator=_UntitledSchemaGenerator,
+    )
+    return dict(definitions["$defs"])
+
 
 SCHEMAS: dict[str, Schema] = {
     "Problem": create_object(
@@ -89,43 +81,8 @@ SCHEMAS: dict[str, Schema] = {
             "reason": allow_null(STRING),
         }
     ),
-    "Summary": create_object(_SUMMARY, own_accuracy=allow_null(FRACTION)),
-    "MemberResult": create_object(
-        {"accuracy": allow_null(FRACTION)},
-        state=STRING,
-        metrics=create_map(NUMBER),
-        uses_local_tensors=BOOLEAN,
-        sample_count=COUNT,
-        loss=NUMBER,
-        confidence_interval=create_array(FRACTION) | {"minItems": 2, "maxItems": 2},
-        last_known_version=COUNT,
-        last_known_accuracy=FRACTION,
-        **dict.fromkeys(_CONFUSION_METRICS, allow_null(FRACTION)),
-    ),
-    "Layer": create_object(
-        {
-            "layer_names": create_array(STRING),
-            "tensor_names": create_array(STRING),
-            "status": {"enum": list(get_args(SolverStatus))},
-            "min_cosine": NUMBER,
-            "history_share": FRACTION,
-            "relaxed_member_ids": create_array(MEMBER_ID),
-            "conflict_count": COUNT,
-        }
-    ),
-    "Report": create_object(
-        {
-            **_SUMMARY,
-            "updates": create_array(create_object(_UPDATE)),
-            "rejected_updates": create_array(create_object(_UPDATE | {"reason": STRING})),
-            "evaluations": create_map(create_object(_EVALUATION, accuracy=allow_null(FRACTION))),
-            "restore_version": allow_null(COUNT),
-            "removed_member_ids": create_array(MEMBER_ID),
-            "outlier_member_ids": create_array(MEMBER_ID),
-            "members": create_map(refer_to("MemberResult")),
-            "layers": create_array(refer_to("Layer")),
-        }
-    ),
+    **_generate_schemas(Report, ListedSummary),
+    "Summary": refer_to("ListedSummary"),
     "Settings": create_object(_SETTINGS),
     "SettingsPatch": create_object({}, **{k: allow_null(one) for k, one in _SETTINGS.items()}),
     "SettingsState": create_object(

@@ -1,49 +1,55 @@
 """The routes for reports, as JSON and CSV."""
 
 import asyncio
-import csv
-import io
-import json
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
-from typing import Any
 
 from aiohttp import web
+from pydantic_core import to_json
 
 from layerfair.errors import RequestError
+from layerfair.protocol.report import ListedSummary, Report
+from layerfair.rounds import keys
+from layerfair.rounds.records import get_settings
 from layerfair.rounds.reports import build_report
+from layerfair.rounds.visibility import anonymize_report, anonymize_summary
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.parsing import get_query_integer, parse_integer
+from layerfair.server.api.report_csv import format_csv
 from layerfair.server.node import NODE, Node
 
 MAX_SUMMARY_COUNT = 2000
-_CACHED_REPORT_COUNT = 8
+REPORT_FORMATS = ("json", "csv", "csv-text-ids")
+_CACHED_REPORT_COUNT = 4
 _BUILD_TIMEOUT_SECONDS = 60
-_CSV_COLUMNS = (
-    "round_number",
-    "member_id",
-    "has_update",
-    "accuracy",
-    "accuracy_low",
-    "accuracy_high",
-    "sample_count",
-    "loss",
-    "balanced_accuracy",
-    "recall",
-    "precision",
-    "last_known_accuracy",
-    "last_known_version",
-)
 routes = web.RouteTableDef()
+
+
+def _encode_report(report: Report, output_format: str) -> bytes:
+    if output_format == "json":
+        return to_json(report)
+    return format_csv(report, has_text_ids=output_format == "csv-text-ids").encode()
+
+
+@dataclass(frozen=True)
+class _CachedReport:
+    report: Report
+    _bodies: dict[str, bytes] = field(default_factory=dict)
+
+    def get_body(self, output_format: str) -> bytes:
+        """Return the whole report, which is encoded once per format."""
+        if output_format not in self._bodies:
+            self._bodies[output_format] = _encode_report(self.report, output_format)
+        return self._bodies[output_format]
 
 
 @dataclass
 class ReportCache:
-    """Every member asks for the same report, which changes only with its evaluation count."""
+    """Holds the most recently built reports. A report changes only with its evaluation count."""
 
-    _bodies: dict[tuple[object, ...], bytes] = field(default_factory=dict)
+    _reports: dict[tuple[object, ...], _CachedReport] = field(default_factory=dict)
     _lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     _next_build_at: float = 0.0
 
@@ -61,66 +67,56 @@ class ReportCache:
             finally:
                 self._next_build_at = time.monotonic() + time.thread_time() - started_at
 
-    async def get_body(self, node: Node, number: int, revision: int | None, is_csv: bool) -> bytes:
-        key = (number, revision, is_csv, await node.ledger.count_evaluations(number))
-        if body := self._bodies.get(key):
-            return body
+    async def get_report(self, node: Node, number: int, revision: int | None) -> _CachedReport:
+        key = (number, revision, await node.ledger.count_evaluations(number))
+        if cached := self._reports.get(key):
+            return cached
         async with self.pace_build():
             # An earlier request in the queue may have built it.
-            body = self._bodies.get(key) or await _build_body(node, number, revision, is_csv)
-            self._bodies[key] = body
-            if len(self._bodies) > _CACHED_REPORT_COUNT:
-                del self._bodies[next(iter(self._bodies))]
-            return body
+            cached = self._reports.get(key) or await _load_report(node, number, revision)
+            self._reports[key] = cached
+            if len(self._reports) > _CACHED_REPORT_COUNT:
+                del self._reports[next(iter(self._reports))]
+            return cached
 
 
-async def _build_body(node: Node, number: int, revision: int | None, is_csv: bool) -> bytes:
+async def _load_report(node: Node, number: int, revision: int | None) -> _CachedReport:
     tensor_names = {layer.name: layer.tensor_names for layer in node.schema.layers}
-    report = build_report(await node.ledger.get_round(number), tensor_names, revision)
-    return (format_csv(report) if is_csv else json.dumps(report, separators=(",", ":"))).encode()
+    return _CachedReport(build_report(await node.ledger.get_round(number), tensor_names, revision))
 
 
 REPORTS = web.AppKey("reports", ReportCache)
 
 
-def format_csv(report: dict[str, Any]) -> str:
-    """The byte order mark and the apostrophes make spreadsheets show every member ID as text."""
-    output = io.StringIO("\ufeff")
-    output.seek(1)
-    writer = csv.DictWriter(output, _CSV_COLUMNS, extrasaction="ignore")
-    writer.writeheader()
-    participant_ids = {update["member_id"] for update in report["updates"]}
-    for member_id, member in report["members"].items():
-        low, high = member.get("confidence_interval", (None, None))
-        is_formula = member_id.lstrip().startswith(("=", "+", "-", "@"))
-        writer.writerow(
-            member
-            | {
-                "round_number": report["round_number"],
-                "member_id": f"'{member_id}" if is_formula else member_id,
-                "has_update": member_id in participant_ids,
-                "accuracy_low": low,
-                "accuracy_high": high,
-            }
-        )
-    return output.getvalue()
+async def _find_restricted_member_id(request: web.Request) -> str | None:
+    """Return the caller's ID if it may read only anonymous reports, and otherwise None."""
+    node, member_id = request.app[NODE], request[CALLER].member_id
+    if member_id is None:
+        return None
+    settings = get_settings(await node.metadata.read(keys.SETTINGS), node.config.rounds)
+    return None if settings.report_visibility == "named" else member_id
 
 
 @routes.get("/v1/reports/{round_number}")
 async def get_report(request: web.Request) -> web.Response:
     node, text = request.app[NODE], request.match_info["round_number"]
     output_format = request.query.get("format", "json")
-    if output_format not in ("json", "csv"):
+    if output_format not in REPORT_FORMATS:
         raise RequestError(
-            "invalid_request", f"format must be json or csv, received {output_format!r:.80}"
+            "invalid_request",
+            f"format must be one of {', '.join(REPORT_FORMATS)}, received {output_format!r:.80}",
         )
     if text == "latest":
         number = await node.ledger.get_committed_version()
     else:
         number = parse_integer("round_number", text)
-    revision, is_csv = get_query_integer(request, "revision"), output_format == "csv"
-    body = await request.app[REPORTS].get_body(node, number, revision, is_csv)
-    if is_csv:
+    revision = get_query_integer(request, "revision")
+    cached = await request.app[REPORTS].get_report(node, number, revision)
+    if (member_id := await _find_restricted_member_id(request)) is None:
+        body = cached.get_body(output_format)
+    else:
+        body = _encode_report(anonymize_report(cached.report, member_id), output_format)
+    if output_format != "json":
         return web.Response(body=body, content_type="text/csv", charset="utf-8")
     return web.Response(body=body, content_type="application/json")
 
@@ -134,11 +130,13 @@ async def list_report_summaries(request: web.Request) -> web.Response:
     stop = await ledger.get_committed_version() + 1
     start = max(1, stop - limit if first_round is None else first_round)
     numbers = range(start, min(stop, start + limit))
+    is_anonymous = await _find_restricted_member_id(request) is not None
     async with request.app[REPORTS].pace_build():
-        summaries = [
-            one.fields | ({"own_accuracy": one.accuracies.get(member_id)} if member_id else {})
-            for one in await ledger.list_summaries(numbers, member_id)
+        summaries: list[ListedSummary] = [
+            {**(anonymize_summary(summary, own["own_metrics"]) if is_anonymous else summary), **own}
+            for summary, own in await ledger.list_summaries(numbers, member_id)
         ]
-        response = web.json_response({"summaries": summaries})
-    response.enable_compression()  # 1,000 summaries are 1 MB, or 4 s on a 2 Mbit/s link.
+        body = to_json({"summaries": summaries})
+    response = web.Response(body=body, content_type="application/json")
+    response.enable_compression()  # 1,000 summaries are 3 MB, or 12 s on a 2 Mbit/s link.
     return response

@@ -1,0 +1,159 @@
+"""The text form of a report."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+import typer
+
+from layerfair._support.text import format_count
+from layerfair.cli.output import format_percentage, format_score, format_time, print_table
+
+if TYPE_CHECKING:  # Importing pydantic would slow down every command.
+    from layerfair.protocol.report import MemberResult, Metric, Report, Score
+
+
+def format_score_name(name: str) -> str:
+    return name.replace("_", " ").capitalize()
+
+
+def print_summary(report: Report) -> None:
+    """Print the headline, the round's events, and the statistics of every score."""
+    typer.echo(
+        f"Round {report['round_number']}, revision {report['revision']}, committed "
+        f"{format_time(report['committed_at'])} (SHA-256 {report['digest'][:12]})"
+    )
+    if headline := report["headline"]:
+        figures = headline["all_members"]
+        typer.echo(
+            f"{format_score_name(headline['metric'])} of the worst 10%, absent members included: "
+            f"{format_percentage(figures['worst_decile'])}\n"
+            f"Gap to the five largest members: {figures['gap_points']:z.1f} points; "
+            f"Jain's index {headline['fairness_score']:.4f}"
+        )
+    fairness_score = report["fairness_score"]
+    typer.echo(
+        f"{format_count(report['update_count'], 'update')}; {report['evaluation_count']} of "
+        f"{report['member_count']} members evaluated ({format_percentage(report['coverage'])})"
+        + ("" if fairness_score is None else f"; their fairness score {fairness_score:.4f}")
+    )
+    for line in _list_events(report):
+        typer.echo(line)
+    if report["scores"]:
+        typer.echo()
+        print_table(
+            ["", ">Worst 10%", ">Mean", ">Five largest", ">Gap, points", ">Worst 10% of evaluated"],
+            (_list_score_cells(name, score) for name, score in report["scores"].items()),
+        )
+    losses = [("Loss", report["loss_summary"])] if report["loss_summary"] else []
+    if metrics := [*report["metrics"].items(), *losses]:
+        typer.echo()
+        print_table(
+            ["", ">Lowest 10%", ">Mean", ">Highest 10%", ">Five largest", ">Members"],
+            (_list_metric_cells(name, metric) for name, metric in metrics),
+        )
+    typer.echo()
+
+
+def _list_events(report: Report) -> list[str]:
+    lines = []
+    if count := report["failed_evaluation_count"]:
+        lines.append(f"{format_count(count, 'evaluation')} failed with a NaN or infinite loss")
+    if count := report["local_tensor_evaluation_count"]:
+        lines.append(f"{format_count(count, 'evaluation')} used local tensors")
+    if report["outlier_member_ids"]:
+        lines.append(f"Outliers: {', '.join(report['outlier_member_ids'])}")
+    if report["restore_reason"]:
+        return [*lines, f"Restored: {report['restore_reason']}"]
+    return lines + [
+        f"Rejected from {update['member_id']}: {update['reason']}"
+        for update in report["rejected_updates"]
+    ]
+
+
+def _list_score_cells(name: str, score: Score) -> list[str]:
+    figures, evaluated = score["all_members"], score["evaluated"]
+    return [
+        format_score_name(name),
+        format_percentage(figures["worst_decile"]),
+        format_percentage(figures["mean"]),
+        format_percentage(figures["largest_members"]),
+        f"{figures['gap_points']:z.1f}",
+        format_percentage(evaluated["worst_decile"] if evaluated else None),
+    ]
+
+
+def _list_metric_cells(name: str, metric: Metric) -> list[str]:
+    figures = metric["all_members"]
+    return [
+        name,
+        format_score(figures["lowest_decile"]),
+        format_score(figures["mean"]),
+        format_score(figures["highest_decile"]),
+        format_score(figures["largest_members"]),
+        str(figures["member_count"]),
+    ]
+
+
+def _get_headline_value(member: MemberResult) -> float | None:
+    """Return the member's balanced accuracy or accuracy, if necessary the last known one."""
+    if member.get("state") == "evaluated":
+        return member.get("balanced_accuracy", member["accuracy"])
+    return member.get("last_known_balanced_accuracy", member.get("last_known_accuracy"))
+
+
+def _describe_state(member: MemberResult, is_behind: bool) -> str:
+    state = member.get("state", "absent").replace("_", " ")
+    return state + ", behind" * is_behind + ", local tensors" * ("uses_local_tensors" in member)
+
+
+def _describe_last_known(member: MemberResult) -> str:
+    if "last_known_version" not in member:
+        return ""
+    value = format_percentage(_get_headline_value(member))
+    return f"{value} at version {member['last_known_version']}"
+
+
+def print_members(report: Report, limit: int | None) -> None:
+    """Print the `limit` members with the lowest headline value, absent ones included."""
+
+    def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
+        value, loss = _get_headline_value(item[1]), item[1].get("loss")
+        return item[1].get("state") != "failed", value is None, value or 0, -(loss or 0)
+
+    members = sorted(report["members"].items(), key=get_sort_key)
+    participant_ids = {update["member_id"] for update in report["updates"]}
+    behind_ids = set(report["behind_member_ids"])
+    is_balanced = "balanced_accuracy" in report["scores"]
+    headers = [
+        "Member",
+        *[">Balanced accuracy"] * is_balanced,
+        *(">Accuracy", ">95% interval"),
+        *(f">{name}" for name in report["metrics"]),
+        *(">Loss", ">Samples", "Update", "State", "Last known"),
+    ]
+    rows = [
+        [
+            member_id,
+            *[format_percentage(member.get("balanced_accuracy"))] * is_balanced,
+            format_percentage(member["accuracy"]),
+            " to ".join(map(format_percentage, member.get("confidence_interval", ()))) or None,
+            *(format_score(member.get("metrics", {}).get(name)) for name in report["metrics"]),
+            format_score(member.get("loss")),
+            member.get("sample_count"),
+            "yes" if member_id in participant_ids else "no",
+            _describe_state(member, member_id in behind_ids),
+            _describe_last_known(member),
+        ]
+        for member_id, member in members[:limit]
+    ]
+    print_table(headers, rows)
+    if len(rows) < len(members):
+        typer.echo(f"The worst {len(rows)} of {len(members)} members; --all lists every one.")
+    if accuracies := report["other_accuracies"]:
+        listed = accuracies[:limit]
+        typer.echo(
+            f"\nAccuracies of {format_count(len(accuracies), 'other member')}, which are "
+            f"anonymous: {', '.join(map(format_percentage, listed))}"
+            + ("; --all lists every one." if len(listed) < len(accuracies) else "")
+        )

@@ -1,0 +1,58 @@
+"""Close a round that lacks updates when the regression guard would discard the published version.
+
+Members cannot train on a broken version, so its round might never reach `min_updates`.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from layerfair.coordinator.publication import plan_closed_round
+from layerfair.coordinator.term import Term
+from layerfair.metadata import Snapshot
+from layerfair.rounds import transitions
+from layerfair.rounds.schedule import RoundState
+
+# Without a failed evaluation, members can probably still train, and get this long to do so.
+_OVERDUE_SECONDS = 10.0
+# A check reads every evaluation of the version.
+_CHECK_INTERVAL_SECONDS = 1.0
+
+
+@dataclass
+class GuardCheck:
+    term: Term
+    _checked_inputs: tuple[int, int, bool] | None = None
+    _next_check_at: float = 0.0
+
+    async def close_round_if_regressed(
+        self, state: RoundState, guard_snapshot: Snapshot, open_seconds: float
+    ) -> None:
+        """Call this when the schedule says to wait. `guard_snapshot` gave `state`."""
+        overdue_seconds = open_seconds - state.settings.round_seconds
+        is_overdue = overdue_seconds >= _OVERDUE_SECONDS
+        inputs = (state.published.version, state.evaluation_count, is_overdue)
+        if (
+            overdue_seconds < 0
+            or state.settings.paused
+            or state.committed_version < state.published.version
+            or inputs == self._checked_inputs
+            or time.monotonic() < self._next_check_at
+        ):
+            return
+        details = await self.term.metadata.read(*transitions.list_close_ranges(state))
+        if await self._would_restore(state, details, is_overdue):
+            await self.term.commit(
+                transitions.close_round(state, guard_snapshot, details, time.time())
+            )
+        else:
+            self._checked_inputs = inputs
+        self._next_check_at = time.monotonic() + _CHECK_INTERVAL_SECONDS
+
+    async def _would_restore(self, state: RoundState, details: Snapshot, is_overdue: bool) -> bool:
+        record = transitions.freeze_inputs(state, details, time.time())
+        if not is_overdue and all(entry.loss is not None for entry in record.evaluations.values()):
+            return False
+        checkpoint = await self.term.load_checkpoint(state.published)
+        plan = await asyncio.to_thread(plan_closed_round, record, checkpoint, ())
+        return plan.restore_reason is not None

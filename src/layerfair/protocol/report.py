@@ -1,0 +1,182 @@
+"""The report of a committed round. These types also generate its OpenAPI schemas.
+
+Every member can read the fields of `Summary` and `Layer`. A field that names a member, or that
+describes a single one, belongs in `Report`, and `rounds.visibility` decides who receives it.
+"""
+
+from typing import Annotated, Literal, Required
+
+from pydantic import Field
+from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
+
+Count = Annotated[int, Field(ge=0)]
+Fraction = Annotated[float, Field(ge=0, le=1)]
+Timestamp = Annotated[float, Field(description="Seconds since 1970-01-01 UTC.")]
+Visibility = Literal["anonymous", "named"]
+EvaluationState = Literal["evaluated", "failed", "no_rows"]
+ScoreName = Literal["accuracy", "balanced_accuracy", "recall", "precision"]
+SCORE_NAMES: tuple[ScoreName, ...] = ("accuracy", "balanced_accuracy", "recall", "precision")
+
+
+class ScoreStatistics(TypedDict):
+    """A score from 0 to 1 over a group of members. Higher is better."""
+
+    member_count: Count
+    worst_decile: Fraction
+    mean: Fraction
+    largest_members: Fraction
+    gap_points: float
+
+
+class Score(TypedDict):
+    """`all_members` includes the last known values of members without scores of this version."""
+
+    all_members: ScoreStatistics
+    evaluated: ScoreStatistics | None
+
+
+class Headline(Score):
+    """Each member's balanced accuracy, or its accuracy if it sent no confusion matrix."""
+
+    metric: Literal["accuracy", "balanced_accuracy"]
+    fairness_score: Fraction
+
+
+class MetricStatistics(TypedDict):
+    """A number of unknown range and direction over a group of members."""
+
+    member_count: Count
+    lowest_decile: float
+    mean: float
+    highest_decile: float
+    largest_members: float
+
+
+class Metric(TypedDict):
+    """The loss or a named score, with the same groups as `Score`."""
+
+    all_members: MetricStatistics
+    evaluated: MetricStatistics | None
+
+
+class Summary(TypedDict):
+    """The fields of a report that do not grow with the members or layers."""
+
+    round_number: Count
+    version: Count
+    digest: str
+    revision: Count
+    update_count: Count
+    rejected_update_count: Count
+    outlier_count: Count
+    member_count: Count
+    evaluation_count: Count
+    failed_evaluation_count: Count
+    local_tensor_evaluation_count: Count
+    coverage: Fraction
+    headline: Headline | None
+    scores: dict[ScoreName, Score]
+    metrics: dict[str, Metric]
+    loss_summary: Metric | None
+    fairness_score: Fraction | None
+    fairness_angle: float | None
+    accuracy_standard_deviation: float | None
+    mean_accuracy: Fraction | None
+    worst_decile_accuracy: Fraction | None
+    largest_members_accuracy: Fraction | None
+    mean_balanced_accuracy: Fraction | None
+    worst_decile_balanced_accuracy: Fraction | None
+    mean_recall: Fraction | None
+    worst_decile_recall: Fraction | None
+    mean_precision: Fraction | None
+    worst_decile_precision: Fraction | None
+    strategy: str
+    step_size: float
+    restored_version: Count | None
+    restore_reason: str | None
+    opened_at: Timestamp
+    closed_at: Timestamp
+    published_at: Timestamp
+    committed_at: Timestamp
+    timings: dict[str, float]
+
+
+class OwnResults(TypedDict, total=False):
+    """What the calling member measured on one version."""
+
+    own_accuracy: Fraction | None
+    own_scores: dict[ScoreName, Fraction]
+    own_metrics: dict[str, float]
+
+
+class ListedSummary(Summary, OwnResults):
+    """An entry of `GET /v1/report-summaries`."""
+
+
+class MemberResult(TypedDict, total=False):
+    """One member. `state` is omitted if it sent no evaluation of this version."""
+
+    state: EvaluationState
+    accuracy: Required[Fraction | None]
+    sample_count: Count
+    loss: float | None
+    confidence_interval: tuple[Fraction, Fraction]
+    balanced_accuracy: Fraction | None
+    recall: Fraction | None
+    precision: Fraction | None
+    balanced_confidence_interval: tuple[Fraction, Fraction]
+    metrics: dict[str, float]
+    uses_local_tensors: bool
+    last_known_version: Count
+    last_known_accuracy: Fraction | None
+    last_known_balanced_accuracy: Fraction | None
+    last_known_recall: Fraction | None
+    last_known_precision: Fraction | None
+    last_known_metrics: dict[str, float]
+
+
+class ReportedUpdate(TypedDict):
+    member_id: str
+    update_id: str
+    base_version: Count
+    loss: float | None
+    sample_count: Count
+
+
+class RejectedUpdate(ReportedUpdate):
+    reason: str
+
+
+class ReportedEvaluation(TypedDict):
+    loss: float | None
+    accuracy: Fraction | None
+    sample_count: Count
+
+
+class Layer(TypedDict):
+    """One trainable layer, or layers that had to be merged."""
+
+    layer_names: list[str]
+    tensor_names: list[str]
+    status: Literal["solved", "fallback", "blocked", "frozen"]
+    min_cosine: float
+    history_share: Fraction
+    conflict_count: Count
+    relaxed_count: Count
+    relaxed_member_ids: list[str]
+
+
+class Report(Summary):
+    """If `visibility` is "anonymous", every list and map of members holds only the caller."""
+
+    visibility: Visibility
+    members: dict[str, MemberResult]
+    other_accuracies: list[Fraction]
+    behind_member_ids: list[str]
+    outlier_member_ids: list[str]
+    layers: list[Layer]
+    updates: list[ReportedUpdate]
+    rejected_updates: list[RejectedUpdate]
+    evaluations: dict[str, ReportedEvaluation]
+    restore_version: Count | None
+    removed_member_ids: list[str]

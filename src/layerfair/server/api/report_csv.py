@@ -1,0 +1,71 @@
+"""A report as CSV, with one row per member."""
+
+import csv
+import io
+from collections.abc import Iterator
+
+from layerfair.protocol.report import Report
+
+_COLUMNS = (
+    "round_number",
+    "member_id",
+    "has_update",
+    "accuracy",
+    "accuracy_low",
+    "accuracy_high",
+    "sample_count",
+    "loss",
+    "balanced_accuracy",
+    "recall",
+    "precision",
+    "last_known_accuracy",
+    "last_known_version",
+    "last_known_balanced_accuracy",
+    "last_known_recall",
+    "last_known_precision",
+    "state",
+    "is_behind",
+    "is_outlier",
+    "uses_local_tensors",
+)
+
+
+def _escape_member_id(member_id: str, has_text_ids: bool) -> str:
+    """Return a cell that no spreadsheet evaluates. `has_text_ids` also stops number parsing."""
+    if has_text_ids:
+        return '="' + member_id.replace('"', '""') + '"'
+    return f"'{member_id}" if member_id.lstrip().startswith(("=", "+", "-", "@")) else member_id
+
+
+def _iterate_rows(report: Report, has_text_ids: bool) -> Iterator[dict[str, object]]:
+    participant_ids = {update["member_id"] for update in report["updates"]}
+    behind_ids, outlier_ids = set(report["behind_member_ids"]), set(report["outlier_member_ids"])
+    for member_id, member in report["members"].items():
+        low, high = member.get("confidence_interval", (None, None))
+        yield {
+            "state": "absent",
+            **member,
+            **{f"metric:{name}": value for name, value in member.get("metrics", {}).items()},
+            "member_id": _escape_member_id(member_id, has_text_ids),
+            "has_update": member_id in participant_ids,
+            "is_behind": member_id in behind_ids,
+            "is_outlier": member_id in outlier_ids,
+            "accuracy_low": low,
+            "accuracy_high": high,
+        }
+    for accuracy in report["other_accuracies"]:
+        yield {"state": "evaluated", "accuracy": accuracy}
+
+
+def format_csv(report: Report, has_text_ids: bool) -> str:
+    """Return the CSV text. It starts with a byte order mark, by which spreadsheets detect UTF-8."""
+    output = io.StringIO()
+    output.write("\ufeff")
+    columns = [*_COLUMNS, *(f"metric:{name}" for name in report["metrics"])]
+    writer = csv.DictWriter(output, columns, extrasaction="ignore")
+    writer.writeheader()
+    writer.writerows(
+        {"round_number": report["round_number"], **row}
+        for row in _iterate_rows(report, has_text_ids)
+    )
+    return output.getvalue()

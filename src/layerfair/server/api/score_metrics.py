@@ -1,0 +1,45 @@
+"""Prometheus gauges of the last committed round's scores."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import cast
+
+from prometheus_client.core import GaugeMetricFamily
+
+from layerfair.protocol.report import Metric, Score, Summary
+
+
+def _create_statistics_gauge(
+    name: str, description: str, scores: Iterable[tuple[str, Score | Metric]]
+) -> GaugeMetricFamily:
+    gauge = GaugeMetricFamily(name, description, labels=["score", "members", "statistic"])
+    for score_name, score in scores:
+        for group, statistics in (("all", score["all_members"]), ("evaluated", score["evaluated"])):
+            for statistic, value in cast(Mapping[str, float], statistics or {}).items():
+                gauge.add_metric([score_name, group, statistic], value)
+    return gauge
+
+
+def list_score_metrics(summary: Summary) -> Iterator[GaugeMetricFamily]:
+    if headline := summary["headline"]:
+        figures = headline["all_members"]
+        for name, description, value in (
+            ("worst_decile", "Mean of the worst 10%", figures["worst_decile"]),
+            ("mean", "Mean", figures["mean"]),
+            ("gap_points", "The five largest minus the worst 10%", figures["gap_points"]),
+            ("fairness_score", "Jain's index", headline["fairness_score"]),
+        ):
+            yield GaugeMetricFamily(
+                f"layerfair_headline_{name}",
+                f"{description}, absent members included, in balanced accuracy where known.",
+                value=value,
+            )
+    yield _create_statistics_gauge(
+        "layerfair_score",
+        "Statistics of accuracy, balanced accuracy, recall and precision.",
+        summary["scores"].items(),
+    )
+    yield _create_statistics_gauge(
+        "layerfair_named_score",
+        "Statistics of the scores that members name.",
+        summary["metrics"].items(),
+    )

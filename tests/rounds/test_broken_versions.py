@@ -1,0 +1,79 @@
+"""Recovery from a version that members cannot evaluate or train."""
+
+import math
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.commands import run_command
+from support.members import EVALUATION, perturb_weights
+
+from layerfair import Client, Evaluation
+
+FAILED_EVALUATION = Evaluation(math.nan, np.nan, 100)
+TIMEOUT_SECONDS = 30
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    settings = {"round_seconds": 0.1, "evaluation_timeout": 1000, "min_updates": 3}
+    with start_cluster(tmp_path, **settings) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def clients(cluster):
+    clients = [Client(kit) for kit in cluster.member_kits.values()]
+    yield clients
+    for client in clients:
+        client.close()
+
+
+def submit_updates(clients, model):
+    return [client.submit_update(model, perturb_weights(model), EVALUATION) for client in clients]
+
+
+def train_version(clients, model):
+    submit_updates(clients, model)
+    return clients[0].fetch_model(model.version, TIMEOUT_SECONDS)
+
+
+def test_guard_restores_a_version_that_fails_for_everyone_without_any_update(clients):
+    good = train_version(clients, clients[0].fetch_model())
+    broken = train_version(clients, good)
+    for client in clients:
+        client.submit_evaluation(broken, FAILED_EVALUATION)
+    restored = clients[0].fetch_model(broken.version, TIMEOUT_SECONDS)
+    assert restored.digest == good.digest
+    report = clients[0].get_report(broken.version)
+    assert (report["failed_evaluation_count"], report["headline"]) == (3, None)
+    assert train_version(clients, restored).digest != good.digest
+    assert clients[0].get_report(restored.version)["restored_version"] == good.version
+
+
+def test_one_failing_member_neither_closes_a_round_nor_restores(clients):
+    model = train_version(clients, train_version(clients, clients[0].fetch_model()))
+    for client, evaluation in zip(clients, (FAILED_EVALUATION, *[EVALUATION] * 2), strict=True):
+        client.submit_evaluation(model, evaluation)
+    with pytest.raises(TimeoutError):
+        clients[0].fetch_model(model.version, timeout=2)
+
+
+@pytest.mark.parametrize("has_closed_round", [False, True])
+def test_rollback_completes_although_nobody_evaluates(cluster, clients, has_closed_round):
+    good = train_version(clients, clients[0].fetch_model())
+    broken = train_version(clients, good)
+    if has_closed_round:
+        submit_updates(clients, good)
+        wait_until(lambda: clients[0].get_status()["open_round"] == broken.version + 2)
+    run_command(cluster.admin_kit, "model", "rollback", good.version)
+    restored = clients[0].fetch_model(broken.version + has_closed_round, TIMEOUT_SECONDS)
+    assert restored.digest == good.digest
+
+    report = clients[0].get_report(broken.version)
+    assert (report["update_count"], report["evaluation_count"]) == (3, 0)
+    assert (report["fairness_score"], report["headline"]) == (None, None)
+    assert "0 of 3 members evaluated" in run_command(cluster.admin_kit, "report", broken.version)
+    clients[0].submit_evaluation(broken, EVALUATION)
+    revised = clients[0].get_report(broken.version)
+    assert (revised["revision"], revised["fairness_score"]) == (2, 1)
