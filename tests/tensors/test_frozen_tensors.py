@@ -2,16 +2,23 @@ import json
 
 import numpy as np
 import pytest
+from support.commands import run_command
 from support.members import EVALUATION
 
 from layerfair import Client, FairAggregator, InvalidUpdateError, MemberUpdate
 from layerfair.aggregation import UpdateSummary
 from layerfair.client import Model
 from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.provisioning import Deployment
 from layerfair.config import RoundSettings
 from layerfair.errors import InvalidModelError
 from layerfair.tensors import build_schema, compute_delta
-from layerfair.tensors.model_file import get_model_header, write_model
+from layerfair.tensors.model_file import (
+    get_frozen_names,
+    get_model_header,
+    map_weights,
+    write_model,
+)
 
 FROZEN_NAMES = {"base.weight", "mask", "placeholder"}
 FROZEN_PATTERNS = ["base.w*", "placeholder"]
@@ -95,3 +102,22 @@ def test_diverged_models_and_invalid_declarations_are_refused(name, value, argum
     weights = {name: np.array([1, value], np.float32), "bias": np.ones(2, np.float32)}
     with pytest.raises(InvalidModelError, match=message):
         build_schema(weights, **arguments)
+
+
+def test_init_adds_its_frozen_patterns_to_those_of_the_file(tmp_path):
+    path, directory = tmp_path / "initial.safetensors", tmp_path / "deployment"
+    write_model(create_weights(), path, {"layerfair.frozen": '["placeholder"]'})
+    run_command(
+        None,
+        "init",
+        "--model",
+        path,
+        "--members",
+        "1",
+        "--directory",
+        directory,
+        "--frozen",
+        "base.w*",
+    )
+    config = Deployment(directory).load_server_configs()[0]
+    assert get_frozen_names(map_weights(config.initial_model_path)[1]) == FROZEN_NAMES

@@ -17,6 +17,7 @@ def initialize_deployment(
     id_column: options.IdColumn = None,
     layers: options.Layers = None,
     buffers: options.Buffers = None,
+    frozen: options.Frozen = None,
     round_seconds: options.RoundSeconds = None,
     evaluation_timeout: options.EvaluationTimeout = None,
     min_updates: options.MinUpdates = None,
@@ -45,6 +46,7 @@ def initialize_deployment(
         settings={"rounds": rounds},
         layers=options.parse_layers(layers),
         buffers=buffers or (),
+        frozen=frozen or (),
     )
     deployment = provision_deployment(directory, plan)
     server_count = len(plan.servers)

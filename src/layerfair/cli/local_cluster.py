@@ -60,6 +60,7 @@ def run_local_cluster(
     id_column: options.IdColumn = None,
     layers: options.Layers = None,
     buffers: options.Buffers = None,
+    frozen: options.Frozen = None,
     round_seconds: options.RoundSeconds = None,
     evaluation_timeout: options.EvaluationTimeout = None,
     min_updates: options.MinUpdates = None,
@@ -100,5 +101,6 @@ def run_local_cluster(
             rounds=rounds,
             layers=options.parse_layers(layers),
             buffers=buffers or (),
+            frozen=frozen or (),
         )
     _run_until_signal(cluster)

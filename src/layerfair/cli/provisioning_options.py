@@ -42,6 +42,10 @@ Buffers = Annotated[
         help="Average the matching tensors as non-trainable statistics. Repeatable.",
     ),
 ]
+Frozen = Annotated[
+    list[str] | None,
+    typer.Option(metavar="PATTERN", help="The matching tensors never change. Repeatable."),
+]
 RoundSeconds = Annotated[
     float | None, typer.Option(help="Seconds until a round closes.", show_default="600")
 ]

@@ -181,6 +181,7 @@ class LocalCluster:
         limits: Limits | None = None,
         layers: Mapping[str, Sequence[str]] | None = None,
         buffers: Sequence[str] = (),
+        frozen: Sequence[str] = (),
         **settings: Any,
     ) -> Self:
         """Provision a deployment on free loopback ports. `settings` go into `layerfair.toml`."""
@@ -198,7 +199,7 @@ class LocalCluster:
         }
         reservations = reserve_free_blocks(server_count)
         servers = parse_addresses([f"{LOOPBACK_HOST}:{port}" for port in reservations])
-        plan = DeploymentPlan(model_path, servers, member_ids, settings, layers, buffers)
+        plan = DeploymentPlan(model_path, servers, member_ids, settings, layers, buffers, frozen)
         return cls(provision_deployment(directory, plan), reservations.values())
 
     @classmethod
