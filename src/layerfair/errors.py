@@ -1,5 +1,10 @@
 """Exceptions shared by the client, the server and the command line."""
 
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from layerfair.protocol.problems import ErrorCode
+
 
 class LayerfairError(Exception):
     """Base class. The message is complete enough to show to a user without a traceback."""
@@ -24,6 +29,6 @@ class UnavailableError(LayerfairError):
 class RequestError(LayerfairError):
     """The server refuses a request. `code` is one of the HTTP API's stable error codes."""
 
-    def __init__(self, code: str, detail: str) -> None:
+    def __init__(self, code: "ErrorCode", detail: str) -> None:
         super().__init__(detail)
-        self.code = code
+        self.code: ErrorCode = code

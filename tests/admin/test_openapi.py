@@ -10,9 +10,9 @@ from openapi_spec_validator import validate
 from support.raw_api import RawApi, connect_members
 
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.problems import STATUS_BY_CODE
 from layerfair.server.api.openapi import build_description
 from layerfair.server.api.openapi_operations import OPERATIONS
-from layerfair.server.api.problems import STATUS_BY_CODE
 from layerfair.server.http_worker import API_MODULES
 
 DOCS = Path(__file__).parents[2] / "docs"

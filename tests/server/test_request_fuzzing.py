@@ -12,7 +12,7 @@ from support.cluster import start_cluster
 from support.raw_api import RawApi, assert_no_unexpected_errors, encode_delta, read_response
 
 from layerfair.config import Limits, RoundSettings
-from layerfair.server.api.problems import STATUS_BY_CODE
+from layerfair.protocol.problems import STATUS_BY_CODE
 
 fuzz = settings(
     max_examples=int(os.environ.get("LAYERFAIR_FUZZ_EXAMPLES", 150)),

@@ -147,6 +147,7 @@ async def send_model(
             "Content-Type": "application/octet-stream",
             "Layerfair-Version": str(retained.version),
             "Layerfair-Digest": model.digest,
+            "Layerfair-Size": str(model.reference.size),  # A proxy may drop Content-Length.
             "ETag": f'"{model.digest}"',
             "Accept-Ranges": "bytes",
             "Cache-Control": "no-store",

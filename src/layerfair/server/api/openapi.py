@@ -9,12 +9,17 @@ from typing import Any
 
 from aiohttp import web
 
+from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode
 from layerfair.server.api.openapi_operations import OPERATIONS, PATH_PARAMETERS, Content, Operation
 from layerfair.server.api.openapi_schemas import SCHEMAS, refer_to
-from layerfair.server.api.problems import STATUS_BY_CODE
 
-_AUTHENTICATED_CODES = ("invalid_request", "unauthenticated", "rate_limited", "unavailable")
-_BODY_CODES = ("request_timeout", "body_too_large")
+_AUTHENTICATED_CODES: tuple[ErrorCode, ...] = (
+    "invalid_request",
+    "unauthenticated",
+    "rate_limited",
+    "unavailable",
+)
+_BODY_CODES: tuple[ErrorCode, ...] = ("request_timeout", "body_too_large")
 routes = web.RouteTableDef()
 
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
+from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
 from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
 from layerfair.server.api.downloads import MAX_WAIT_SECONDS
@@ -41,7 +42,7 @@ class Operation:
     role: Literal["public", "any credential", "member", "administrator"]
     summary: str
     responses: Mapping[int, Content]
-    error_codes: Sequence[str] = ()
+    error_codes: Sequence[ErrorCode] = ()
     """Besides those that follow from the role and from having a JSON body."""
     parameters: Sequence[Parameter] = ()
     body: Content = field(default_factory=dict)
@@ -60,7 +61,12 @@ _TEXT: Content = {"text/plain": STRING}
 _BINARY: Content = {"application/octet-stream": {}}
 _NO_CONTENT: Mapping[int, Content] = {204: {}}
 _UPLOAD_ID = {"type": "string", "pattern": "^[A-Za-z0-9_-]{16,64}$"}
-_MODEL_HEADERS = {"Layerfair-Version": COUNT, "Layerfair-Digest": DIGEST, "ETag": STRING}
+_MODEL_HEADERS = {
+    "Layerfair-Version": COUNT,
+    "Layerfair-Digest": DIGEST,
+    "Layerfair-Size": COUNT,
+    "ETag": STRING,
+}
 _REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
 _OFFSET = Parameter("query", "offset", COUNT, "The first byte to send.")
 

@@ -10,51 +10,28 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError, RequestError, UnavailableError
+from layerfair.protocol.problems import STATUS_BY_CODE as STATUS_BY_CODE
+from layerfair.protocol.problems import ErrorCode, Problem
 from layerfair.storage.writer import InsufficientStorageError
 from layerfair.tensors.header import SafetensorsError
 
 logger = logging.getLogger(__name__)
 
-# The first code of a status is the one for errors that aiohttp raises itself.
-STATUS_BY_CODE = {
-    "invalid_request": 400,
-    "unauthenticated": 401,
-    "forbidden": 403,
-    "not_found": 404,
-    "update_not_found": 404,
-    "report_not_found": 404,
-    "method_not_allowed": 405,
-    "request_timeout": 408,
-    "conflict": 409,
-    "update_id_conflict": 409,
-    "stale_update": 409,
-    "upload_offset_mismatch": 409,
-    "evaluation_window_closed": 410,
-    "length_required": 411,
-    "model_superseded": 412,
-    "body_too_large": 413,
-    "invalid_range": 416,
-    "invalid_update": 422,
-    "rate_limited": 429,
-    "internal_error": 500,
-    "unavailable": 503,
-    "insufficient_storage": 507,
-}
 _RETRY_AFTER_SECONDS = {429: 1, 503: 1, 507: 10}
 
 
-def create_problem(code: str, detail: str) -> web.Response:
+def create_problem(code: ErrorCode, detail: str) -> web.Response:
     status = STATUS_BY_CODE[code]
     headers = {"WWW-Authenticate": "Bearer"} if status == 401 else {}
     if status in _RETRY_AFTER_SECONDS:
         headers["Retry-After"] = str(_RETRY_AFTER_SECONDS[status])
-    problem = {"title": HTTPStatus(status).phrase, "status": status, "code": code, "detail": detail}
+    problem = vars(Problem(HTTPStatus(status).phrase, status, code, detail))
     return web.json_response(
         problem, status=status, headers=headers, content_type="application/problem+json"
     )
 
 
-def _classify_error(error: Exception) -> str:
+def _classify_error(error: Exception) -> ErrorCode:
     match error:
         case RequestError():
             return error.code

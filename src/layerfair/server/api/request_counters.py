@@ -18,7 +18,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from numpy.typing import NDArray
 
-from layerfair.server.api.problems import STATUS_BY_CODE
+from layerfair.protocol.problems import STATUS_BY_CODE
 
 CODES = ("ok", *STATUS_BY_CODE)
 LATENCY_BOUNDS = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 30.0, 120.0, float("inf"))
