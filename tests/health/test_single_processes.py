@@ -40,6 +40,7 @@ def wait_for_problem(member, server_index, code):
     [
         ("http_worker", "http_worker_unavailable"),
         ("compute_worker", "compute_worker_unavailable"),
+        ("etcd", "metadata_unavailable"),
     ],
 )
 def test_stopped_process_is_reported_and_restarted(cluster, kind, code):
@@ -49,8 +50,8 @@ def test_stopped_process_is_reported_and_restarted(cluster, kind, code):
     processes[0].suspend()
     wait_for_problem(member, 2, code)
     wait_until(lambda: has_exited(processes[0]))
-    assert member.put_evaluation(member.fetch_model(model.version)).status == 204
     wait_until_healthy(cluster)
+    assert member.put_evaluation(member.fetch_model(model.version)).status == 204
     assert len(list_processes(server, kind)) == len(processes)
     logs = "".join(other.log_path.read_text() for other in cluster.servers)
     assert "server-1 is excluded" not in logs

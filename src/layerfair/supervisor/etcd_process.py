@@ -14,11 +14,14 @@ import sys
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
+import psutil
+
+from layerfair._support.watchdog import Watchdog, count_context_switches
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
@@ -197,6 +200,16 @@ def _forward_output(output: IO[bytes], etcd: EtcdProcess) -> None:
             logger.log(level, "%s", line.decode(errors="replace").rstrip())
 
 
+async def _kill_when_frozen(process: subprocess.Popen[bytes]) -> None:
+    """Kill etcd once its timers stop. A missing response may only mean that it has no quorum."""
+    with suppress(psutil.NoSuchProcess):
+        handle = psutil.Process(process.pid)
+        failure = await Watchdog(handle, lambda: count_context_switches(handle)).wait_for_failure()
+        if process.poll() is None:
+            logger.error("etcd %s and will be restarted", failure)
+            process.kill()
+
+
 @asynccontextmanager
 async def run_etcd(
     config: ServerConfig, version: EtcdVersion, peer_urls: Mapping[str, str], is_new_cluster: bool
@@ -212,10 +225,12 @@ async def run_etcd(
     )
     etcd = EtcdProcess(process)
     reader = threading.Thread(target=_forward_output, args=(process.stdout, etcd), daemon=True)
+    watchdog = asyncio.create_task(_kill_when_frozen(process))
     try:
         reader.start()
         yield etcd
     finally:
+        watchdog.cancel()
         try:
             process.terminate()  # A leader hands over first, which avoids an election.
             deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
