@@ -33,7 +33,7 @@ def check_full_disks(page, testbed):
     expect(page.locator("#server-rows tr").last).to_contain_text("too little disk space")
     expect(page.locator("#status-bar .badge")).to_have_text("2 of 3 servers healthy")
     for disk in testbed.disks.values():
-        assert disk.fill() < 65536
+        disk.fill(RESERVED_DISK_BYTES // 2)
     reason = "too little disk space is free on server-1, server-2, server-3"
     expect(page.locator("#status-bar")).to_contain_text(reason)
     expect(page.locator("#status-bar")).to_contain_text("0 of 3 servers healthy")
@@ -42,6 +42,13 @@ def check_full_disks(page, testbed):
     metrics = RawApi(kit).request("GET", "/metrics").body.decode()
     assert "layerfair_accepting_updates 0.0" in metrics
     assert 'layerfair_server_problem{code="disk_full"} 1.0' in metrics
+
+    # With no free block etcd exits, so only /readyz can give the reason.
+    for disk in testbed.disks.values():
+        assert disk.fill() < 65536
+    expect(page.locator("#status-bar .badge")).to_have_text(["Not ready"])
+    expect(page.locator("#status-bar")).to_contain_text("too little disk space")
+    assert run_command(kit, "status", expected_code=1).count("too little disk space") == 3
     for disk in testbed.disks.values():
         disk.free_space()
 

@@ -2,9 +2,11 @@
 
 import os
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 
+_TCP_LISTEN_STATE = "0A"
 PROCESS_KINDS = (
     "control",
     "http_worker",
@@ -22,12 +24,17 @@ def get_process_kind(server, process):
         return "etcd"
     if "resource_tracker" in " ".join(process.cmdline()):
         return "resource_tracker"
-    connections = process.net_connections("all")
-    if any(connection.status == psutil.CONN_LISTEN for connection in connections):
-        return "http_worker"
-    # Workers have the fork server's command line, but not its named Unix socket.
-    is_fork_server = any(isinstance(c.laddr, str) and c.laddr for c in connections)
-    return "fork_server" if is_fork_server else "compute_worker"
+    if process.ppid() == server.pid:
+        return "fork_server"
+    return "http_worker" if is_listening(process) else "compute_worker"
+
+
+def is_listening(process):
+    """Unlike psutil's `net_connections`, this sees into the process's network namespace."""
+    directory = Path("/proc", str(process.pid))
+    rows = [line.split() for line in (directory / "net/tcp").read_text().splitlines()]
+    listeners = {f"socket:[{row[9]}]" for row in rows if row[3] == _TCP_LISTEN_STATE}
+    return any(path.resolve().name in listeners for path in (directory / "fd").iterdir())
 
 
 def list_processes(server, kind):

@@ -26,22 +26,25 @@ def fetch_status(session: Session) -> Status:
         time.sleep(_POLL_SECONDS)
     if any(probe.is_ready for probe in probes):
         summary = "the health is unknown: the status request timed out, although a server is ready"
-    elif any(isinstance(probe.error, ServerFailedError) for probe in probes):
-        summary = (
-            "no server that answers has a majority. Rounds are delayed until a majority runs, and "
-            "nothing is lost"
-        )
+    elif any(map(_has_response, probes)):
+        summary = "no server is ready. Rounds are delayed until a majority is, and nothing is lost"
     else:
         summary = "the health is unknown: no server answers"
-    advice = (
-        "Start the servers that are down with `layerfair server DIRECTORY`, and check their logs "
-        "and the network."
-    )
-    raise UnavailableError("\n".join([f"{summary}.", *map(_describe_probe, probes), advice]))
+    lines = [f"{summary}.", *map(_describe_probe, probes)]
+    if not all(map(_has_response, probes)):
+        lines.append(
+            "Start the servers that are down with `layerfair server DIRECTORY`, and check their "
+            "logs and the network."
+        )
+    raise UnavailableError("\n".join(lines))
+
+
+def _has_response(probe: Probe) -> bool:
+    return probe.is_ready or isinstance(probe.error, ServerFailedError)
 
 
 def _describe_probe(probe: Probe) -> str:
-    if probe.is_ready or isinstance(probe.error, ServerFailedError):
+    if _has_response(probe):
         return f"  {probe.url} answers: {probe.error or 'ready'}"
     return f"  {probe.url} does not answer: {probe.error or 'timed out'}"
 

@@ -31,8 +31,8 @@ export function renderStatus({ status, updatedAt }) {
 /** Replaces every statement about the present with what `readiness` (possibly null) shows. */
 function renderUnavailableStatus({ status, readiness }) {
   const hasNoMajority = readiness?.detail?.startsWith("no majority");
-  const summary = hasNoMajority
-    ? { label: "No majority", color: "red" }
+  const summary = readiness?.detail
+    ? { label: hasNoMajority ? "No majority" : "Not ready", color: "red" }
     : { label: "Health unknown", color: "gray" };
   const detail = capitalizeText(
     readiness?.detail ?? `this page's server ${readiness ? "sent no status" : "does not answer"}`,
