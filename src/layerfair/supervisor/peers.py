@@ -11,12 +11,14 @@ from aiohttp import web
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.files import replace_file
+from layerfair._support.sockets import listen_on_port
 from layerfair.config import AddressFile, ServerAddress, ServerConfig, format_url, merge_addresses
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_versions import EtcdVersion, parse_version
+from layerfair.tls.acceptor import Acceptor
 from layerfair.tls.contexts import create_peer_client_context, create_peer_server_context
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
@@ -42,17 +44,21 @@ async def serve_report(
     async def handle_request(_: web.BaseRequest) -> web.Response:
         return web.json_response(text=get_report().model_dump_json())
 
-    runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
+    server = web.Server(handle_request, access_log=None)
+    runner = web.ServerRunner(server, shutdown_timeout=0.1)
     await runner.setup()
     host, port = config.listen_host, config.address.supervisor_port
+    acceptor = Acceptor(create_peer_server_context(config), server)
     try:
-        try:
-            context = create_peer_server_context(config)
-            await web.TCPSite(runner, host, port, ssl_context=context).start()
-        except OSError as error:
-            raise ConfigurationError(f"cannot listen on supervisor_port {port}: {error}") from error
+        listener = listen_on_port(host, port)
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on supervisor_port {port}: {error}") from error
+    task = asyncio.create_task(acceptor.accept_connections(listener))
+    try:
         yield
     finally:
+        task.cancel()
+        await asyncio.wait([task])
         await runner.cleanup()
 
 
