@@ -11,6 +11,7 @@ from layerfair.coordinator import publication
 from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
+from layerfair.rounds.served_versions import Offer
 from layerfair.server.api import access, downloads
 from layerfair.storage import writer
 
@@ -82,16 +83,18 @@ def plant_stale_read():
     """A server without a majority serves downloads from the results of its last reads."""
     last_results = {}
 
-    async def fall_back_to_last_result(call, store, *arguments):
+    async def fall_back_to_last_result(call, store, key, *arguments):
         try:
-            last_results[arguments] = await call(store, *arguments)
+            last_results[key] = result = await call(store, key, *arguments)
         except UnavailableError:
-            if arguments not in last_results:
+            if (result := last_results.get(key)) is None:
                 raise
-        return last_results[arguments]
+            if isinstance(result, Offer):
+                result = replace(result, transaction=None)
+        return result
 
     wrap_attribute(access, "authenticate")(fall_back_to_last_result)
-    wrap_attribute(downloads, "_select_version")(fall_back_to_last_result)
+    wrap_attribute(downloads, "select_version")(fall_back_to_last_result)
 
 
 def plant_report_of_another_version():

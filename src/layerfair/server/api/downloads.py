@@ -1,28 +1,26 @@
 """Serve the model, such that no member is given an older version after a newer one."""
 
 import asyncio
-import re
 import time
 from dataclasses import dataclass
 
 from aiohttp import web
 
-from layerfair._support.serialization import encode_json
-from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import MetadataStore, Transaction
+from layerfair.errors import UnavailableError
+from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
-from layerfair.rounds.members import Caller, create_authentication_error
 from layerfair.rounds.records import (
     Published,
     RetainedVersion,
-    find_record,
     get_record,
-    get_revisions,
 )
+from layerfair.rounds.served_versions import Offer, select_version
 from layerfair.server.api.access import CALLER
+from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
-from layerfair.server.node import NODE, Node
-from layerfair.storage.model_cache import BLOCK_BYTES
+from layerfair.server.api.problems import create_problem
+from layerfair.server.node import NODE
+from layerfair.storage.model_cache import BLOCK_BYTES, StoredModel
 
 MAX_WAIT_SECONDS = 60
 _WATCH_SECONDS = 2.0
@@ -64,103 +62,101 @@ class VersionWatcher:
 WATCHER = web.AppKey("watcher", VersionWatcher)
 
 
-async def _select_version(
-    node: Node, caller: Caller, after_version: int, resumed_digest: str | None
-) -> RetainedVersion | None:
-    """Choose the version to send, and record that the member has been given it."""
-    served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
-    while True:
-        snapshot = await node.metadata.read(keys.PUBLISHED, served_key, caller.credential_key)
-        if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
-            raise create_authentication_error()
-        published = get_record(snapshot, keys.PUBLISHED, Published)
-        served_version = find_record(snapshot, served_key, int)
-        selected: RetainedVersion | None = RetainedVersion(
-            published.version, published.model, published.published_at
-        )
-        if (
-            resumed_digest is not None
-            and served_version is not None
-            and published.model.digest != resumed_digest
-        ):
-            version_key = keys.build_key(keys.VERSIONS, served_version)
-            selected = find_record(
-                await node.metadata.read(version_key), version_key, RetainedVersion
-            )
-        if selected is None or resumed_digest not in (None, selected.model.digest):
-            raise RequestError(
-                "model_superseded", f"the latest version is {published.version}; download that"
-            )
-        if selected.version <= after_version:
-            return None
-        if not node.scratch.models.contains(selected.model.reference):
-            # Rebuilding takes a while, so the choice is made again afterwards.
-            await node.scratch.models.ensure_cached(node.network, selected.model)
-        elif selected.version == served_version or await node.metadata.commit(
-            Transaction(
-                get_revisions(snapshot, served_key), {served_key: encode_json(selected.version)}
-            )
-        ):
-            return selected
+@dataclass(frozen=True)
+class _Representation:
+    """A response body, which is the concatenation of `files`."""
+
+    files: tuple[StoredModel, ...]
+    entity_tag: str
+    media_type: str = "application/octet-stream"
+
+    @property
+    def size(self) -> int:
+        return sum(file.reference.size for file in self.files)
 
 
-def _parse_range(request: web.Request) -> tuple[str | None, int, int | None]:
-    """Return the digest that the request names, and the first and last byte that it asks for."""
-    if "Range" not in request.headers or "If-Match" not in request.headers:
-        return None, 0, None
-    match = re.fullmatch(r"bytes=([0-9]{1,18})-([0-9]{1,18})?", text := request.headers["Range"])
-    if match is None:
-        raise RequestError("invalid_range", f"expected Range: bytes=OFFSET-, received {text!r:.80}")
-    return (
-        request.headers["If-Match"].strip('"'),
-        int(match[1]),
-        int(match[2]) if match[2] else None,
-    )
+def _select_representation(request: web.Request, offer: Offer) -> _Representation:
+    return _Representation((offer.model,), offer.model.digest)
 
 
-@routes.get("/v1/model", allow_head=False)
+@routes.get("/v1/model")
 async def get_model(request: web.Request) -> web.StreamResponse:
-    after_version = get_query_integer(request, "after_version")
+    node, after_version = request.app[NODE], get_query_integer(request, "after_version")
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
-    resumed_digest, start, last = _parse_range(request)
     await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
-    selected = await _select_version(
-        request.app[NODE], request[CALLER], after_version, resumed_digest
-    )
-    if selected is None:
-        return web.Response(status=204)
-    size = selected.model.reference.size
-    stop = size if last is None else min(size, last + 1)
-    if start >= stop:
-        raise RequestError("invalid_range", f"the range starts at byte {start} of {size}")
-    return await send_model(request, selected, range(start, stop) if resumed_digest else None)
+
+    def is_requested(offer: Offer) -> bool:
+        return satisfies_if_match(request, _select_representation(request, offer).entity_tag)
+
+    while True:
+        offer = await select_version(node.metadata, request[CALLER], is_requested)
+        if offer.version <= after_version:
+            return web.Response(status=204)
+        body, cache = _select_representation(request, offer), node.scratch.models
+        if missing := [file for file in body.files if not cache.contains(file.reference)]:
+            # Rebuilding takes a while, so the choice is made again afterwards.
+            await cache.ensure_cached(node.network, missing[0])
+        elif (
+            request.method == "HEAD"
+            or offer.transaction is None
+            or await node.metadata.commit(offer.transaction)
+        ):
+            break
+    if is_not_modified(request, body.entity_tag):
+        return web.Response(status=304, headers=_build_headers(offer, body))
+    byte_range = get_byte_range(request, body.entity_tag, body.size)
+    if byte_range is not None and not byte_range:
+        problem = create_problem("invalid_range", f"the range is outside the {body.size} bytes")
+        problem.headers["Content-Range"] = f"bytes */{body.size}"
+        return problem
+    return await _send_representation(request, offer, body, byte_range)
 
 
 async def send_model(
     request: web.Request, retained: RetainedVersion, byte_range: range | None = None
 ) -> web.StreamResponse:
-    node, model = request.app[NODE], retained.model
-    response = web.StreamResponse(
-        status=206 if byte_range else 200,
-        headers={
-            "Content-Type": "application/octet-stream",
-            "Layerfair-Version": str(retained.version),
-            "Layerfair-Digest": model.digest,
-            "Layerfair-Size": str(model.reference.size),  # A proxy may drop Content-Length.
-            "ETag": f'"{model.digest}"',
-            "Accept-Ranges": "bytes",
-            "Cache-Control": "no-store",
-        },
-    )
-    size = model.reference.size
+    """Send a retained version to the administrator, to whom P2 does not apply."""
+    offer = Offer(retained.version, retained.model)
+    body = _Representation((offer.model,), offer.model.digest)
+    return await _send_representation(request, offer, body, byte_range)
+
+
+def _build_headers(offer: Offer, body: _Representation) -> dict[str, str]:
+    return {
+        "Content-Type": body.media_type,
+        "Layerfair-Version": str(offer.version),
+        "Layerfair-Digest": offer.model.digest,
+        "Layerfair-Size": str(body.size),  # A proxy may drop Content-Length.
+        "ETag": f'"{body.entity_tag}"',
+        "Accept-Ranges": "bytes",
+        "Cache-Control": "no-store",
+    }
+
+
+async def _send_representation(
+    request: web.Request, offer: Offer, body: _Representation, byte_range: range | None
+) -> web.StreamResponse:
+    headers = _build_headers(offer, body)
     if byte_range:
-        response.headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{size}"
-    remaining = byte_range or range(size)
-    response.content_length = len(remaining)
+        headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{body.size}"
+    response = web.StreamResponse(status=206 if byte_range else 200, headers=headers)
+    start, stop = (byte_range.start, byte_range.stop) if byte_range else (0, body.size)
+    response.content_length = stop - start
+    for file in () if request.method == "HEAD" else body.files:
+        size = file.reference.size
+        await _send_file(request, response, file, range(max(0, start), min(size, stop)))
+        start, stop = start - size, stop - size
+    return response
+
+
+async def _send_file(
+    request: web.Request, response: web.StreamResponse, file: StoredModel, remaining: range
+) -> None:
+    node = request.app[NODE]
     while remaining:
-        await node.scratch.models.ensure_cached(node.network, model)
-        with node.scratch.models.open(model.reference) as cached:
+        await node.scratch.models.ensure_cached(node.network, file)
+        with node.scratch.models.open(file.reference) as cached:
             await response.prepare(request)
             while remaining:
                 stop = min(remaining.stop, (remaining.start // BLOCK_BYTES + 1) * BLOCK_BYTES)
@@ -171,4 +167,3 @@ async def send_model(
                 async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
                     await response.write(block)
                 remaining = range(stop, remaining.stop)
-    return response

@@ -1,0 +1,53 @@
+"""Choose the version that a download sends, never one older than the member has received (P2)."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from layerfair._support.serialization import encode_json
+from layerfair.errors import RequestError
+from layerfair.metadata import MetadataStore, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.members import Caller, create_authentication_error
+from layerfair.rounds.records import (
+    Published,
+    RetainedVersion,
+    find_record,
+    get_record,
+    get_revisions,
+)
+from layerfair.storage.model_cache import StoredModel
+
+
+@dataclass(frozen=True)
+class Offer:
+    """A version that may be sent once `transaction`, if there is one, has been committed."""
+
+    version: int
+    model: StoredModel
+    transaction: Transaction | None = None
+
+
+async def select_version(
+    metadata: MetadataStore, caller: Caller, is_requested: Callable[[Offer], bool]
+) -> Offer:
+    """Offer the latest version or, to resume its download, the last one that the member got."""
+    served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
+    snapshot = await metadata.read(keys.PUBLISHED, served_key, caller.credential_key)
+    if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
+        raise create_authentication_error()
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    served_version = find_record(snapshot, served_key, int)
+    transaction = None
+    if served_version != published.version:
+        puts = {served_key: encode_json(published.version)}
+        transaction = Transaction(get_revisions(snapshot, served_key), puts)
+    if is_requested(latest := Offer(published.version, published.model, transaction)):
+        return latest
+    if served_version is not None:
+        key = keys.build_key(keys.VERSIONS, served_version)
+        retained = find_record(await metadata.read(key), key, RetainedVersion)
+        if retained and is_requested(offer := Offer(served_version, retained.model)):
+            return offer
+    raise RequestError(
+        "model_superseded", f"the latest version is {published.version}; download that"
+    )
