@@ -59,7 +59,12 @@ update_path=/v1/updates/version-$version-${digest:0:12}
 status=$(send_request "$update_path")
 if [[ $status != 200 ]]; then
   "$@" "$work_directory"/{model.safetensors,delta.safetensors,evaluation.json}
-  evaluation=$(tr -d '\r\n' < "$work_directory/evaluation.json" | sed "s/{/{\"digest\":\"$digest\",/")
+  tr -d '\r\n' < "$work_directory/evaluation.json" |
+    sed "s/{/{\"digest\":\"$digest\",/" > "$work_directory/body.json"
+  require_success "/v1/evaluations/$version" --upload-file "$work_directory/body.json"
+  # The whole evaluation is saved, so the header omits the fields that are too large for proxies.
+  evaluation=$(sed -E 's/[[:space:]]+/ /g; s/, ?"confusion_matrix" ?:[][0-9., ]*\]//
+    s/, ?"metrics" ?: ?\{[^}]*\}//' "$work_directory/body.json")
   require_success "$update_path" --upload-file "$work_directory/delta.safetensors" \
     --header "Layerfair-Base-Version: $version" --header "Layerfair-Evaluation: $evaluation"
 fi

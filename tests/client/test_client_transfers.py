@@ -2,6 +2,7 @@
 
 import base64
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -10,6 +11,8 @@ from support.members import EVALUATION, create_large_weights, perturb_weights, p
 from support.proxies import ConnectProxy, TcpProxy, copy_kit
 
 from layerfair import Client, InvalidUpdateError
+from layerfair.client import connection
+from layerfair.errors import ConfigurationError
 
 MODEL_BYTES = 24_000_000
 
@@ -170,13 +173,23 @@ def test_https_proxy_and_no_proxy(cluster, monkeypatch):
             publish_next_version(client)
         assert min(proxy.uploaded_bytes, proxy.downloaded_bytes) > MODEL_BYTES
 
-        monkeypatch.setenv("HTTPS_PROXY", f"http://{address}")
-        with Client(kit_directory) as client, pytest.raises(TimeoutError, match="407"):
-            client.get_status(timeout=2)
+        monkeypatch.setenv("HTTPS_PROXY", f"http://user:wrong@{address}")
+        connection_count = proxy.connection_count
+        with Client(kit_directory) as client, pytest.raises(ConfigurationError, match="password"):
+            client.get_status(timeout=10)
+        assert proxy.connection_count == connection_count + 1
 
         monkeypatch.setenv("NO_PROXY", "127.0.0.1")
         with Client(kit_directory) as client:
             assert client.get_status(timeout=60)["member_id"] == "member-001"
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.2", "[::1]", "localhost", "server.example"])
+def test_a_proxy_on_another_machine_is_not_selected_for_loopback(host, monkeypatch):
+    monkeypatch.setenv("https_proxy", "http://proxy.example:3128")
+    monkeypatch.setenv("no_proxy", "")
+    proxy = connection.select_proxy(urlsplit(f"https://{host}:8443"))
+    assert (proxy is not None) == (host == "server.example")
 
 
 def test_bfloat16_halves_the_upload_and_is_idempotent(client, proxy):

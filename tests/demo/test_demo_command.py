@@ -5,6 +5,7 @@ import sys
 
 import psutil
 from support.cluster import wait_until
+from support.proxies import ConnectProxy
 
 DEMO_COMMAND = (sys.executable, "-m", "layerfair.cli", "demo")
 
@@ -15,8 +16,11 @@ def run_demo(directory, *arguments, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=environment, cwd=directory)
 
 
-def test_default_demo_needs_no_etcd_and_lifts_the_worst_decile(tmp_path):
-    result = run_demo(tmp_path, PATH="")
+def test_default_demo_needs_no_etcd_or_proxy_and_lifts_the_worst_decile(tmp_path):
+    with ConnectProxy([]) as proxy:
+        proxy_url = proxy.url.replace("https", "http")
+        result = run_demo(tmp_path, PATH="", https_proxy=proxy_url, no_proxy="")
+    assert proxy.connection_count == 0
     assert result.returncode == 0, result.stderr
     assert float(re.search(r"Worst 10%.*([+-]\d+\.\d)", result.stdout)[1]) >= 10
     assert re.search(r"all (\d+) acknowledged updates: \1 are in exactly one", result.stdout)

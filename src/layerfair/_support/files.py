@@ -1,6 +1,7 @@
 """File operations that survive a power loss."""
 
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,7 +9,10 @@ from pathlib import Path
 
 def sync_path(path: Path) -> None:
     """Make a file's content, or a directory's entries, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
+    is_windows = sys.platform == "win32"
+    if is_windows and path.is_dir():
+        return  # os.open cannot open a directory there.
+    descriptor = os.open(path, os.O_RDWR if is_windows else os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -24,7 +28,7 @@ def create_directory(directory: Path) -> None:
 
 @contextmanager
 def stage_file(path: Path) -> Iterator[Path]:
-    """Yield a temporary path to write, which replaces `path` unless the block raises.
+    """Yield a temporary path to write, which durably replaces `path` unless the block raises.
 
     After a power loss, `path` has either its old or its new content. The temporary name is fixed,
     so that crashes do not accumulate files; concurrent writers of `path` need a lock.
@@ -34,6 +38,7 @@ def stage_file(path: Path) -> Iterator[Path]:
         yield temporary_path
         sync_path(temporary_path)
         temporary_path.replace(path)
+        sync_path(path if sys.platform == "win32" else path.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -44,7 +49,6 @@ def replace_file(path: Path, content: bytes, mode: int = 0o600) -> None:
     with stage_file(path) as temporary_path:
         temporary_path.touch(mode)
         temporary_path.write_bytes(content)
-    sync_path(path.parent)
 
 
 def delete_file(path: Path) -> None:

@@ -5,6 +5,8 @@ import sys
 from contextlib import suppress
 
 _MAX_UNSENT_BYTES = 512 * 1024
+# The socket module lacks this constant in Pythons built against old headers, such as conda-forge's.
+_TCP_NOTSENT_LOWAT_BY_PLATFORM = {"linux": 25, "darwin": 0x201}
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
 
@@ -20,7 +22,9 @@ def limit_retransmission_timeout(connection: socket.socket) -> None:
 
 def limit_unsent_bytes(connection: socket.socket) -> None:
     """Otherwise megabytes wait in the send buffer, and upload progress runs ahead of the link."""
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+    if option := _TCP_NOTSENT_LOWAT_BY_PLATFORM.get(sys.platform):
+        with suppress(OSError):  # Sandboxes that emulate Linux may lack the option.
+            connection.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
 
 
 def limit_receive_buffer(connection: socket.socket, size: int) -> None:

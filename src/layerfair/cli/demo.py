@@ -1,5 +1,6 @@
 """`layerfair demo`."""
 
+import os
 import signal
 import sys
 from typing import Annotated
@@ -23,4 +24,5 @@ def start_demo(
     # The servers have their own process groups, so only an orderly exit stops them.
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+    os.environ["no_proxy"] = "*"  # All servers are on this machine.
     run_demo(servers, rounds, seed)

@@ -9,35 +9,46 @@ from layerfair.client.errors import (
     AuthenticationError,
     EvaluationWindowClosedError,
     ModelVersionError,
+    ProxyError,
     RequestTimeoutError,
     StaleUpdateError,
     UpdateIdConflictError,
 )
 from layerfair.client.progress import TransferProgress
 from layerfair.client.transport import Transport
+from layerfair.protocol.receipts import Receipt
 
 if TYPE_CHECKING:
-    from layerfair.client.api import Client, Receipt
+    from layerfair.client.api import Client
+    from layerfair.client.best_versions import BestVersion, load_best_version
     from layerfair.client.download import Model
 
 __all__ = [
     "ApiError",
     "AuthenticationError",
+    "BestVersion",
     "Call",
     "Client",
     "EvaluationWindowClosedError",
     "Model",
     "ModelVersionError",
+    "ProxyError",
     "Receipt",
     "RequestTimeoutError",
     "StaleUpdateError",
     "TransferProgress",
     "Transport",
     "UpdateIdConflictError",
+    "load_best_version",
 ]
 
 # These need NumPy, which the administrator's commands should not wait for.
-_MODULE_BY_NAME = {"Client": "api", "Model": "download", "Receipt": "api"}
+_MODULE_BY_NAME = {
+    "BestVersion": "best_versions",
+    "Client": "api",
+    "Model": "download",
+    "load_best_version": "best_versions",
+}
 
 
 def __getattr__(name: str) -> Any:

@@ -7,7 +7,7 @@ import time
 import uuid
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict
 from os import PathLike
 from typing import Any, Literal, Self
 
@@ -29,6 +29,7 @@ from layerfair.client.transport import (
 from layerfair.client.upload import DeltaFile, Upload
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
 
 UploadDtype = Literal["float32", "bfloat16"]
@@ -36,16 +37,6 @@ UploadDtype = Literal["float32", "bfloat16"]
 _CODE_BY_UPLOAD_DTYPE = {"float32": "F32", "bfloat16": "BF16"}
 _URL_REFRESH_SECONDS = 600.0
 _URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
-
-
-@dataclass(frozen=True)
-class Receipt:
-    """`state` changes once, from "pending". `reason` explains a rejection."""
-
-    update_id: str
-    state: Literal["pending", "committed", "rejected"]
-    round_number: int
-    reason: str | None
 
 
 def _parse_receipt(document: Mapping[str, Any]) -> Receipt:

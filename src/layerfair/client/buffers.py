@@ -5,6 +5,7 @@ costs more than the download into it. See journal/client-transfers.md.
 """
 
 import mmap
+import sys
 import weakref
 from collections import deque
 from collections.abc import Mapping
@@ -35,7 +36,10 @@ def _acquire_mapping(size: int) -> mmap.mmap:
             if size <= len(mapping := _free_mappings.pop()) <= 2 * size:
                 return mapping
     # The slack lets a download and its aligned copy use each other's mappings.
-    return mmap.mmap(-1, size + size // 8, flags=mmap.MAP_PRIVATE)
+    size += size // 8
+    if sys.platform == "win32":
+        return mmap.mmap(-1, size)
+    return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
 
 
 def allocate_buffer(size: int) -> NDArray[np.uint8]:

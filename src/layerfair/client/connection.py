@@ -7,25 +7,35 @@ neither report a stall without failing, nor receive an error response during an 
 import base64
 import http.client
 import io
-import select
+import ipaddress
+import selectors
 import socket
 import ssl
+import sys
 import time
 import urllib.request
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import cache
 from typing import Any
-from urllib.parse import unquote, urlsplit
+from urllib.parse import SplitResult, unquote, urlsplit
 
 from layerfair._support.sockets import limit_retransmission_timeout, limit_unsent_bytes
-from layerfair.client.errors import PersistentFailureError, RetryableError
+from layerfair.client.errors import PersistentFailureError, RetryableError, parse_json
 from layerfair.errors import ConfigurationError
 
 Buffer = bytes | memoryview
 # Called before each wait with the monotonic time of the last transferred byte. Raises to abort.
 StallCallback = Callable[[float], None]
 
-_POLL_MILLISECONDS = 200
+_POLL_SECONDS = 0.2
+# http.client reports a proxy's response to CONNECT only in the text of an OSError.
+_TUNNEL_FAILURE = "Tunnel connection failed: "
+
+if sys.platform == "win32":
+    _Selector = selectors.SelectSelector
+else:
+    _Selector = selectors.PollSelector  # select() is limited to descriptors below 1024.
 
 
 @contextmanager
@@ -33,16 +43,44 @@ def _translate_network_errors() -> Iterator[None]:
     try:
         yield
     except ssl.SSLCertVerificationError as error:
-        message = f"the kit's CA certificate does not verify the server: {error.verify_message}"
+        message = (
+            f"the kit's CA certificate does not verify the server: {error.verify_message}; if a "
+            "proxy terminates TLS, append its CA certificate to the kit's ca.pem, or set "
+            '"trust_system_certificates": true in kit.json'
+        )
         raise PersistentFailureError(ConfigurationError(message)) from error
     except (OSError, http.client.HTTPException) as error:
-        raise RetryableError(str(error) or type(error).__name__) from error
+        cause = str(error) or type(error).__name__
+        if cause.startswith(f"{_TUNNEL_FAILURE}407"):  # Retries could lock the user's account.
+            raise ConfigurationError(
+                f"the proxy needs a valid user and password in HTTPS_PROXY: {cause}"
+            ) from error
+        if cause.startswith(f"{_TUNNEL_FAILURE}403"):
+            message = f"the proxy in HTTPS_PROXY does not allow the servers' addresses: {cause}"
+            raise PersistentFailureError(ConfigurationError(message)) from error
+        raise RetryableError(cause) from error
 
 
-def _poll_socket(tls_socket: ssl.SSLSocket, events: int, milliseconds: int) -> bool:
-    poller = select.poll()
-    poller.register(tls_socket, events)
-    return bool(poller.poll(milliseconds))
+@cache
+def _get_unused_context() -> ssl.SSLContext:
+    return ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+
+
+def _clear_openssl_errors() -> None:
+    """Empty this thread's OpenSSL error queue, which a handshake does when it starts.
+
+    CPython can leave a failed write's error in the queue, and then reports it whenever any socket
+    of the thread would block (python/cpython#148594). The ssl module has no direct call for this.
+    """
+    session = _get_unused_context().wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_side=True)
+    with suppress(ssl.SSLWantReadError):
+        session.do_handshake()
+
+
+def _poll_socket(tls_socket: ssl.SSLSocket, events: int, timeout: float) -> bool:
+    with _Selector() as selector:
+        selector.register(tls_socket.fileno(), events)
+        return bool(selector.select(timeout))
 
 
 class _ShortReader(io.BufferedReader):
@@ -63,7 +101,7 @@ class _Stream(io.RawIOBase):
 
     def _wait(self, events: int) -> None:
         self._on_stall(self._active_at)
-        _poll_socket(self._socket, events, _POLL_MILLISECONDS)
+        _poll_socket(self._socket, events, _POLL_SECONDS)
 
     def peek_response(self) -> bool:
         """Return whether a response, or the end of the connection, has arrived.
@@ -85,7 +123,7 @@ class _Stream(io.RawIOBase):
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
                 if self.peek_response():
                     return False
-                self._wait(select.POLLIN | select.POLLOUT)
+                self._wait(selectors.EVENT_READ | selectors.EVENT_WRITE)
         return True
 
     def readinto(self, buffer: Any) -> int:
@@ -99,7 +137,7 @@ class _Stream(io.RawIOBase):
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
                 if count:
                     break
-                self._wait(select.POLLIN)
+                self._wait(selectors.EVENT_READ)
                 continue
             except OSError:
                 if count:
@@ -120,15 +158,29 @@ class _Stream(io.RawIOBase):
         pass
 
 
+def _is_loopback(host: str | None) -> bool:
+    try:
+        return ipaddress.ip_address(host or "").is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def select_proxy(server: SplitResult) -> SplitResult | None:
+    """Return the CONNECT proxy that HTTPS_PROXY and NO_PROXY select for `server`, if any."""
+    proxy_url = urllib.request.getproxies().get("https")
+    if not proxy_url or urllib.request.proxy_bypass(server.netloc):
+        return None
+    proxy = urlsplit(proxy_url if "://" in proxy_url else f"http://{proxy_url}")
+    # A proxy on another machine cannot reach this machine's loopback addresses.
+    return None if _is_loopback(server.hostname) and not _is_loopback(proxy.hostname) else proxy
+
+
 def _create_http_connection(
     url: str, context: ssl.SSLContext, timeout: float
 ) -> http.client.HTTPSConnection:
-    """Connect directly, or through the CONNECT proxy that HTTPS_PROXY and NO_PROXY select."""
     server = urlsplit(url)
-    proxy_url = urllib.request.getproxies().get("https")
-    if not proxy_url or urllib.request.proxy_bypass(server.netloc):
+    if (proxy := select_proxy(server)) is None:
         return http.client.HTTPSConnection(server.netloc, timeout=timeout, context=context)
-    proxy = urlsplit(proxy_url if "://" in proxy_url else f"http://{proxy_url}")
     if proxy.scheme != "http" or not proxy.hostname:
         raise ConfigurationError(
             f"HTTPS_PROXY must have the form http://HOST:PORT, received scheme {proxy.scheme!r}"
@@ -148,7 +200,7 @@ class Connection:
     """Every network failure is raised as RetryableError."""
 
     def __init__(self, url: str, context: ssl.SSLContext, connect_timeout: float) -> None:
-        self._host = urlsplit(url).netloc
+        self._host, self._path_prefix = urlsplit(url)[1:3]
         self._http = _create_http_connection(url, context, connect_timeout)
         with _translate_network_errors():
             try:
@@ -175,13 +227,17 @@ class Connection:
         """Send the request and set `response`. An early response ends the upload of `body`."""
         stream = self._http.sock = _Stream(self._socket, on_stall)
         self._is_request_complete = is_body_sent = False
+        _clear_openssl_errors()
         with _translate_network_errors():
-            self._http.request(method, target, headers={"Host": self._host, **headers})
+            self._http.request(
+                method, self._path_prefix + target, headers={"Host": self._host, **headers}
+            )
         for block in body:
             try:
                 if stream.peek_response() or not stream.sendall(block):
                     break
             except OSError:
+                _clear_openssl_errors()
                 break  # The server may have sent an error response before it disconnected.
         else:
             is_body_sent = True
@@ -193,10 +249,17 @@ class Connection:
         with _translate_network_errors():
             return self.response.read()
 
+    def read_json(self) -> Any:
+        return parse_json(self.response.status, self.read_body())
+
     def read_into(self, buffer: memoryview) -> int:
         """Read at least one byte of the response body."""
         with _translate_network_errors():
-            count = self.response.readinto(buffer)
+            if self.response.chunked:  # readinto() takes a short read of a chunk for a failure.
+                block = self.response.read1(len(buffer))
+                buffer[: (count := len(block))] = block
+            else:
+                count = self.response.readinto(buffer)
         if not count:
             raise RetryableError("the connection closed before the end of the response")
         return count
@@ -206,7 +269,7 @@ class Connection:
         if not self._is_request_complete or self.response.will_close:
             return False
         is_drained = self.response.isclosed() and not self.response.length
-        return is_drained and not _poll_socket(self._socket, select.POLLIN, 0)
+        return is_drained and not _poll_socket(self._socket, selectors.EVENT_READ, 0)
 
     def close(self) -> None:
         self._socket.close()

@@ -18,6 +18,7 @@ from layerfair.client.errors import (
     ModelVersionError,
     PersistentFailureError,
     ServerFailedError,
+    create_proxy_failure,
 )
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.state import StateFile
@@ -38,6 +39,8 @@ class Model:
     digest: str
     published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
     frozen_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
+    settings: Mapping[str, Any] = field(default_factory=dict, kw_only=True)
+    """The operator's settings for members at the time of the download."""
 
     @cached_property
     def weights(self) -> Weights:
@@ -54,6 +57,7 @@ class PartialDownload:
         self.content = allocate_buffer(size)
         self.offset = 0
         self.hasher = hashlib.sha256()
+        self.settings: dict[str, Any] = {}
 
 
 @dataclass
@@ -69,7 +73,7 @@ class Download:
     def resume_if_latest(self, call: Call, partial: PartialDownload) -> None:
         """Continue an earlier call's download, unless a newer version has been published."""
         with call.open_response("GET", "/v1/status") as connection:
-            if json.loads(connection.read_body())["published_version"] == partial.version:
+            if connection.read_json()["published_version"] == partial.version:
                 self.partial = partial
 
     def attempt(self, call: Call) -> Model | None:
@@ -101,7 +105,13 @@ class Download:
             partial.content.flags.writeable = False
             weights, header = view_weights(partial.content)
             frozen_names = get_frozen_names(header)
-            return Model(partial.version, partial.digest, weights, frozen_names=frozen_names)
+            return Model(
+                partial.version,
+                partial.digest,
+                weights,
+                frozen_names=frozen_names,
+                settings=partial.settings,
+            )
 
     def _receive(self, call: Call) -> PartialDownload | None:
         """Send one request, and return the complete download, or None after status 204."""
@@ -120,12 +130,15 @@ class Download:
             if response.status == 204:
                 connection.read_body()
                 return None
+            if "Layerfair-Version" not in response.headers:
+                raise create_proxy_failure(response.status, connection.read_body())
             if response.status != 206 or self.partial is None:
                 version = int(response.headers["Layerfair-Version"])
                 digest = response.headers["Layerfair-Digest"]
                 self._check_version(state, version, digest)
-                size = int(response.headers["Content-Length"])
+                size = int(response.headers["Layerfair-Size"] or response.headers["Content-Length"])
                 self.partial = PartialDownload(version, digest, size)
+            self.partial.settings = json.loads(response.headers.get("Layerfair-Settings", "{}"))
             self._read_content(call, connection, self.partial)
         return self.partial
 

@@ -1,8 +1,10 @@
 """The client's exceptions, and their mapping from the API's problem details."""
 
 import json
+from typing import Any
 
 from layerfair.errors import InvalidUpdateError, LayerfairError
+from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode
 
 
 class RequestTimeoutError(LayerfairError, TimeoutError):
@@ -22,6 +24,10 @@ class ApiError(LayerfairError):
         super().__init__(detail)
         self.status = status
         self.code = code
+
+
+class ProxyError(ApiError):
+    """A proxy responded in place of the servers, so the outcome of a write is unknown."""
 
 
 class AuthenticationError(ApiError):
@@ -70,7 +76,7 @@ class RateLimitedError(RetryableError):
         self.retry_after = retry_after
 
 
-_ERROR_BY_CODE: dict[str, type[ApiError]] = {
+_ERROR_BY_CODE: dict[ErrorCode, type[ApiError]] = {
     "evaluation_window_closed": EvaluationWindowClosedError,
     "forbidden": AuthenticationError,
     "invalid_update": UpdateRefusedError,
@@ -80,17 +86,40 @@ _ERROR_BY_CODE: dict[str, type[ApiError]] = {
 }
 
 
+def _describe_proxy_response(status: int, body: bytes) -> str:
+    text = " ".join(body[:200].decode(errors="replace").split())
+    return f"a proxy responded in place of layerfair with HTTP {status}: {text!r}"
+
+
+def create_proxy_failure(status: int, body: bytes) -> PersistentFailureError:
+    """Return the exception for a response that no layerfair server sends."""
+    return PersistentFailureError(ProxyError(_describe_proxy_response(status, body), status))
+
+
+def parse_json(status: int, body: bytes) -> Any:
+    """Parse the body of a successful response. An empty one is None after status 204."""
+    try:
+        return None if status == 204 else json.loads(body)
+    except ValueError:
+        raise create_proxy_failure(status, body) from None
+
+
 def parse_problem(status: int, body: bytes, retry_after: str) -> ApiError | RetryableError:
     """Return the exception for an error response."""
     try:
         problem = json.loads(body)
-        code, detail = str(problem["code"]), str(problem["detail"])
+        code, detail = problem["code"], str(problem["detail"])
+        is_from_server = STATUS_BY_CODE[code] == status
     except (ValueError, KeyError, TypeError):
-        code, detail = "", f"HTTP {status}: {body[:200].decode(errors='replace')}"
+        is_from_server = False
+    if not is_from_server:
+        code, detail = None, _describe_proxy_response(status, body)
     if status == 429:
         return RateLimitedError(detail, float(retry_after) if retry_after.isdecimal() else 1.0)
     if status >= 500:
         return ServerFailedError(detail)
-    if code in ("request_timeout", "upload_offset_mismatch"):
+    if status == 408 or code == "upload_offset_mismatch":
         return RetryableError(detail)
+    if not is_from_server:
+        return create_proxy_failure(status, body)
     return _ERROR_BY_CODE.get(code, ApiError)(detail, status, code)

@@ -13,7 +13,7 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Protocol, TypedDict, Unpack
 
-from layerfair.client.api import Client, Receipt, UploadDtype
+from layerfair.client.api import Client, UploadDtype
 from layerfair.client.best_versions import keep_version
 from layerfair.client.download import Model
 from layerfair.client.errors import EvaluationWindowClosedError, UpdateRefusedError
@@ -23,9 +23,20 @@ from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.problems import ErrorCode
+from layerfair.protocol.receipts import Receipt
 from layerfair.tensors.deltas import DivergedUpdateError
 
 logger = logging.getLogger("layerfair.client")
+
+# These refuse the update itself. Other codes refuse the request, which a proxy may have altered.
+_FINAL_REFUSAL_CODES: set[ErrorCode] = {
+    "body_too_large",
+    "evaluation_window_closed",
+    "invalid_update",
+    "stale_update",
+    "update_id_conflict",
+}
 
 
 class LocalModel(Protocol):
@@ -58,6 +69,8 @@ class MemberOptions(TypedDict, total=False):
     """Contribute to the latest version unless already done, and never wait for a version."""
     keep_best_of: int | None
     """Keep on disk the version with the lowest loss among this many latest versions."""
+    settings: dict[str, Any]
+    """Default values. Before each version, the operator's settings are merged into this dict."""
     show_progress: bool
     state_directory: str | PathLike[str] | None
     upload_dtype: UploadDtype
@@ -99,7 +112,9 @@ def iterate_versions(
             if once:
                 return
             stack.enter_context(lock_file(lock_path))
-        yield from _MemberLoop(client, local_model, reporter, keep_best_of).run(round_count, once)
+        settings = options.get("settings", {})
+        loop = _MemberLoop(client, local_model, reporter, keep_best_of, settings, dict(settings))
+        yield from loop.run(round_count, once)
 
 
 def _get_update_id(version: int, digest: str) -> str:
@@ -124,6 +139,8 @@ class _MemberLoop:
     local_model: LocalModel
     reporter: ConsoleReporter
     keep_best_of: int | None
+    settings: dict[str, Any]
+    default_settings: Mapping[str, Any]
 
     def run(self, round_count: int | None, once: bool) -> Iterator[int]:
         self._send_saved_update()
@@ -138,7 +155,7 @@ class _MemberLoop:
         update_count, last_round_number = 0, 0
         while update_count != round_count or version < last_round_number:
             # Without after_version, once=True fails during an outage instead of waiting.
-            base = self.local_model.load_weights(self.client.fetch_model(None if once else version))
+            base = self._load_model(self.client.fetch_model(None if once else version))
             version = base.version
             evaluation = self._evaluate(base)
             if update_count == round_count:
@@ -157,6 +174,11 @@ class _MemberLoop:
     @property
     def _outbox_path(self) -> Path:
         return self.client.transport.state_directory / "update.safetensors"
+
+    def _load_model(self, model: Model) -> Model:
+        self.settings.clear()
+        self.settings.update({**self.default_settings, **model.settings})
+        return self.local_model.load_weights(model)
 
     def _evaluate(self, model: Model) -> Evaluation:
         """Submit the evaluation before training, because the round's commit waits for it."""
@@ -201,6 +223,8 @@ class _MemberLoop:
                 base, update.delta, update.evaluation, update_id
             )
         except UpdateRefusedError as error:
+            if error.code not in _FINAL_REFUSAL_CODES:
+                raise
             # The content passed local validation, so the cause is specific to this version.
             logger.warning("the update of version %d was refused: %s", base.version, error)
         else:

@@ -1,6 +1,7 @@
 """The trained update that is not yet acknowledged, kept on disk so that a restart resends it."""
 
 import json
+import sys
 from collections.abc import Mapping
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -14,7 +15,7 @@ from layerfair.client.upload import DeltaFile
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights
-from layerfair.tensors.model_file import map_weights
+from layerfair.tensors.model_file import map_weights, view_weights
 
 FORMAT_VERSION = "1"
 
@@ -45,7 +46,10 @@ def save_update(
 
 def load_update(path: Path) -> SavedUpdate:
     try:
-        delta, header = map_weights(path)
+        if sys.platform == "win32":  # It cannot delete a file that is mapped.
+            delta, header = view_weights(np.fromfile(path, np.uint8))
+        else:
+            delta, header = map_weights(path)
         metadata = header.metadata
         if (format_version := metadata["format_version"]) != FORMAT_VERSION:
             raise ValueError(f"format_version is {format_version}, expected {FORMAT_VERSION}")

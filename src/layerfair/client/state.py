@@ -1,15 +1,15 @@
 """A member's state on disk: the version high-water mark and the learned server URLs."""
 
-import fcntl
 import hashlib
 import json
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from layerfair._support.files import stage_file
+from layerfair._support.files import create_directory, stage_file
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit
 
@@ -35,14 +35,19 @@ def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
 @contextmanager
 def lock_file(path: Path, blocking: bool = True) -> Iterator[None]:
     """Exclude other threads and processes. Raises BlockingIOError if not `blocking` and locked."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with path.open("ab") as file:
-        fcntl.flock(file, fcntl.LOCK_EX | (0 if blocking else fcntl.LOCK_NB))
-        try:
-            yield
-        finally:
-            # Closing would not release the lock while a forked child holds the descriptor.
-            fcntl.flock(file, fcntl.LOCK_UN)
+    import filelock  # It imports asyncio, which the administrator's commands should not wait for.
+
+    create_directory(path.parent)
+    # Not thread-local: a generator that holds the lock may be closed by another thread.
+    lock = filelock.FileLock(path, thread_local=False)
+    try:
+        lock.acquire(blocking=blocking)
+    except filelock.Timeout:
+        raise BlockingIOError(f"{path} is locked") from None
+    try:
+        yield
+    finally:
+        lock.release()
 
 
 class StateFile:
@@ -52,6 +57,12 @@ class StateFile:
         self.path = directory / "client.json"
 
     def read(self) -> dict[str, Any]:
+        if sys.platform == "win32":  # It cannot replace a file that a reader has open.
+            with self.edit() as state:
+                return state
+        return self._load()
+
+    def _load(self) -> dict[str, Any]:
         try:
             state: dict[str, Any] = json.loads(self.path.read_bytes())
             format_version = state["format_version"]
@@ -72,7 +83,7 @@ class StateFile:
         """Yield the state under an exclusive lock, and save it if the caller changed it."""
         try:
             with lock_file(self.path.with_suffix(".lock")):
-                original = self.read()
+                original = self._load()
                 state = dict(original)
                 yield state
                 if state != original:

@@ -12,6 +12,7 @@ from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 from layerfair.client.call import Call, DeadlineExceededError
+from layerfair.client.connection import Connection
 from layerfair.client.errors import (
     AuthenticationError,
     PersistentFailureError,
@@ -56,6 +57,8 @@ class Transport:
             context = ssl.create_default_context(cafile=self.kit.ca_path)
         except OSError as error:
             raise ConfigurationError(f"cannot load {self.kit.ca_path}: {error}") from error
+        if self.kit.trust_system_certificates:
+            context.load_default_certs()
         parent_directory = None if state_directory is None else Path(state_directory)
         self.state_directory = get_state_directory(self.kit, parent_directory)
         self.state_file = StateFile(self.state_directory)
@@ -141,15 +144,26 @@ class Transport:
 
         Query parameters whose value is None are omitted. Raises ApiError for a 4xx response.
         """
+        return self._send_request(Connection.read_body, method, path, body, query, timeout)
+
+    def _send_request(
+        self,
+        read_response: Callable[[Connection], Result],
+        method: str,
+        path: str,
+        body: Any,
+        query: Mapping[str, Any] | None,
+        timeout: float | None,
+    ) -> Result:
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(parameters)}" if parameters else path
         content = b"" if body is None else json.dumps(body).encode()
         headers = {"Content-Type": "application/json", "Content-Length": str(len(content))}
 
-        def attempt(call: Call) -> bytes:
+        def attempt(call: Call) -> Result:
             arguments = (headers, [content]) if content else ()
             with call.open_response(method, target, *arguments) as connection:
-                return connection.read_body()
+                return read_response(connection)
 
         return self.execute(f"{method} {path}", attempt, timeout)
 
@@ -163,8 +177,7 @@ class Transport:
         timeout: float | None = None,
     ) -> Any:
         """Like `request_bytes`, but return the parsed response, or None if it is empty."""
-        content = self.request_bytes(method, path, body=body, query=query, timeout=timeout)
-        return json.loads(content) if content else None
+        return self._send_request(Connection.read_json, method, path, body, query, timeout)
 
     def get_status(self, timeout: float | None = None) -> dict[str, Any]:
         """Return `GET /v1/status`, and adopt the server URLs that it lists."""

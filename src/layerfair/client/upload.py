@@ -3,6 +3,7 @@
 import json
 import secrets
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from layerfair.client.call import Call
 from layerfair.client.connection import Buffer
-from layerfair.client.errors import RetryableError
+from layerfair.client.errors import EvaluationWindowClosedError, RetryableError
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.transport import quote_path_segment
 from layerfair.errors import InvalidUpdateError
@@ -23,6 +24,8 @@ _BLOCK_VALUES = 64 * 1024
 _MIN_SEND_BYTES = 64 * 1024
 # A busy server stops reading an upload until older ones have finished.
 _STALL_TIMEOUT_SECONDS = 120.0
+# Proxies commonly limit one header, or all of a request's headers, to 8 KiB.
+_MAX_EVALUATION_HEADER_BYTES = 4096
 
 
 class DeltaFile:
@@ -85,6 +88,19 @@ class DeltaFile:
             pass
 
 
+def _split_evaluation(evaluation: Mapping[str, Any]) -> tuple[str, bytes | None]:
+    """Return the upload's header, and the whole evaluation if only its scalars fit in that."""
+    encoded = json.dumps(evaluation, separators=(",", ":"))
+    if len(encoded) <= _MAX_EVALUATION_HEADER_BYTES:
+        return encoded, None
+    scalars = {
+        name: value
+        for name, value in evaluation.items()
+        if isinstance(value, str | int | float | None)
+    }
+    return json.dumps(scalars), encoded.encode()
+
+
 class Upload:
     """One `submit_update` call."""
 
@@ -102,10 +118,11 @@ class Upload:
         self._on_progress = on_progress
         self._upload_id = secrets.token_hex(16)
         self._confirmed_offsets: dict[str, int] = {}
+        header, self._unsent_evaluation = _split_evaluation(evaluation)
         self._headers = {
             "Content-Type": "application/octet-stream",
             "Layerfair-Base-Version": str(base_version),
-            "Layerfair-Evaluation": json.dumps(evaluation, separators=(",", ":")),
+            "Layerfair-Evaluation": header,
             "Layerfair-Upload-Id": self._upload_id,
         }
 
@@ -119,11 +136,24 @@ class Upload:
                 self._file.validate()  # A bad value is reported at once, also during an outage.
             raise
 
+    def _send_evaluation(self, call: Call, content: bytes) -> None:
+        """Save the whole evaluation. It precedes the header's, and the first one stands."""
+        headers = {"Content-Type": "application/json", "Content-Length": str(len(content))}
+        target = f"/v1/evaluations/{self._base_version}"
+        with (
+            suppress(EvaluationWindowClosedError),  # A duplicate update still gets its receipt.
+            call.open_response("PUT", target, headers, [content]) as connection,
+        ):
+            connection.read_json()
+
     def _send(self, call: Call) -> dict[str, Any]:
+        if self._unsent_evaluation:
+            self._send_evaluation(call, self._unsent_evaluation)
+            self._unsent_evaluation = None
         offset = 0
         if call.url in self._confirmed_offsets:
             with call.open_response("GET", f"/v1/uploads/{self._upload_id}") as connection:
-                offset = json.loads(connection.read_body())["offset"]
+                offset = connection.read_json()["offset"]
             # Socket buffers accept megabytes that never arrive, so the sent position can stop
             # growing while the server's still does.
             if offset > self._confirmed_offsets[call.url]:
@@ -136,7 +166,7 @@ class Upload:
         with call.open_response(
             "PUT", self._target, headers, body, _STALL_TIMEOUT_SECONDS
         ) as connection:
-            receipt: dict[str, Any] = json.loads(connection.read_body())
+            receipt: dict[str, Any] = connection.read_json()
         return receipt
 
     def _iterate_body(self, call: Call, offset: int) -> Iterator[Buffer]:

@@ -35,6 +35,8 @@ class Kit:
     credential: str = field(repr=False)
     member_index: int | None = None
     """Position in the member list, with which members spread evenly over the servers."""
+    trust_system_certificates: bool = False
+    """Also trust the operating system's CAs, for a reverse proxy with a public certificate."""
 
 
 def generate_credential() -> str:
@@ -146,4 +148,10 @@ def load_kit(directory: str | os.PathLike[str]) -> Kit:
         raise ConfigurationError(
             f"{settings_path} has member_index {member_index!r}; expected an integer or null"
         )
-    return Kit(directory, member_id, server_urls, directory / "ca.pem", credential, member_index)
+    if not isinstance(trusts_system := settings.get("trust_system_certificates", False), bool):
+        raise ConfigurationError(
+            f"{settings_path} has trust_system_certificates {trusts_system!r}; "
+            "expected true or false"
+        )
+    ca_path = directory / "ca.pem"
+    return Kit(directory, member_id, server_urls, ca_path, credential, member_index, trusts_system)

@@ -1,0 +1,14 @@
+"""The receipt of an admitted update."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """`state` changes once, from "pending". `reason` explains a rejection."""
+
+    update_id: str
+    state: Literal["pending", "committed", "rejected"]
+    round_number: int
+    reason: str | None = None
