@@ -28,6 +28,7 @@ from layerfair.cluster.provisioning import (
     stage_deployment,
     write_deployment,
     write_identity,
+    write_schema,
 )
 from layerfair.config import RoundSettings, ServerAddress, ServerConfig
 from layerfair.coordinator.bootstrap import BootstrapFile
@@ -101,7 +102,7 @@ def _find_later_roster(source: Deployment, backup: Backup, snapshot: Snapshot) -
     if not (path := source.admin_kit / ROSTER_FILE_NAME).exists():
         return None
     try:
-        roster = decode_json(_Roster, path.read_bytes())
+        roster = decode_json(_Roster, path.read_bytes(), is_partial=True)
     except ValueError as error:
         raise ConfigurationError(f"cannot read {path}: {error}") from None
     # Versions increase across restores, and audit entries order the changes within a version.
@@ -164,7 +165,7 @@ def _adopt_identity(deployment: Deployment, source: Deployment, backup: Backup) 
     for config in configs:
         config.ca_path.write_bytes(certificate)
         write_identity(config, authority)
-        config.schema_path.write_text(backup.manifest.model_schema, encoding="utf-8")
+        write_schema(config, backup.manifest.model_schema.encode())
         config.bootstrap_path.write_bytes(encode_json(bootstrap))
     urls = [config.address.url for config in configs]
     write_kit(deployment.admin_kit, None, urls, certificate, load_kit(source.admin_kit).credential)

@@ -17,7 +17,7 @@ _FRAME_HEADER = struct.Struct("<QI")  # Round number, then the length of the com
 class ArchivedRound:
     committed: CommittedRound
     fates: tuple[UpdateFate, ...]
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
 
 
 def encode_frame(archived: ArchivedRound) -> bytes:

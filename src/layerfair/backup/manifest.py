@@ -1,30 +1,30 @@
 """A backup directory: `backup.json`, `objects/`, and `SHA256SUMS`, which is written last."""
 
 import hashlib
-import json
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Literal
 
 from layerfair._support.files import replace_file
-from layerfair._support.serialization import decode_json
+from layerfair._support.serialization import decode_stored_json
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Entry, Range, Snapshot
+from layerfair.rounds.upgrade import upgrade_entry
 from layerfair.storage.layout import ObjectReference
 
 MANIFEST_NAME = "backup.json"
 CHECKSUMS_NAME = "SHA256SUMS"
 OBJECTS_NAME = "objects"
-FORMAT_VERSION: Literal[1] = 1
+FORMAT_VERSION: Literal[2] = 2
 
 
 @dataclass(frozen=True)
 class Manifest:
     """One snapshot of the metadata, and the objects that it references."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     created_at: float
     published_version: int
     ca_certificate: str
@@ -89,9 +89,9 @@ def open_backup(directory: Path) -> Backup:
     lines = (directory / CHECKSUMS_NAME).read_text(errors="replace").splitlines()
     digests = {name: digest for digest, _, name in (line.partition("  ") for line in lines)}
     content = _verify_file(directory, MANIFEST_NAME, digests).read_bytes()
-    if (format_version := json.loads(content).get("format_version")) != FORMAT_VERSION:
-        raise ConfigurationError(
-            f"the backup in {directory} has format_version {format_version!r}; "
-            f"expected {FORMAT_VERSION}"
-        )
-    return Backup(directory, decode_json(Manifest, content), digests)
+    manifest = decode_stored_json(Manifest, content, f"the backup in {directory}")
+    entries = tuple(
+        (*upgrade_entry(key, value), revision) for key, value, revision in manifest.entries
+    )
+    upgraded = replace(manifest, format_version=FORMAT_VERSION, entries=entries)
+    return Backup(directory, upgraded, digests)

@@ -22,6 +22,7 @@ _EXCLUDED_PREFIXES = (
     INTENT_PREFIX,
     OBJECT_PREFIX,
     OWNER_PREFIX,
+    keys.DEPLOYMENT,
     keys.INTENT_MARK,
     keys.HOLDS,
     keys.TERM,

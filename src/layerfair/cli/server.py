@@ -22,10 +22,13 @@ def start_server(
     if not check:
         start_fork_server()
 
+    from layerfair.server.identity_checks import check_local_files, check_shared_state
     from layerfair.supervisor.preflight import check_etcd_compatibility, check_server_directory
 
     check_server_directory(config)
+    check_local_files(config)
     if check:
+        asyncio.run(check_shared_state(config))
         asyncio.run(check_etcd_compatibility(config))
         typer.echo(f"{config.address.name} of {len(config.servers)} at {config.address.url}: valid")
         return

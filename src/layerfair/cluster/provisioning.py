@@ -12,9 +12,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from pydantic import TypeAdapter
-
 from layerfair._support.files import create_directory, replace_file, sync_path
+from layerfair._support.serialization import encode_json
 from layerfair.cluster.config_template import render_config
 from layerfair.config import (
     CONFIG_FILE_NAME,
@@ -25,6 +24,7 @@ from layerfair.config import (
     load_server_config,
     parse_settings,
 )
+from layerfair.deployment_identity import IDENTITY_FILE_NAME, build_identity
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.kit import (
     Kit,
@@ -127,6 +127,12 @@ def write_identity(config: ServerConfig, authority: Authority) -> None:
     replace_file(config.identity_path, issue_identity(authority, config.address.host))
 
 
+def write_schema(config: ServerConfig, encoded_schema: bytes) -> None:
+    """Write `schema.json`, and the deployment's identity, which includes its digest."""
+    config.schema_path.write_bytes(encoded_schema)
+    (config.directory / IDENTITY_FILE_NAME).write_bytes(encode_json(build_identity(config)))
+
+
 def _build_config_file(plan: DeploymentPlan, server: ServerAddress) -> ConfigFile:
     values = {"format_version": 1, "name": server.name, "servers": plan.servers}
     if ":" in server.host:
@@ -158,7 +164,7 @@ def _write_servers(deployment: Deployment, plan: DeploymentPlan) -> list[ServerC
     model_path = configs[0].initial_model_path
     schema = _import_initial_model(plan, model_path)
     for config in configs:
-        config.schema_path.write_bytes(TypeAdapter(ModelSchema).dump_json(schema))
+        write_schema(config, encode_json(schema))
         config.bootstrap_marker_path.write_text(_MARKER_TEXT)
     for config in configs[1:]:
         link_file(model_path, config.initial_model_path)

@@ -10,6 +10,7 @@ from layerfair.compute.exclusions import Exclusions
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.guard_check import GuardCheck
+from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
@@ -82,6 +83,7 @@ class Coordinator:
     async def _advance_rounds(self) -> None:
         term = self.term
         await bootstrap_deployment(term)
+        await migrate_metadata(term)
         while True:
             self.exclusions.readmit_expired()
             state, basis = await read_round_state(term.metadata, term.config.rounds)

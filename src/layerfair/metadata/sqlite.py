@@ -21,7 +21,7 @@ from layerfair.metadata.store import (
     normalize_ranges,
 )
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 POLL_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
 
@@ -44,6 +44,16 @@ def create_database(path: Path) -> None:
     with closing(sqlite3.connect(temporary_path)) as connection:
         connection.executescript(_SCHEMA)
     temporary_path.rename(path)
+
+
+def upgrade_database(path: Path) -> None:
+    """Raise format version 1, which has the same tables, so that its release refuses the file."""
+    try:
+        with closing(sqlite3.connect(path)) as connection:
+            if connection.execute("PRAGMA user_version").fetchone() == (1,):
+                connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+    except sqlite3.DatabaseError as error:
+        raise UnavailableError(f"metadata database {path}: {error}") from error
 
 
 class _ConnectionThread:
@@ -76,10 +86,10 @@ class _ConnectionThread:
         connection = sqlite3.connect(uri, uri=True, timeout=10, isolation_level=None)
         connection.execute("PRAGMA synchronous = FULL")
         (format_version,) = connection.execute("PRAGMA user_version").fetchone()
-        if format_version != FORMAT_VERSION:
+        if not 1 <= format_version <= FORMAT_VERSION:
             connection.close()
             raise ConfigurationError(
-                f"{self._path} has format_version {format_version}; expected {FORMAT_VERSION}"
+                f"{self._path} has format_version {format_version}; expected 1 to {FORMAT_VERSION}"
             )
         return connection
 

@@ -5,6 +5,7 @@ from urllib.parse import quote, unquote
 from layerfair.metadata import Range
 
 TERM = "term"  # The coordinator's server index. Its revision fences every transition.
+DEPLOYMENT = "deployment"  # DeploymentIdentity. No server is ready while it is absent.
 HEARTBEAT = "heartbeat"
 OPEN_ROUND = "open-round"  # OpenRound
 PUBLISHED = "published"  # Published
@@ -16,9 +17,10 @@ INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions
 AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 
 MEMBERS = "member/"  # Member
-CREDENTIALS = "credential/"  # Identity, by credential hash
+CREDENTIALS = "credential-hash/"  # Identity, by credential hash
 SERVED_VERSIONS = "served/"  # The newest version that a member has been given
 LATEST_EVALUATIONS = "latest-evaluation/"  # StoredEvaluation, by member
+SCHEMAS = "schema/"  # ModelSchema, by the first version that has it
 VERSIONS = "version/"  # RetainedVersion
 ADMISSIONS = "admission/"  # Update, by round and member, until the round is published
 AUDIT_ENTRIES = "audit/"  # audit.AuditEntry, by number

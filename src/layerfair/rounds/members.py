@@ -3,10 +3,11 @@
 from dataclasses import dataclass
 
 from layerfair._support.serialization import encode_json
+from layerfair.deployment_identity import DeploymentIdentity
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
-from layerfair.rounds.records import Identity, Member, Published, find_record, get_record
+from layerfair.rounds.records import Identity, Member, find_record, get_record
 
 
 @dataclass(frozen=True)
@@ -36,9 +37,9 @@ async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
     key = keys.build_key(keys.CREDENTIALS, credential_hash)
     identity = find_record(await metadata.read(key), key, Identity)
     if identity is None:
-        # Until the first start has finished, every credential is absent.
-        snapshot = await metadata.read(key, keys.PUBLISHED)
-        get_record(snapshot, keys.PUBLISHED, Published)
+        # Until the first start or a migration has finished, every credential is absent.
+        snapshot = await metadata.read(key, keys.DEPLOYMENT)
+        get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
         if (identity := find_record(snapshot, key, Identity)) is None:
             raise create_authentication_error()
     return Caller(identity.member_id, key)

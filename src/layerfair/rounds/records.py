@@ -49,7 +49,7 @@ class Published:
     participant_count: int = 0
     checkpoint: ObjectReference | None = None
     direction: ObjectReference | None = None
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
 
 
 @dataclass(frozen=True)
@@ -66,7 +66,7 @@ class Checkpoint:
 
     state: AggregatorState = field(default_factory=AggregatorState)
     history: dict[str, ObjectReference] = field(default_factory=dict)
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
 
 
 @dataclass(frozen=True)
@@ -84,6 +84,8 @@ class Update(UpdateInput):
     content_digest: str
     reference: ObjectReference
     superseded_by: str | None = None
+    update_count: int = 1
+    """In an admission: how many of the member's updates the round has admitted, with this one."""
 
 
 @dataclass(frozen=True)

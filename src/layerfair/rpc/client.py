@@ -8,6 +8,7 @@ import aiohttp
 
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
+from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.table import PeerTable
 from layerfair.tls.contexts import create_peer_client_context
 
@@ -42,6 +43,7 @@ class PeerClient:
         self.table = table
         self._config = config
         self._port_name = port_name
+        self._handshake = Handshake(config)
         tls = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls, limit=0, keepalive_timeout=60),
@@ -85,10 +87,11 @@ class PeerClient:
         """Like `request`, but also to a server that the table lists as down."""
         server = self._config.servers[server_index]
         url = format_url(server.host, getattr(server, self._port_name)) + path
+        headers = self._handshake.build_request_headers(server.name)
         try:
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(url, data=body, params=query) as response,
+                self._session.post(url, data=body, params=query, headers=headers) as response,
             ):
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
@@ -102,4 +105,8 @@ class PeerClient:
                 response.status,
                 detail,
             )
+        if path != IDENTITY_PATH and (
+            mismatch := self._handshake.describe_mismatch(response.headers, server.name)
+        ):
+            raise PeerError(server_index, mismatch, MISMATCH_STATUS, mismatch)
         return content

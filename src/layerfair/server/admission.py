@@ -28,12 +28,6 @@ MAX_UPDATES_PER_ROUND = 100
 
 
 @dataclass(frozen=True)
-class _Admission(Update):
-    update_count: int = 1
-    """How many of the member's updates this round has admitted, this one included."""
-
-
-@dataclass(frozen=True)
 class Submission:
     update_id: str
     base: BoundEvaluation
@@ -88,14 +82,14 @@ def plan_admission(
     update_key = keys.build_key(keys.UPDATES, base.member_id, submission.update_id)
     admission_key = submission.get_admission_key(snapshot)
     puts = dict.fromkeys((update_key, admission_key), encode_json(update))
-    if previous := find_record(snapshot, admission_key, _Admission):
+    if previous := find_record(snapshot, admission_key, Update):
         if previous.update_count >= MAX_UPDATES_PER_ROUND:
             raise RequestError(
                 "rate_limited",
                 f"round {update.round_number} has admitted {MAX_UPDATES_PER_ROUND} updates of "
                 "this member, which is the limit; the next round accepts more",
             )
-        admission = _Admission(**vars(update), update_count=previous.update_count + 1)
+        admission = replace(update, update_count=previous.update_count + 1)
         puts[admission_key] = encode_json(admission)
         previous_key = keys.build_key(keys.UPDATES, base.member_id, previous.update_id)
         puts[previous_key] = encode_json(replace(previous, superseded_by=update.update_id))

@@ -23,6 +23,7 @@ from layerfair.server.heartbeats import (
     PeerMonitor,
     create_heartbeat_route,
 )
+from layerfair.server.identity_checks import IdentityMonitor
 from layerfair.server.listener import start_listener
 from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
@@ -57,13 +58,14 @@ class ControlPlane:
             self._maintainer,
             {"http_worker_unavailable": http_workers, "compute_worker_unavailable": pool.workers},
         )
+        self._identity = IdentityMonitor(node)
         self._coordinator: Coordinator | None = None
 
     async def start_listening(self) -> None:
         config = self._node.config
         heartbeat = create_heartbeat_route(self._node.table, config.server_index)
         await start_listener(
-            create_control_application(self._grams, self._models, heartbeat),
+            create_control_application(self._node, self._grams, self._models, heartbeat),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
@@ -71,7 +73,7 @@ class ControlPlane:
         )
 
     async def run(self) -> None:
-        config, maintainer = self._node.config, self._maintainer
+        config = self._node.config
         heartbeats = PeerClient(config, self._node.table, "control_port")
         loops: list[Awaitable[None]] = [
             repeat_forever(
@@ -82,13 +84,26 @@ class ControlPlane:
         ]
         loops += [
             repeat_forever(self._update_health, _HEALTH_SECONDS),
+            repeat_forever(self._health.probe_metadata, _MAINTENANCE_SECONDS),
+            repeat_forever(self._health.probe_disk, _MAINTENANCE_SECONDS),
+            self._identity.run(),
+            self._run_metadata_tasks(),
+        ]
+        try:
+            await gather_or_cancel(loops)
+        finally:
+            await heartbeats.close()
+
+    async def _run_metadata_tasks(self) -> None:
+        """Run the tasks that act on the metadata, once its format is known to be supported."""
+        await self._identity.metadata_checked.wait()
+        maintainer = self._maintainer
+        loops: list[Awaitable[None]] = [
             repeat_forever(self._election.renew_or_acquire_lease, ELECTION_INTERVAL_SECONDS),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
             repeat_forever(self._reclaim_space, _MAINTENANCE_SECONDS),
-            repeat_forever(self._health.probe_metadata, _MAINTENANCE_SECONDS),
-            repeat_forever(self._health.probe_disk, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
             self._scrub_periodically(),
@@ -97,7 +112,6 @@ class ControlPlane:
             await gather_or_cancel(loops)
         finally:
             self._election.resign()
-            await heartbeats.close()
 
     async def close(self) -> None:
         await self._control.close()
@@ -116,7 +130,8 @@ class ControlPlane:
 
     async def _update_health(self) -> None:
         has_contact = time.monotonic() - self._election.last_contact_at < _READY_SECONDS
-        self._health.update_health(has_contact, self._coordinator)
+        is_confirmed = self._identity.stored_identity is not None
+        self._health.update_health(has_contact and is_confirmed, self._coordinator)
 
     async def _load_backup(self) -> None:
         await load_backup(self._node.config, self._node.metadata, self._node.network)

@@ -8,7 +8,9 @@ from functools import partial
 from aiohttp import web
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
+from layerfair.rpc.handshake import MISMATCH_STATUS
 from layerfair.rpc.hedging import call_with_duplicate
 
 logger = logging.getLogger(__name__)
@@ -47,8 +49,11 @@ class PeerMonitor:
                 lambda: send(deadline - time.monotonic()), _DUPLICATE_SECONDS
             )
         except PeerError as error:
-            table.mark_down(index)
-            if was_up:
+            is_mismatch = error.status == MISMATCH_STATUS
+            problem = ServerProblem(code="identity_mismatch", detail=error.body)
+            is_new_mismatch = is_mismatch and problem not in table.get_health(index).problems
+            table.mark_down(index, problem if is_mismatch else None)
+            if was_up or is_new_mismatch:
                 logger.warning("%s is down: %s", self.server_name, error)
         else:
             table.set_health(index, decode_json(ServerHealth, response))

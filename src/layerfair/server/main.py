@@ -23,6 +23,7 @@ from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rpc import PeerTable
 from layerfair.server.control import ControlPlane
 from layerfair.server.http_worker import serve_http
+from layerfair.server.identity_checks import wait_for_confirmation
 from layerfair.server.node import open_node
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
@@ -102,10 +103,14 @@ async def _serve(config: ServerConfig) -> None:
         logger.info("listening at %s", config.address.url)
         await control.run()
 
+    async def run_supervisor() -> None:
+        await wait_for_confirmation(config, table)
+        await supervise_metadata(config)
+
     tasks = [
         asyncio.create_task(coroutine)
         for coroutine in (
-            supervise_metadata(config),
+            run_supervisor(),
             reload_certificates(config),
             run_control_plane(),
             *(worker.run() for worker in (*http_workers, *pool.workers)),

@@ -28,7 +28,8 @@ class Position(NamedTuple):
 class DiskRecord(BaseModel):
     model_config = ConfigDict(frozen=True)
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 2 has the same fields. It keeps a server of version 1 from starting on this disk."""
     server_name: str
     position: Position = Position()
     member_id: int | None = None
@@ -64,9 +65,15 @@ def _read_record(path: Path) -> DiskRecord | None:
         for detail in error.errors():
             if detail["loc"] == ("format_version",):
                 raise ConfigurationError(
-                    f"{path} has format_version {detail['input']!r}; expected 1"
+                    f"{path} has format_version {detail['input']!r}; expected 1 or 2"
                 ) from None
         return None
+
+
+def list_recorded_servers(config: ServerConfig) -> list[str]:
+    """Return the names of the servers whose positions this disk has recorded."""
+    record = _read_record(_get_record_path(config))
+    return list(record.observed_positions) if record else []
 
 
 def load_record(config: ServerConfig) -> DiskRecord | None:

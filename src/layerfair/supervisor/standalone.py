@@ -3,7 +3,7 @@
 from layerfair._support.files import create_directory, delete_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
-from layerfair.metadata.sqlite import create_database
+from layerfair.metadata.sqlite import create_database, upgrade_database
 from layerfair.supervisor.stores import get_sqlite_path
 
 
@@ -23,4 +23,5 @@ def prepare_database(config: ServerConfig) -> None:
         create_directory(path.parent)
         create_database(path)
         sync_path(path.parent)
+    upgrade_database(path)
     delete_file(config.bootstrap_marker_path)

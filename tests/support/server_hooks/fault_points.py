@@ -27,6 +27,7 @@ from layerfair.storage.shards import ShardStore
 CONTROL_DIRECTORY = Path(os.environ["LAYERFAIR_TEST_CONTROL"])
 # The first entry that matches a key of the transaction names it.
 STEP_BY_PUT_PREFIX = {
+    "deployment": "store_identity",
     "published": "publish",
     "committed": "commit",
     "open-round": "close",

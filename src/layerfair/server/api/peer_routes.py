@@ -15,8 +15,10 @@ from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.tasks import read_direction_chunks
+from layerfair.deployment_identity import list_identity_paths
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerError
+from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.server.node import Node
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
@@ -57,8 +59,22 @@ def create_route(
     return web.post(path, handle)
 
 
-def _create_application(routes: list[web.RouteDef]) -> web.Application:
-    application = web.Application(middlewares=[_report_failures], client_max_size=_MAX_BODY_BYTES)
+def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Application:
+    handshake = Handshake(node.config)
+
+    @web.middleware
+    async def verify_peer(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path == IDENTITY_PATH and (paths := list_identity_paths(node.config)):
+            return web.Response(body=paths[0].read_bytes())
+        if mismatch := handshake.describe_mismatch(request.headers, "the requesting server"):
+            return web.Response(status=MISMATCH_STATUS, text=mismatch)
+        response = await handler(request)
+        response.headers.update(handshake.response_headers)
+        return response
+
+    application = web.Application(
+        middlewares=[verify_peer, _report_failures], client_max_size=_MAX_BODY_BYTES
+    )
     application.add_routes(routes)
     return application
 
@@ -82,20 +98,22 @@ def create_peer_application(node: Node) -> web.Application:
         return await asyncio.to_thread(read_direction_chunks, node.scratch, layout, request)
 
     return _create_application(
+        node,
         [
             web.post(network.APPEND_PATH, append_records),
             create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.DIRECTION_PATH, messages.DirectionRequest, read_direction),
-        ]
+        ],
     )
 
 
 def create_control_application(
-    grams: GramService, models: ModelService, heartbeat: web.RouteDef
+    node: Node, grams: GramService, models: ModelService, heartbeat: web.RouteDef
 ) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
     return _create_application(
+        node,
         [
             heartbeat,
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
@@ -105,5 +123,5 @@ def create_control_application(
             create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
-        ]
+        ],
     )

@@ -1,0 +1,42 @@
+"""The headers with which two servers verify, in every request, that they may work together."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+from layerfair._support.serialization import decode_stored_json, encode_json
+from layerfair.config import ServerConfig
+from layerfair.deployment_identity import DeploymentIdentity, build_identity, describe_differences
+from layerfair.errors import ConfigurationError
+
+# Returns a server's stored identity to any peer, including one that does not match.
+IDENTITY_PATH = "/identity"
+# The body of a response with this status names the difference between the two servers.
+MISMATCH_STATUS = 421
+_IDENTITY_HEADER = "Layerfair-Deployment"
+_RECIPIENT_HEADER = "Layerfair-Recipient"
+
+
+class Handshake:
+    def __init__(self, config: ServerConfig) -> None:
+        self._server_name = config.address.name
+        self._identity = build_identity(config)
+        self.response_headers = {_IDENTITY_HEADER: encode_json(self._identity).decode()}
+
+    def build_request_headers(self, recipient_name: str) -> dict[str, str]:
+        return self.response_headers | {_RECIPIENT_HEADER: recipient_name}
+
+    def describe_mismatch(self, headers: Mapping[str, str], peer_name: str) -> str:
+        """Return why a peer's request or response is refused, or an empty string."""
+        if (recipient := headers.get(_RECIPIENT_HEADER, self._server_name)) != self._server_name:
+            return f"the address that {peer_name} has for {recipient} reaches {self._server_name}"
+        if (encoded := headers.get(_IDENTITY_HEADER)) == self.response_headers[_IDENTITY_HEADER]:
+            return ""
+        try:
+            identity = (
+                decode_stored_json(DeploymentIdentity, encoded.encode(), peer_name)
+                if encoded
+                else replace(self._identity, protocol_version=1)  # It had no such header.
+            )
+        except ConfigurationError as error:
+            return str(error)
+        return describe_differences(identity, peer_name, self._identity, self._server_name)

@@ -1,0 +1,120 @@
+"""Refuse to run a server that does not match its deployment, or whose data has a newer format."""
+
+import asyncio
+from contextlib import suppress
+
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.files import replace_file
+from layerfair._support.serialization import decode_stored_json, encode_json
+from layerfair.config import CONFIG_FILE_NAME, ServerConfig
+from layerfair.coordinator.bootstrap import BootstrapFile
+from layerfair.deployment_identity import (
+    IDENTITY_FILE_NAME,
+    DeploymentIdentity,
+    check_stored_identity,
+    list_identity_paths,
+)
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, get_revision
+from layerfair.rpc import PeerClient, PeerError, PeerTable
+from layerfair.rpc.handshake import IDENTITY_PATH
+from layerfair.server.node import Node
+from layerfair.supervisor.disk import list_recorded_servers
+from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
+from layerfair.tensors import ModelSchema
+
+_PEER_TIMEOUT_SECONDS = 2.0
+_RETRY_SECONDS = 0.1
+_WATCH_SECONDS = 2.0
+_METADATA_SOURCE = "the metadata"
+
+
+def check_local_files(config: ServerConfig) -> None:
+    """Check the server directory and the data directory, without changing them."""
+    decode_stored_json(ModelSchema, config.schema_path.read_bytes(), config.schema_path)
+    decode_stored_json(BootstrapFile, config.bootstrap_path.read_bytes(), config.bootstrap_path)
+    for path in list_identity_paths(config):
+        check_stored_identity(config, path.read_bytes(), str(path))
+    # Format 1 stored no identity, but its disk record names the servers.
+    configured_names = {server.name for server in config.configured_servers}
+    if missing_names := sorted(set(list_recorded_servers(config)) - configured_names):
+        raise ConfigurationError(
+            f"{config.directory} does not match its deployment: the list of servers in "
+            f"{CONFIG_FILE_NAME} lacks {', '.join(missing_names)}. Undo the change"
+        )
+
+
+async def check_shared_state(config: ServerConfig) -> None:
+    """Check the identities that reachable peers store, or a single server's metadata."""
+    if len(config.servers) > 1:
+        await _check_peers(config)
+    elif get_sqlite_path(config).exists():
+        metadata = open_metadata_store(config)
+        try:
+            _check_metadata(config, await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED))
+        finally:
+            await metadata.close()
+
+
+async def _check_peers(config: ServerConfig) -> None:
+    client = PeerClient(config, PeerTable(len(config.servers)), "control_port")
+
+    async def check_peer(index: int) -> None:
+        with suppress(PeerError):
+            encoded = await client.request_unconditionally(
+                index, IDENTITY_PATH, b"", None, _PEER_TIMEOUT_SECONDS
+            )
+            check_stored_identity(config, encoded, config.servers[index].name)
+
+    try:
+        await gather_or_cancel(map(check_peer, range(len(config.servers))))
+    finally:
+        await client.close()
+
+
+async def wait_for_confirmation(config: ServerConfig, table: PeerTable) -> None:
+    """Wait until a stored identity or a peer's heartbeat confirms the list of servers.
+
+    With a wrong list, a rejoining supervisor could remove another server's etcd member.
+    """
+    while not list_identity_paths(config) and table.server_count > 1 >= len(table.list_up()):
+        await _check_peers(config)
+        await asyncio.sleep(_RETRY_SECONDS)
+
+
+def _check_metadata(config: ServerConfig, snapshot: Snapshot) -> DeploymentIdentity | None:
+    """Return the stored identity, which is absent until the coordinator has migrated."""
+    if published := snapshot.get(keys.PUBLISHED):
+        decode_stored_json(Published, published.value, _METADATA_SOURCE)
+    entry = snapshot.get(keys.DEPLOYMENT)
+    return check_stored_identity(config, entry.value, _METADATA_SOURCE) if entry else None
+
+
+class IdentityMonitor:
+    """Compares a running server with the identity in the metadata."""
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self.metadata_checked = asyncio.Event()
+        self.stored_identity: DeploymentIdentity | None = None
+
+    async def run(self) -> None:
+        """Keep the local copy of the identity current. Raise ConfigurationError on a mismatch."""
+        config, metadata = self._node.config, self._node.metadata
+        checked_revision = None
+        while True:
+            try:
+                snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED)
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
+            if (revision := get_revision(snapshot, keys.DEPLOYMENT)) != checked_revision:
+                if identity := _check_metadata(config, snapshot):
+                    path = config.data_directory / IDENTITY_FILE_NAME
+                    with suppress(OSError):  # A server with a full disk still answers reads.
+                        await asyncio.to_thread(replace_file, path, encode_json(identity))
+                self.stored_identity, checked_revision = identity, revision
+                self.metadata_checked.set()
+            await metadata.wait_for_change(keys.DEPLOYMENT, snapshot.revision, _WATCH_SECONDS)
