@@ -15,7 +15,7 @@ from pathlib import Path
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 DISK_BYTES = 2**30
-_MEMBER_ADDRESS = "192.0.2.254"
+MEMBER_ADDRESS = "192.0.2.254"
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -51,7 +51,7 @@ def get_server_address(server_index):
 def create_bridge():
     run_command("ip", "link", "set", "lo", "up")
     run_command("ip", "link", "add", "name", "bridge0", "type", "bridge")
-    run_command("ip", "address", "add", f"{_MEMBER_ADDRESS}/24", "dev", "bridge0")
+    run_command("ip", "address", "add", f"{MEMBER_ADDRESS}/24", "dev", "bridge0")
     run_command("ip", "link", "set", "bridge0", "up")
 
 
@@ -79,6 +79,21 @@ class Network:
         ]
         ruleset = "table ip faults {\n" + "\n".join(chains) + "\n}\n"
         run_command(*self.command_prefix, "nft", "-f", "-", input_text=ruleset)
+
+    def redirect_connections(self, proxy_ports):
+        """Reset connections to each (address, port), and send new ones to its proxy port."""
+        commands = [
+            "add table ip proxy",
+            "add chain ip proxy redirects { type nat hook output priority -100; }",
+            "add chain ip proxy resets { type filter hook output priority 0; }",
+        ]
+        for (address, port), proxy_port in proxy_ports.items():
+            match = f"ip daddr {address} tcp dport {port}"
+            commands += [
+                f"add rule ip proxy redirects {match} dnat to {MEMBER_ADDRESS}:{proxy_port}",
+                f"add rule ip proxy resets {match} reject with tcp reset",
+            ]
+        run_command(*self.command_prefix, "nft", "-f", "-", input_text="\n".join(commands))
 
     def count_dropped_packets(self):
         ruleset = json.loads(run_command(*self.command_prefix, "nft", "-j", "list", "ruleset"))

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from faults import injectors
+from faults.deposed_leader import depose_etcd_leader
 from faults.namespaces import find_libfaketime
 from faults.testbed import Testbed
 from support.cluster import wait_until
@@ -301,6 +302,7 @@ def list_scenarios(use_namespaces):
             "partition": partition_minority,
             "partial_partition": partial(fail_one_server, injectors.inject_partial_partition),
             "link_bypassing_coordinator": cut_link_bypassing_coordinator,
+            "deposed_etcd_leader": depose_etcd_leader,
             "mixed_minority": fail_minority_differently,
             "majority_partitioned": partial(fail_majority, injectors.inject_isolation),
             "cluster_power_loss": partial(fail_all_servers, injectors.inject_power_loss),

@@ -113,13 +113,15 @@ class Testbed:
                 f"not healthy after {RECOVERY_TIMEOUT_SECONDS} s: {states}"
             ) from None
 
+    def open_etcd(self, server):
+        url = format_url(server.config.address.host, server.config.address.etcd_client_port)
+        return EtcdStore(EtcdGateway(url, create_peer_client_context(server.config)))
+
     def list_intent_ids(self, server):
         """Return the IDs of the objects whose write was never committed; none without a quorum."""
 
         async def read_intent_ids():
-            address = server.config.address
-            url = format_url(address.host, address.etcd_client_port)
-            store = EtcdStore(EtcdGateway(url, create_peer_client_context(server.config)))
+            store = self.open_etcd(server)
             try:
                 snapshot = await store.read(Range(INTENT_PREFIX, is_prefix=True))
             except UnavailableError:
