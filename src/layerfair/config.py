@@ -99,6 +99,8 @@ class ServerAddress(Settings):
     base_port: int = Field(ge=1, le=65536 - len(PORT_NAMES))
     generation: int = Field(default=0, ge=0)
     """How often the machine was replaced. The address with the highest generation is current."""
+    revoked_serials: tuple[Annotated[str, Field(pattern=r"^[1-9a-f][0-9a-f]{0,39}$")], ...] = ()
+    """Hexadecimal serial numbers of the certificates of all earlier generations."""
     api_port: Port
     peer_port: Port
     control_port: Port
@@ -140,6 +142,7 @@ class ConfigFile(Settings):
     etcd_peer_listen_port: Port | None = None
     """Differs from etcd_peer_port when a proxy forwards that port."""
     etcd_executable: str = "etcd"
+    etcd_quota_bytes: int = Field(default=8 * 2**30, ge=2**20)
     cpu_count: Count | None = None
     http_worker_count: Count | None = None
     compute_worker_count: Count | None = None
@@ -183,6 +186,10 @@ def merge_addresses(
     return tuple(latest.values())
 
 
+def list_revoked_serials(servers: Iterable[ServerAddress]) -> set[int]:
+    return {int(serial, 16) for server in servers for serial in server.revoked_serials}
+
+
 @dataclass
 class _AddressCache:
     servers: tuple[ServerAddress, ...] = ()
@@ -198,6 +205,7 @@ class ServerConfig:
     listen_host: str
     etcd_peer_listen_port: int | None
     etcd_executable: str
+    etcd_quota_bytes: int
     cpu_count: int | None
     http_worker_count: int | None
     compute_worker_count: int | None
@@ -257,6 +265,10 @@ class ServerConfig:
     def addresses_path(self) -> Path:
         return self.data_directory / "addresses.json"
 
+    @property
+    def revocation_list_path(self) -> Path:
+        return self.data_directory / "revoked.crl"
+
 
 SettingsType = TypeVar("SettingsType", bound=BaseModel)
 
@@ -308,6 +320,7 @@ def load_server_config(directory: str | os.PathLike[str]) -> ServerConfig:
         listen_host=settings.listen_host,
         etcd_peer_listen_port=settings.etcd_peer_listen_port,
         etcd_executable=settings.etcd_executable,
+        etcd_quota_bytes=settings.etcd_quota_bytes,
         cpu_count=settings.cpu_count,
         http_worker_count=settings.http_worker_count,
         compute_worker_count=settings.compute_worker_count,

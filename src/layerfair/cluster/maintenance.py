@@ -1,5 +1,6 @@
 """Changes to a provisioned deployment directory: replacing a machine, renewing certificates."""
 
+import logging
 from collections.abc import Sequence
 
 import tomlkit
@@ -16,7 +17,9 @@ from layerfair.config import (
 )
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit
-from layerfair.tls.certificates import Authority, load_authority
+from layerfair.tls.certificates import Authority, load_authority, read_serial
+
+logger = logging.getLogger(__name__)
 
 
 def _find_server(configs: Sequence[ServerConfig], server_name: str) -> ServerConfig:
@@ -36,12 +39,30 @@ def _load_authority(deployment: Deployment, config: ServerConfig) -> Authority:
     return authority
 
 
+def _record_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
+    """Record the current certificate's serial number, and return all of that server's."""
+    path = deployment.authority_directory / f"{config.address.name}.serials"
+    serials = set(path.read_text().split()) if path.exists() else set()
+    try:
+        serials.add(f"{read_serial(config.identity_path):x}")
+    except (FileNotFoundError, ValueError) as error:
+        logger.warning(
+            "%s cannot be revoked, because it is unreadable: %s", config.identity_path, error
+        )
+    replace_file(path, "\n".join(sorted(serials)).encode())
+    return serials
+
+
 def _render_with_address(config: ServerConfig, server_index: int, address: ServerAddress) -> bytes:
     """Edit one `[[servers]]` entry, keeping the operator's other settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
     document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
     entry = document["servers"][server_index]
-    entry.update(address.model_dump(include={"host", "base_port", "generation"}))
+    entry.update(
+        address.model_dump(
+            mode="json", include={"host", "base_port", "generation", "revoked_serials"}
+        )
+    )
     parse_settings(ConfigFile, document.unwrap(), f"cannot update {path}")
     return tomlkit.dumps(document).encode()
 
@@ -49,8 +70,8 @@ def _render_with_address(config: ServerConfig, server_index: int, address: Serve
 def replace_machine(deployment: Deployment, server_name: str, host: str | None) -> ServerConfig:
     """Prepare the directory of `server_name` for a new machine, at HOST[:PORT] if given.
 
-    Nothing is sent to the cluster. The new machine announces its address when it joins, and its
-    higher generation keeps the old machine from joining again.
+    Nothing is sent to the cluster. The new machine announces its address when it joins, with a
+    higher generation and the serial numbers of the old machine's certificates.
     """
     configs = deployment.load_server_configs()
     target = _find_server(configs, server_name)
@@ -59,7 +80,12 @@ def replace_machine(deployment: Deployment, server_name: str, host: str | None) 
     if host is not None:
         address = parse_address(server_name, host, default_port=address.base_port)
     generation = 1 + max(config.servers[index].generation for config in configs)
-    address = address.model_copy(update={"generation": generation})
+    serials = _record_serials(deployment, target).union(
+        *(config.servers[index].revoked_serials for config in configs)
+    )
+    address = address.model_copy(
+        update={"generation": generation, "revoked_serials": tuple(sorted(serials))}
+    )
     contents = [_render_with_address(config, index, address) for config in configs]
 
     delete_file(target.bootstrap_marker_path)
@@ -83,5 +109,7 @@ def renew_identities(deployment: Deployment, server_names: Sequence[str]) -> lis
     configs = deployment.load_server_configs()
     selected = [_find_server(configs, name) for name in server_names] or configs
     for config in selected:
-        write_identity(config, _load_authority(deployment, config))
+        authority = _load_authority(deployment, config)
+        _record_serials(deployment, config)
+        write_identity(config, authority)
     return selected

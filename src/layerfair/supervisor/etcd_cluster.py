@@ -14,7 +14,6 @@ from layerfair.supervisor.membership import Member, Membership, Removal
 POSITIONS_PREFIX = "cluster/positions/"
 ADDRESSES_PREFIX = "cluster/addresses/"
 REMOVAL_KEY = "cluster/removal"
-BARRIER_KEY = "cluster/barrier"
 
 _POSITION_ADAPTER = TypeAdapter(Position)
 
@@ -60,8 +59,8 @@ async def publish_address(store: EtcdStore, address: ServerAddress) -> None:
 
 
 async def commit_barrier(store: EtcdStore) -> None:
-    """Commit one write, after which a quorum of running members holds every earlier write."""
-    await store.commit(Transaction(puts={BARRIER_KEY: b""}))
+    """Commit a log entry, after which a quorum of running members holds every earlier write."""
+    await store.commit(Transaction())
 
 
 async def read_membership(store: EtcdStore) -> Membership:

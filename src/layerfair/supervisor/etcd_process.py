@@ -22,10 +22,11 @@ from typing import IO
 import psutil
 
 from layerfair._support.watchdog import Watchdog, count_context_switches
-from layerfair.config import ServerConfig, format_url
+from layerfair.config import ServerConfig, format_url, list_revoked_serials
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from layerfair.supervisor.etcd_versions import EtcdVersion, check_supported_version, parse_version
+from layerfair.tls.revocation import extend_revocation_list
 
 STOP_TIMEOUT_SECONDS = 2.0
 VERSION_TIMEOUT_SECONDS = 120.0
@@ -38,10 +39,9 @@ _FIXED_FLAGS = {
     "pre-vote": "true",
     # etcd refuses membership changes while any voter is down. membership.py has its own rule.
     "strict-reconfig-check": "false",
-    # Nothing reads old revisions, and freed pages are reused, so no defragmentation is needed.
+    # Freed pages are reused, so the database is defragmented only at its quota.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
-    "quota-backend-bytes": 8 * 2**30,
     # Log entries stay in memory until a snapshot; the default keeps 100,000.
     "snapshot-count": 5000,
     "max-snapshots": 2,
@@ -107,6 +107,9 @@ def _build_command(
     address = config.address
     flags = _FIXED_FLAGS | {
         "name": address.name,
+        "quota-backend-bytes": config.etcd_quota_bytes,
+        "client-crl-file": config.revocation_list_path,
+        "peer-crl-file": config.revocation_list_path,
         "data-dir": get_etcd_directory(config),
         "listen-client-urls": format_url(config.listen_host, address.etcd_client_port),
         "advertise-client-urls": format_url(address.host, address.etcd_client_port),
@@ -215,6 +218,7 @@ async def run_etcd(
     config: ServerConfig, version: EtcdVersion, peer_urls: Mapping[str, str], is_new_cluster: bool
 ) -> AsyncIterator[EtcdProcess]:
     """Run etcd during the block. With a Raft log it ignores `peer_urls` and `is_new_cluster`."""
+    extend_revocation_list(config.revocation_list_path, list_revoked_serials(config.servers))
     process = subprocess.Popen(
         _build_command(config, version, peer_urls, is_new_cluster),
         stdin=subprocess.DEVNULL,

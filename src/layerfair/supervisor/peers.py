@@ -12,14 +12,26 @@ from pydantic import BaseModel, ValidationError
 
 from layerfair._support.files import replace_file
 from layerfair._support.sockets import listen_on_port
-from layerfair.config import AddressFile, ServerAddress, ServerConfig, format_url, merge_addresses
+from layerfair.config import (
+    AddressFile,
+    ServerAddress,
+    ServerConfig,
+    format_url,
+    list_revoked_serials,
+    merge_addresses,
+)
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_versions import EtcdVersion, parse_version
 from layerfair.tls.acceptor import Acceptor
-from layerfair.tls.contexts import create_peer_client_context, create_peer_server_context
+from layerfair.tls.contexts import (
+    create_peer_client_context,
+    create_supervisor_context,
+    is_peer_revoked,
+)
+from layerfair.tls.revocation import extend_revocation_list
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
 HASH_TIMEOUT = aiohttp.ClientTimeout(total=30, connect=1.5)
@@ -41,14 +53,19 @@ class PeerReport(BaseModel):
 async def serve_report(
     config: ServerConfig, get_report: Callable[[], PeerReport]
 ) -> AsyncIterator[None]:
-    async def handle_request(_: web.BaseRequest) -> web.Response:
+    async def handle_request(request: web.BaseRequest) -> web.Response:
+        connection = request.get_extra_info("ssl_object")  # None if it was closed meanwhile.
+        if connection is None or is_peer_revoked(config, connection):
+            # The addresses tell a replaced machine to stop.
+            refusal = get_report().model_copy(update={"record": None, "is_etcd_running": False})
+            return web.json_response(text=refusal.model_dump_json(), status=403)
         return web.json_response(text=get_report().model_dump_json())
 
     server = web.Server(handle_request, access_log=None)
     runner = web.ServerRunner(server, shutdown_timeout=0.1)
     await runner.setup()
     host, port = config.listen_host, config.address.supervisor_port
-    acceptor = Acceptor(create_peer_server_context(config), server)
+    acceptor = Acceptor(create_supervisor_context(config), server)
     try:
         listener = listen_on_port(host, port)
     except OSError as error:
@@ -86,6 +103,7 @@ class Peers:
         """Adopt newer addresses. Raises ConfigurationError if this machine has been replaced."""
         servers = merge_addresses(self.servers, addresses)
         if servers != self.servers:
+            extend_revocation_list(self._config.revocation_list_path, list_revoked_serials(servers))
             content = AddressFile(servers=tuple(item for item in servers if item.generation > 0))
             replace_file(self._config.addresses_path, content.model_dump_json().encode())
             self.servers = servers

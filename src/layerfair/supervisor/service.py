@@ -5,6 +5,7 @@ import logging
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from typing import NoReturn
 
 from pydantic import ValidationError
@@ -24,6 +25,7 @@ from layerfair.supervisor.etcd_process import (
 )
 from layerfair.supervisor.etcd_versions import check_cluster_version
 from layerfair.supervisor.peers import PeerReport, Peers, serve_report
+from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.scrub import wait_for_corruption
 from layerfair.supervisor.standalone import prepare_database
@@ -32,6 +34,7 @@ from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 from layerfair.tls.certificates import warn_before_expiry
 
 RECORD_INTERVAL_SECONDS = 0.5
+PEER_POLL_INTERVAL_SECONDS = 5.0
 STABLE_RUN_SECONDS = 60.0
 MAX_DAMAGE_REPORTS = 3
 # Doubles after each expiry, so that a large database on a slow link eventually has enough time.
@@ -131,6 +134,8 @@ class _Supervisor:
         tasks = [
             asyncio.create_task(self._maintain_member(store, record)),
             asyncio.create_task(self._scrub_database(store)),
+            asyncio.create_task(QuotaMaintainer(store, self._config.etcd_quota_bytes).run()),
+            asyncio.create_task(self._poll_peers()),
         ]
         self._is_etcd_running = True
         try:
@@ -144,6 +149,13 @@ class _Supervisor:
                 task.cancel()
             await asyncio.wait(tasks)
             await store.close()
+
+    async def _poll_peers(self) -> NoReturn:
+        """Raise ConfigurationError once this machine is replaced, which etcd may never learn."""
+        while True:
+            await asyncio.sleep(PEER_POLL_INTERVAL_SECONDS)
+            with suppress(OSError):  # A full disk cannot store a new address.
+                await self._peers.fetch_reports()
 
     async def _scrub_database(self, store: EtcdStore) -> None:
         await wait_for_corruption(self._config.address, self._peers, store)

@@ -124,6 +124,10 @@ def issue_identity(authority: Authority, host: str) -> bytes:
     return certificate.public_bytes(serialization.Encoding.PEM) + _encode_private_key(key)
 
 
+def read_serial(identity_path: Path) -> int:
+    return x509.load_pem_x509_certificate(identity_path.read_bytes()).serial_number
+
+
 def read_expiry_time(identity_path: Path) -> datetime:
     return x509.load_pem_x509_certificate(identity_path.read_bytes()).not_valid_after_utc
 

@@ -4,12 +4,13 @@ import asyncio
 import logging
 import ssl
 from typing import Any, NoReturn
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
-from layerfair.config import ServerConfig
+from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import ConfigurationError
 
 RELOAD_INTERVAL_SECONDS = 2.0
+_REVOKED_MESSAGE = "the peer's certificate belongs to a replaced machine"
 _MAX_RECORD_BYTES = 16 * 1024
 
 logger = logging.getLogger(__name__)
@@ -25,12 +26,45 @@ class _RecordSizedSSLObject(ssl.SSLObject):
     """
 
     _sslobj: Any
+    _is_revoked = False
 
     def read(self, len: int = 1024, buffer: Any = None) -> Any:
+        if self._is_revoked:
+            raise ConnectionAbortedError(_REVOKED_MESSAGE)
         if buffer is not None:
             return super().read(len, buffer)
         # This runs for every record: calling `super().read` and `min` slows decryption by 7%.
         return self._sslobj.read(len if len < _MAX_RECORD_BYTES else _MAX_RECORD_BYTES)
+
+
+class _PeerSSLObject(_RecordSizedSSLObject):
+    """A connection between servers. OpenSSL itself accepts only revocations that the CA signed."""
+
+    _serial: int
+
+    def do_handshake(self) -> None:
+        super().do_handshake()
+        self._serial = _get_peer_serial(self)
+        self.refresh_revocation()
+        if self._is_revoked:
+            raise ssl.SSLCertVerificationError(_REVOKED_MESSAGE)
+        _peer_connections.add(self)
+
+    def refresh_revocation(self) -> None:
+        servers = _configs_by_context[self.context].servers
+        self._is_revoked = self._serial in list_revoked_serials(servers)
+
+
+_peer_connections: WeakSet[_PeerSSLObject] = WeakSet()
+
+
+def _get_peer_serial(connection: ssl.SSLObject) -> int:
+    certificate: Any = connection.getpeercert()
+    return int(certificate["serialNumber"], 16)
+
+
+def is_peer_revoked(config: ServerConfig, connection: ssl.SSLObject) -> bool:
+    return _get_peer_serial(connection) in list_revoked_serials(config.servers)
 
 
 def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLContext:
@@ -53,23 +87,34 @@ def create_api_context(config: ServerConfig) -> ssl.SSLContext:
     return _create_context(config, ssl.PROTOCOL_TLS_SERVER)
 
 
-def create_peer_server_context(config: ServerConfig) -> ssl.SSLContext:
+def create_supervisor_context(config: ServerConfig) -> ssl.SSLContext:
+    """Require a server's certificate. The request handler must call `is_peer_revoked`."""
     context = _create_context(config, ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
     return context
 
 
+def create_peer_server_context(config: ServerConfig) -> ssl.SSLContext:
+    context = create_supervisor_context(config)
+    context.sslobject_class = _PeerSSLObject
+    return context
+
+
 def create_peer_client_context(config: ServerConfig) -> ssl.SSLContext:
-    return _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
+    context = _create_context(config, ssl.PROTOCOL_TLS_CLIENT)
+    context.sslobject_class = _PeerSSLObject
+    return context
 
 
 async def reload_certificates(config: ServerConfig) -> NoReturn:
     """Apply a renewed certificate to every context that this process created from `config`.
 
-    Run one such task in each process. Established connections are unaffected.
+    Run one such task in each process. It also ends established connections to revoked peers.
     """
     loaded_identity = b""
     while True:
+        for connection in list(_peer_connections):
+            connection.refresh_revocation()
         try:
             identity = config.identity_path.read_bytes()
             if identity != loaded_identity:

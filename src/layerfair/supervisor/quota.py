@@ -1,0 +1,85 @@
+"""Ends etcd's NOSPACE alarm, under which every put fails until the alarm is deactivated."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NoReturn
+
+from layerfair.errors import UnavailableError
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.gateway import QuotaExceededError
+from layerfair.supervisor.waiting import WaitLog
+
+CHECK_INTERVAL_SECONDS = 2.0
+MAINTENANCE_TIMEOUT_SECONDS = 300.0
+MIN_FREE_SHARE = 0.05
+"""The share of the quota that must be free to end the alarm, or be gained by a defragmentation."""
+
+logger = logging.getLogger(__name__)
+
+
+async def _read_sizes(store: EtcdStore) -> tuple[int, int]:
+    """Return the size of the local database file, and the number of its bytes that are in use."""
+    status = await store.gateway.call("maintenance/status", {})
+    return int(status["dbSize"]), int(status["dbSizeInUse"])
+
+
+async def _compact_history(store: EtcdStore) -> None:
+    body = {"revision": (await store.read()).revision, "physical": True}
+    with suppress(UnavailableError):  # etcd refuses a revision that is already compacted.
+        await store.gateway.call("kv/compaction", body, MAINTENANCE_TIMEOUT_SECONDS)
+
+
+async def _deactivate_alarms(store: EtcdStore) -> None:
+    """Deactivate every member's alarm, since it may be down. A full member raises it again."""
+    reply = await store.gateway.call("maintenance/alarm", {"action": "GET"})
+    for alarm in reply.get("alarms", ()):
+        if alarm["alarm"] == "NOSPACE":
+            await store.gateway.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+
+
+class QuotaMaintainer:
+    def __init__(self, store: EtcdStore, quota_bytes: int) -> None:
+        self._store = store
+        self._quota_bytes = quota_bytes
+        self._has_defragmented = False  # During the current alarm.
+
+    async def run(self) -> NoReturn:
+        wait_log = WaitLog("reclaim space in etcd's database")
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            try:
+                has_alarm = "NOSPACE" in await self._store.list_alarms()
+            except UnavailableError:  # The supervisor already logs that etcd does not answer.
+                continue
+            try:
+                await self._reclaim_space(has_alarm)
+            except UnavailableError as error:
+                wait_log.report(error)
+
+    async def _reclaim_space(self, has_alarm: bool) -> None:
+        store, quota_bytes = self._store, self._quota_bytes
+        min_free_bytes = MIN_FREE_SHARE * quota_bytes
+        self._has_defragmented &= has_alarm
+        if has_alarm:
+            await _compact_history(store)
+        file_bytes, used_bytes = await _read_sizes(store)
+        # etcd counts freed pages as used until a later write, so each alarm gets one attempt.
+        # A full file needs no alarm: a member with a smaller file may have deactivated it.
+        may_shrink = file_bytes - used_bytes >= min_free_bytes or (
+            has_alarm and not self._has_defragmented
+        )
+        if quota_bytes - file_bytes < min_free_bytes and may_shrink:
+            logger.warning("defragmenting etcd's database of %d bytes", file_bytes)
+            await store.gateway.call("maintenance/defragment", {}, MAINTENANCE_TIMEOUT_SECONDS)
+            self._has_defragmented = True
+            file_bytes, _ = await _read_sizes(store)
+        if not has_alarm:
+            return
+        if quota_bytes - file_bytes < min_free_bytes:
+            raise QuotaExceededError(
+                f"it has {file_bytes} bytes; raise etcd_quota_bytes, which is {quota_bytes}"
+            )
+        await _deactivate_alarms(store)
+        self._has_defragmented = False
+        logger.warning("cleared etcd's NOSPACE alarm; the database has %d bytes", file_bytes)

@@ -1,0 +1,73 @@
+"""The certificates of a replaced machine, presented to whole servers."""
+
+import shutil
+import ssl
+from contextlib import closing
+from http.client import HTTPSConnection
+
+from support.cluster import copy_deployment, start_cluster, wait_until
+from support.etcd_versions import parametrize_etcd
+
+from layerfair.cluster.local import LocalServer
+from layerfair.cluster.maintenance import renew_identities, replace_machine
+from layerfair.cluster.provisioning import Deployment
+from layerfair.config import PORT_NAMES
+
+INTERNAL_PORT_NAMES = [name for name in PORT_NAMES if name != "api_port"]
+
+
+def create_connection(server, port_name, identity_path):
+    context = ssl.create_default_context(cafile=server.config.ca_path)
+    context.load_cert_chain(identity_path)
+    port = getattr(server.config.address, port_name)
+    return closing(HTTPSConnection(server.config.address.host, port, timeout=30, context=context))
+
+
+def is_accepted(connection):
+    try:
+        connection.request("GET", "/version")
+        with connection.getresponse() as response:
+            response.read()
+            return response.status != 403
+    except (ssl.SSLError, ConnectionError):
+        return False
+
+
+def list_accepting_ports(server, identity_path):
+    port_names = []
+    for port_name in INTERNAL_PORT_NAMES:
+        with create_connection(server, port_name, identity_path) as connection:
+            if is_accepted(connection):
+                port_names.append(port_name)
+    return port_names
+
+
+@parametrize_etcd
+def test_every_certificate_of_a_replaced_machine_is_refused(tmp_path, etcd_executable):
+    directory = tmp_path / "running"
+    with start_cluster(directory, server_count=3, etcd_executable=etcd_executable) as cluster:
+        a, b, old = cluster.servers
+        first_identity_path = shutil.copy(old.config.identity_path, tmp_path)
+        renew_identities(Deployment(directory), ["server-3"])
+        old_identity_paths = [first_identity_path, old.config.identity_path]
+        for path in old_identity_paths:
+            assert list_accepting_ports(a, path) == INTERNAL_PORT_NAMES
+
+        old.wipe()
+        config = replace_machine(copy_deployment(cluster, tmp_path / "operator"), "server-3", None)
+        new = cluster.servers[2] = LocalServer(config, tmp_path / "new.log")
+        with create_connection(a, "peer_port", first_identity_path) as established:
+            assert is_accepted(established)
+            established.auto_open = False
+            new.start()
+            wait_until(lambda: not is_accepted(established))
+        new.wait_until_ready()
+
+        b.wipe()  # Its configuration file lists no revocation.
+        b.start()
+        b.wait_until_ready()
+        wait_until(lambda: not list_accepting_ports(b, first_identity_path), timeout=20)
+        for server in (a, b, new):
+            assert list_accepting_ports(server, config.identity_path) == INTERNAL_PORT_NAMES
+            for path in old_identity_paths:
+                assert list_accepting_ports(server, path) == []

@@ -1,0 +1,75 @@
+"""etcd's database reaches its quota."""
+
+import asyncio
+import re
+from contextlib import suppress
+
+import pytest
+from support.cluster import wait_until
+from support.etcd_versions import parametrize_etcd
+from support.metadata_cluster import connect, read_value, retry_until, start_servers, write_value
+
+from layerfair.config import CONFIG_FILE_NAME
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Range, Transaction
+from layerfair.metadata.gateway import QuotaExceededError
+
+QUOTA_BYTES = 8 * 2**20
+VALUE = bytes(2**17)
+
+
+async def fill_database(store):
+    for _ in range(4 * QUOTA_BYTES // len(VALUE)):
+        with suppress(UnavailableError):
+            try:
+                await store.commit(Transaction(puts={"filler": VALUE}))
+            except QuotaExceededError:
+                return
+    pytest.fail("the quota was never exceeded")
+
+
+async def restart_with_quota(servers, quota_bytes):
+    for server in servers:
+        server.kill()
+        path = server.config.directory / CONFIG_FILE_NAME
+        path.write_text(re.sub(r"(?<=etcd_quota_bytes = )\d+", str(quota_bytes), path.read_text()))
+    await start_servers(servers)
+
+
+@parametrize_etcd
+async def test_old_revisions_are_freed_and_writes_resume(start_metadata_cluster, etcd_executable):
+    settings = {"etcd_executable": etcd_executable, "etcd_quota_bytes": QUOTA_BYTES}
+    a, b, c = (await start_metadata_cluster(3, **settings)).servers
+    async with connect(a) as store:
+        await fill_database(store)
+    a.kill()  # It raised the alarm.
+    for server in (b, c):
+        await write_value(server, b"2")
+    await start_servers([a])
+    await write_value(a, b"3")
+    assert await read_value(a, "filler") == VALUE
+
+
+@parametrize_etcd
+async def test_live_data_at_the_quota_is_reported_and_stays_readable(
+    start_metadata_cluster, etcd_executable
+):
+    servers = (await start_metadata_cluster(3, etcd_executable=etcd_executable)).servers
+    log_path = servers[0].log_path
+    async with connect(servers[0]) as store:
+        puts = {f"filler/{index}": VALUE for index in range(16)}
+        await retry_until(lambda: store.commit(Transaction(puts=puts)))
+        await restart_with_quota(servers, 8 * len(VALUE))
+        await asyncio.to_thread(
+            wait_until, lambda: "raise etcd_quota_bytes" in log_path.read_text()
+        )
+        assert await store.list_alarms() == ["NOSPACE"]
+        snapshot = await store.read("version", Range("filler/", is_prefix=True, count_only=True))
+        assert snapshot.get("version").value == b"1"
+        entries = (await store.read(Range("filler/", is_prefix=True))).list("filler/")
+        assert [entry.value for entry in entries] == [VALUE] * 16
+        assert snapshot.count("filler/") == 16
+
+        await restart_with_quota(servers, QUOTA_BYTES)
+        await retry_until(lambda: store.commit(Transaction(puts={"version": b"2"})))
+        assert await store.list_alarms() == []
