@@ -1,5 +1,6 @@
 """The `layerfair` command."""
 
+import platform
 import sys
 from typing import Annotated
 
@@ -21,6 +22,9 @@ from layerfair.cli import (
     verify,
 )
 from layerfair.errors import LayerfairError
+
+# These import the servers' code.
+_LINUX_COMMANDS = {"backup", "demo", "init", "local-cluster", "server"}
 
 # Plain tracebacks: rich ones can print local variables, which include credentials.
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -50,6 +54,7 @@ def _print_version(is_requested: bool) -> None:
 
 @app.callback()
 def accept_global_options(
+    context: typer.Context,
     show_version: Annotated[
         bool,
         typer.Option(
@@ -58,6 +63,11 @@ def accept_global_options(
     ] = False,
 ) -> None:
     """Fair, fault-tolerant federated training."""
+    if context.invoked_subcommand in _LINUX_COMMANDS and (system := platform.system()) != "Linux":
+        raise LayerfairError(
+            f"`layerfair {context.invoked_subcommand}` needs Linux, and this system is {system}. "
+            "Members can train here with a kit from their operator."
+        )
 
 
 def main() -> None:

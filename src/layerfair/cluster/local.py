@@ -4,16 +4,18 @@ import os
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any, Self
+from urllib.parse import urlsplit
 
 import psutil
-import urllib3
 
 from layerfair._support.cpus import count_usable_cpus
 from layerfair.cluster.ports import LOOPBACK_HOST, reserve_block, reserve_free_blocks
@@ -64,10 +66,13 @@ class LocalServer:
         return self._process is not None and self._process.poll() is None
 
     def is_ready(self) -> bool:
-        with urllib3.PoolManager(ca_certs=str(self.config.ca_path), retries=False) as pool:
+        context = ssl.create_default_context(cafile=self.config.ca_path)
+        address = urlsplit(self.url).netloc
+        with closing(HTTPSConnection(address, timeout=5, context=context)) as connection:
             try:
-                return pool.request("GET", f"{self.url}/readyz", timeout=5).status == 200
-            except urllib3.exceptions.HTTPError:
+                connection.request("GET", "/readyz")
+                return connection.getresponse().status == 200
+            except (OSError, HTTPException):
                 return False
 
     def start(self, environment: Mapping[str, str] | None = None) -> None:

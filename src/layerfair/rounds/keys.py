@@ -11,6 +11,7 @@ OPEN_ROUND = "open-round"  # OpenRound
 PUBLISHED = "published"  # Published
 COMMITTED = "committed"  # The last committed version
 SETTINGS = "settings"  # The administrator's overrides of the configured round settings
+MEMBER_SETTINGS = "member-settings"  # A JSON object that members receive with each download
 ROLLBACK = "rollback"  # The version whose weights the next round restores
 ARCHIVE = "archive"  # Archive
 INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions time out together.
