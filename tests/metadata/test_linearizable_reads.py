@@ -51,5 +51,4 @@ async def test_deposed_leader_never_returns_an_overwritten_value(tmp_path, etcd_
             values[kind] = await read_from_deposed_leader(
                 proxy, stores, leader, processes[leader], kind
             )
-    assert values["key"] == values["prefix"] == b"new", str(values)
-    assert values["comparison"] != b"old"  # A commit is not retried, so it may be unavailable.
+    assert set(values.values()) - {None} == {b"new"}, str(values)

@@ -63,6 +63,13 @@ async def test_commit_is_visible_to_another_process(store, other_store):
     assert snapshot.revision >= revision
 
 
+async def test_reads_create_no_revisions(store):
+    first_revision = (await store.read()).revision
+    revisions = {(await store.read("t/a")).revision for _ in range(50)}
+    assert min(revisions) >= first_revision
+    assert len(revisions) < 50  # The supervisors also write, a few times a second.
+
+
 async def test_failed_comparison_changes_nothing(store):
     revision = await store.commit(Transaction(puts={"t/a": b"1", "t/b": b"1"}))
     for expected in ({"t/a": 0}, {"t/a": revision + 1}, {"t/a": revision, "t/c": revision}):

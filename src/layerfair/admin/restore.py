@@ -50,7 +50,13 @@ from layerfair.tls.certificates import load_authority
 
 # More than any usual max_staleness, so that an update trained on a lost version is stale.
 _VERSION_MARGIN = 100
-_COPIED_SETTINGS = ("etcd_executable", "cpu_count", "http_worker_count", "compute_worker_count")
+_COPIED_SETTINGS = (
+    "etcd_executable",
+    "etcd_quota_bytes",
+    "cpu_count",
+    "http_worker_count",
+    "compute_worker_count",
+)
 
 
 @dataclass(frozen=True)
