@@ -79,8 +79,8 @@ groups:
         annotations: {summary: "A rollback is not published yet; `layerfair status` says why."}
       - alert: LayerfairWorstMembersFalling
         expr: >-
-          max(avg_over_time(layerfair_worst_decile_accuracy[1h]))
-          < max(avg_over_time(layerfair_worst_decile_accuracy[1h] offset 1d)) - 0.05
+          max(avg_over_time(layerfair_headline_worst_decile[1h]))
+          < max(avg_over_time(layerfair_headline_worst_decile[1h] offset 1d)) - 0.05
         labels: {severity: warning}
         annotations: {summary: "The worst 10% lost five points in a day; see `layerfair report`."}
       - alert: LayerfairLowCoverage

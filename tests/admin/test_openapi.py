@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
+from support.cluster import wait_until
 from support.raw_api import RawApi, connect_members
 
 from layerfair.protocol.kit import hash_credential
@@ -137,7 +138,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.send_json("PATCH", "/v1/admin/settings", {"paused": None})
     model = member.fetch_model(0)
     member.put_evaluation(model, confusion_matrix=[[70, 10], [10, 10]])
-    report = member.wait_for_report(1)
+    report = admin.wait_for_report(1)
     assert report["rejected_updates"]
     assert "last_known_accuracy" in report["members"][other.member_id]
 
@@ -160,6 +161,10 @@ def test_responses_of_every_route_match_the_description(cluster):
     for path in ("settings", "members", "versions", "versions/0/model", "audit?limit=9"):
         admin.request("GET", f"/v1/admin/{path}")
     admin.request("GET", "/metrics")
+    member.fetch_model(1)  # Nobody evaluates this version, so the next round stays closed.
+    closed = member.put_update("second", model).json["round_number"]
+    wait_until(lambda: admin.get_json("/v1/status")["open_round"] > closed)
+    admin.request("POST", f"/v1/admin/rounds/{closed}/reject")
     unchanged = {"credential_hash": hash_credential(admin.kit.credential)}
     admin.send_json("PUT", "/v1/admin/credential", unchanged)
     assert covered_routes == ROUTES

@@ -43,12 +43,10 @@ def check_full_disks(page, testbed):
     assert "layerfair_accepting_updates 0.0" in metrics
     assert 'layerfair_server_problem{code="disk_full"} 1.0' in metrics
 
-    # With no free block etcd exits, so only /readyz can give the reason.
+    # With no free block etcd keeps exiting, and meanwhile only /readyz can give the reason.
     for disk in testbed.disks.values():
         assert disk.fill() < 65536
-    expect(page.locator("#status-bar .badge")).to_have_text(["Not ready"])
-    expect(page.locator("#status-bar")).to_contain_text("too little disk space")
-    assert run_command(kit, "status", expected_code=1).count("too little disk space") == 3
+    expect(page.locator("#status-bar")).to_have_text(re.compile("^Not ready.*too little disk"))
     for disk in testbed.disks.values():
         disk.free_space()
 

@@ -5,6 +5,8 @@ import re
 from playwright.sync_api import expect
 from support.browser import PAGE_NAMES, TIMEOUT_MILLISECONDS, open_page, sign_in
 from support.cluster import start_cluster
+from support.commands import read_json, run_command
+from support.injection import Injector
 from support.members import publish_next_version
 
 from layerfair import Client
@@ -55,6 +57,23 @@ def test_outage_keeps_the_last_data_and_recovery_needs_no_reload(page, tmp_path)
         cluster.start()
         expect(page.locator("#outage")).to_be_hidden()
         expect(page.locator("#status-bar")).to_contain_text("3 of 3 servers healthy")
+
+
+def test_rollback_while_paused_is_shown_until_it_is_published(page, tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path) as cluster:
+        sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+        injector.arm("before_publish", "delay")
+        run_command(cluster.admin_kit, "cluster", "pause")
+        run_command(cluster.admin_kit, "model", "rollback", 0)
+        reason = "A rollback to version 0 is pending; round 1 is being aggregated"
+        expect(page.locator("#status-bar")).to_contain_text(reason)
+        expect(page.locator("#status-bar .badge")).to_contain_text(["Rollback pending", "Paused"])
+        assert reason in run_command(cluster.admin_kit, "status")
+        status = read_json(cluster.admin_kit, "status")
+        assert status["pending_rollback"] == {"version": 0, "new_version": 1}
+        injector.resume()
+        expect(page.locator("#status-bar")).not_to_contain_text("pending")
 
 
 def test_revoked_member_is_signed_out(page, tmp_path):

@@ -4,10 +4,12 @@ import json
 
 import pytest
 from support.cluster import start_cluster, wait_until
+from support.commands import read_json, run_command
 from support.injection import Injector, wait_until_healthy
-from support.raw_api import connect_members
+from support.raw_api import RawApi, connect_members
 
 POINT = "after_compute_gram"
+REJECTION_REASON = "an administrator rejected the round"
 
 
 @pytest.fixture
@@ -37,3 +39,44 @@ def test_servers_are_readmitted_after_many_failed_attempts(tmp_path, injector):
         wait_until(is_computed_by_all_servers, timeout=30)
         excluded_name = list_log_messages(cluster, "is excluded from rounds")[-1].split()[0]
         assert list_log_messages(cluster, f"{excluded_name} is readmitted")
+
+
+def test_administrator_rejects_a_round_whose_computation_always_fails(tmp_path, injector):
+    with start_cluster(tmp_path, round_seconds=0.05) as cluster:
+        kit, (member, other, _) = cluster.admin_kit, connect_members(cluster)
+        model = other.complete_round()
+        injector.arm(POINT, "fail_always")
+        assert member.put_update("a", member.fetch_model()).status == 200
+        wait_until(lambda: "has failed" in member.get_json("/v1/status")["waiting_reason"])
+        assert "injected" not in member.get_json("/v1/status")["waiting_reason"]
+        status = run_command(kit, "status")
+        assert "injected failure" in status
+        assert "layerfair cluster reject-round 2" in status
+        for number, cause in ((1, "is already published"), (3, "has not closed")):
+            assert cause in run_command(kit, "cluster", "reject-round", number, expected_code=1)
+
+        run_command(kit, "cluster", "reject-round", 2)
+        republished = member.fetch_model(1)
+        assert (republished.version, republished.digest) == (2, model.digest)
+        member.put_evaluation(republished)
+        report, receipt = RawApi(kit).wait_for_report(2), member.get_receipt("a")
+        assert (receipt["state"], receipt["reason"]) == ("rejected", REJECTION_REASON)
+        assert [update["reason"] for update in report["rejected_updates"]] == [REJECTION_REASON]
+        assert report["removed_member_ids"] == [member.member_id, other.member_id]
+        (entry,) = read_json(kit, "audit")
+        assert entry["action"] == "round.reject"
+        assert entry["details"] == {"round_number": 2, "update_count": 1}
+        injector.disarm(POINT, "fail_always")
+        assert member.complete_round().digest != model.digest
+
+
+def test_rejection_overrides_an_attempt_that_is_about_to_publish(tmp_path, injector):
+    with start_cluster(tmp_path, round_seconds=0.05) as cluster:
+        member = connect_members(cluster)[0]
+        injector.arm("before_publish", "delay")
+        assert member.put_update("a", model := member.fetch_model()).status == 200
+        injector.wait_for_fault(cluster, "before_publish", "delay")
+        assert RawApi(cluster.admin_kit).request("POST", "/v1/admin/rounds/1/reject").status == 204
+        injector.resume()
+        assert member.fetch_model(0).digest == model.digest
+        assert member.get_receipt("a")["reason"] == REJECTION_REASON

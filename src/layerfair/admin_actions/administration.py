@@ -1,4 +1,4 @@
-"""The administrator's actions on the settings and on model versions."""
+"""The administrator's actions on the settings, model versions and rounds."""
 
 from dataclasses import replace
 from typing import Any
@@ -74,6 +74,36 @@ def set_pinned(version: int, is_pinned: bool) -> Action:
 
     name = "model.pin" if is_pinned else "model.unpin"
     return Action(name, version, list_version_keys(version), plan_change)
+
+
+def reject_round(number: int) -> Action:
+    """Reject every update of the closed round, which then republishes the current weights.
+
+    The publication compares the rejections' key, and this compares the published version, so
+    whichever of the two comes second fails.
+    """
+    rejections_key = keys.build_key(keys.REJECTIONS, number)
+    admissions = keys.build_range(keys.ADMISSIONS, number, keys_only=True)
+    guards = (keys.PUBLISHED, keys.OPEN_ROUND, rejections_key)
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+        if not get_record(snapshot, keys.PUBLISHED, Published).version < number < open_round.number:
+            cause = "is already published" if number < open_round.number else "has not closed"
+            raise RequestError(
+                "conflict", f"round {number} {cause}; only a closed round can be rejected"
+            )
+        if snapshot.get(rejections_key):
+            return None
+        member_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list(admissions.key)]
+        reasons = dict.fromkeys(member_ids, "an administrator rejected the round")
+        details = {"round_number": number, "update_count": len(member_ids)}
+        if open_round.restoring_version is not None:
+            details["cancelled_rollback_version"] = open_round.restoring_version
+        puts = {rejections_key: encode_json(reasons)}
+        return Change(Transaction(get_revisions(snapshot, *guards), puts), details)
+
+    return Action("round.reject", number, [*guards, admissions], plan_change)
 
 
 def request_rollback(version: int) -> Action:

@@ -72,6 +72,21 @@ def set_settings(
     print_table(["Setting", "Value", "Source"], rows)
 
 
+@app.command("reject-round")
+def reject_round(
+    number: Annotated[int, typer.Argument(min=1, metavar="ROUND")],
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Reject the updates of a closed round whose computation keeps failing."""
+    with connect(kit, timeout) as session:
+        session.apply("POST", f"/v1/admin/rounds/{number}/reject")
+    typer.echo(
+        f"Round {number} is rejected: it applies no update and no rollback, and publishes the "
+        "current weights unchanged."
+    )
+
+
 @app.command("wait")
 def wait_for_health(
     kit: KitDirectory = None,

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from layerfair._support.text import format_count
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator.publication import precompute_open_round
 from layerfair.coordinator.term import Term
@@ -69,7 +70,9 @@ class Precomputer:
         started_at = time.monotonic()
         try:
             await precompute_open_round(self.term, self.create_job(), state)
-            logger.info("precomputed the Gram entries of %d update(s)", state.update_count)
+            logger.info(
+                "precomputed the Gram entries of %s", format_count(state.update_count, "update")
+            )
         except UnavailableError as error:
             logger.warning("the Gram entries will be computed later: %s", error)
         self._finished_at = time.monotonic()

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
+from layerfair._support.text import format_count
 from layerfair.aggregation import (
     AggregationSettings,
     RoundInputs,
@@ -28,7 +29,9 @@ from layerfair.rounds.records import (
     RoundRecord,
     Update,
     UpdateInput,
+    find_record,
     get_record,
+    get_revision,
     list_records,
 )
 from layerfair.rounds.schedule import RoundState
@@ -98,7 +101,7 @@ def _build_publication(
     updates: Sequence[Update],
     plan: RoundPlan,
     outcome: RoundOutcome,
-    lost_member_ids: set[str],
+    removal_reasons: dict[str, str],
 ) -> Publication:
     return Publication(
         digest=digest,
@@ -108,7 +111,7 @@ def _build_publication(
             for u in updates
         ),
         rejections=plan.rejections
-        | dict.fromkeys(lost_member_ids & plan.rejections.keys(), _LOSS_REASON),
+        | {key: reason for key, reason in removal_reasons.items() if key in plan.rejections},
         layers=outcome.layers,
         step_size=outcome.step_size,
         outlier_member_ids=outcome.outlier_member_ids,
@@ -148,13 +151,19 @@ async def publish_closed_round(
     previous, number = state.published, state.published.version + 1
     round_key = keys.build_key(keys.ROUNDS, number)
     admissions = keys.build_range(keys.ADMISSIONS, number)
-    snapshot = await term.metadata.read(round_key, admissions)
+    rejections_key = keys.build_key(keys.REJECTIONS, number)
+    snapshot = await term.metadata.read(round_key, admissions, rejections_key)
     record = get_record(snapshot, round_key, RoundRecord)
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(previous)
     # Training continues without lost rows. Removing their members keeps the round replayable.
     lost_member_ids = _list_members_with_lost_rows(term, updates, checkpoint)
-    removed_ids = tuple(sorted({*record.removed_member_ids, *lost_member_ids}))
+    removal_reasons = dict.fromkeys(lost_member_ids, _LOSS_REASON)
+    if (rejections := find_record(snapshot, rejections_key, dict[str, str])) is not None:
+        # An administrator rejected the round. Any input may cause its failure, so none is kept.
+        removal_reasons = dict.fromkeys(checkpoint.history, "") | rejections
+        record = replace(record, evaluations={}, restore_version=None)
+    removed_ids = tuple(sorted({*record.removed_member_ids, *removal_reasons}))
     record = replace(record, removed_member_ids=removed_ids)
     if previous.direction and _is_lost(term, previous.direction):
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
@@ -175,7 +184,7 @@ async def publish_closed_round(
                 write_object(term.network, checkpoint_reference, create_memory_source(encoded)),
             ]
         )
-        publication = _build_publication(job, str(digest), updates, plan, outcome, lost_member_ids)
+        publication = _build_publication(job, str(digest), updates, plan, outcome, removal_reasons)
         published = Published(
             version=number,
             model=StoredModel(model, publication.digest),
@@ -184,13 +193,14 @@ async def publish_closed_round(
             checkpoint=checkpoint_reference,
             direction=direction,
         )
-        transaction = term.fence(publish_round(basis, record, publication, published))
+        revision = get_revision(snapshot, rejections_key)
+        transaction = term.fence(publish_round(basis, record, publication, published, revision))
         if await intent.commit(term.metadata, transaction):
             term.cache_checkpoint(checkpoint_reference, next_checkpoint)
             logger.info(
-                "published version %d from %d update(s) on %d server(s): %s",
+                "published version %d from %s on %s: %s",
                 number,
-                published.participant_count,
-                len(job.server_indexes),
+                format_count(published.participant_count, "update"),
+                format_count(len(job.server_indexes), "server"),
                 publication.timings,
             )

@@ -76,9 +76,16 @@ def close_round(
 
 
 def publish_round(
-    guard_snapshot: Snapshot, record: RoundRecord, publication: Publication, published: Published
+    guard_snapshot: Snapshot,
+    record: RoundRecord,
+    publication: Publication,
+    published: Published,
+    rejections_revision: int = 0,
 ) -> Transaction:
-    """Fix the version, its digest and the outcome of each update. The objects must be durable."""
+    """Fix the version, its digest and the outcome of each update. The objects must be durable.
+
+    `rejections_revision` is that of an administrator's rejection of the round, or 0 without one.
+    """
     version = published.version
     puts = {
         keys.PUBLISHED: encode_json(published),
@@ -88,7 +95,8 @@ def publish_round(
     if publication.rejections:
         puts[build_key(keys.REJECTIONS, version)] = encode_json(publication.rejections)
     return Transaction(
-        get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED),
+        get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED)
+        | {build_key(keys.REJECTIONS, version): rejections_revision},
         puts,
         delete_prefixes=[keys.build_prefix(keys.ADMISSIONS, version)],
     )

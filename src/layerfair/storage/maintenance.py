@@ -6,6 +6,7 @@ import time
 import uuid
 from dataclasses import dataclass, field
 
+from layerfair._support.text import format_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Range
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, list_objects
@@ -83,7 +84,9 @@ class ShardMaintainer:
                 Range(OBJECT_PREFIX, is_prefix=True, keys_only=True)
             )
             if failures := [error for key, error in errors.items() if snapshot.get(key)]:
-                raise UnavailableError(f"{len(failures)} shard(s) were not rebuilt: {failures[0]}")
+                raise UnavailableError(
+                    f"{format_count(len(failures), 'shard')} could not be rebuilt: {failures[0]}"
+                )
 
     async def release_extra_shards(self) -> None:
         """Delete the extra shards of degraded writes once every home shard is intact."""

@@ -209,6 +209,12 @@ async def request_rollback(request: web.Request) -> web.Response:
     return await _apply_action(request, administration.request_rollback(body.version))
 
 
+@routes.post("/v1/admin/rounds/{closed_round}/reject")
+async def reject_round(request: web.Request) -> web.Response:
+    number = parse_integer("closed_round", request.match_info["closed_round"])
+    return await _apply_action(request, administration.reject_round(number))
+
+
 @routes.get("/v1/admin/audit")
 async def list_audit_log(request: web.Request) -> web.Response:
     limit = get_query_integer(request, "limit", MAX_AUDIT_ENTRY_COUNT)

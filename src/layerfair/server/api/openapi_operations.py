@@ -75,6 +75,7 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "update_id": {"type": "string", "minLength": 1, "maxLength": MAX_UPDATE_ID_LENGTH},
     "upload_id": _UPLOAD_ID,
     "round_number": {"type": "string", "pattern": "^([0-9]+|latest)$"},
+    "closed_round": COUNT,
     "backup_id": TOKEN,
     "object_id": TOKEN,
 }
@@ -221,6 +222,11 @@ _ADMINISTRATOR_OPERATIONS = (
         _NO_CONTENT, ["not_found", "conflict"],
         [Parameter("query", "request_id", TOKEN, _REQUEST_ID.description, True)],
         _as_json(create_object({"version": COUNT})),
+    ),
+    Operation(
+        "POST /v1/admin/rounds/{closed_round}/reject", "rejectRound", "administrator",
+        "Reject a closed round's updates, so that it publishes unchanged weights",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID],
     ),
     Operation(
         "GET /v1/admin/audit", "listAuditEntries", "administrator", "Read the audit log",

@@ -7,6 +7,7 @@ from pydantic.json_schema import GenerateJsonSchema
 
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH
 from layerfair.protocol.report import ListedSummary, Report
+from layerfair.protocol.status import Status
 from layerfair.rounds.records import LiveSettings
 from layerfair.server.api.problems import STATUS_BY_CODE
 
@@ -81,28 +82,12 @@ SCHEMAS: dict[str, Schema] = {
             "reason": allow_null(STRING),
         }
     ),
-    **_generate_schemas(Report, ListedSummary),
+    **_generate_schemas(Status, Report, ListedSummary),
     "Summary": refer_to("ListedSummary"),
     "Settings": create_object(_SETTINGS),
     "SettingsPatch": create_object({}, **{k: allow_null(one) for k, one in _SETTINGS.items()}),
     "SettingsState": create_object(
         {"settings": refer_to("Settings"), "overrides": create_object({}, **_SETTINGS)}
-    ),
-    "Server": create_object(
-        {"name": STRING, "url": STRING, "state": {"enum": ["healthy", "repairing", "down"]}},
-        **dict.fromkeys(("free_disk_bytes", "missing_shard_count", "metadata_bytes"), COUNT),
-    ),
-    "Status": create_object(
-        {
-            **dict.fromkeys(("published_version", "committed_version", "open_round"), COUNT),
-            **dict.fromkeys(("update_count", "member_count"), COUNT),
-            "digest": DIGEST,
-            "waiting_reason": STRING,
-            "member_id": allow_null(MEMBER_ID),
-            "settings": refer_to("Settings"),
-            "coordinator": allow_null(STRING),
-            "servers": create_array(refer_to("Server")),
-        }
     ),
     "Credential": create_object({"member_id": MEMBER_ID, "credential_hash": DIGEST}),
     "Member": create_object(
@@ -147,3 +132,5 @@ SCHEMAS: dict[str, Schema] = {
         }
     ),
 }
+# The settings are defined in a higher layer than `protocol`.
+SCHEMAS["Status"]["properties"]["settings"] = refer_to("Settings")
