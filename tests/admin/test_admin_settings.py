@@ -34,7 +34,7 @@ def test_pause_keeps_the_round_open_until_resume(cluster):
 def test_override_applies_and_can_be_dropped(cluster):
     result = read_json(cluster.admin_kit, "cluster", "set", "min-updates=3", "strategy=min-norm")
     assert result["overrides"] == {"min_updates": 3, "strategy": "min-norm"}
-    assert "0 of the 3 update(s)" in run_command(cluster.member_kits["member-001"], "status")
+    assert "0 of the 3 updates" in run_command(cluster.member_kits["member-001"], "status")
     result = read_json(cluster.admin_kit, "cluster", "set", "min_updates=default")
     assert result["overrides"] == {"strategy": "min-norm"}
     assert result["settings"]["min_updates"] == 1

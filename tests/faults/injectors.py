@@ -324,6 +324,12 @@ def inject_partial_partition(testbed, server, generator):
     return cut_off_server(testbed, server, [other])
 
 
+def inject_blocked_peer_port(testbed, server, generator):
+    """Heartbeats and stage requests arrive, but no other server can fetch or store data."""
+    match = f"iifname eth0 tcp dport {server.config.address.peer_port}"
+    return drop_packets(testbed, server, incoming=match)
+
+
 def inject_lost_replies(testbed, server, generator):
     """Requests on open connections arrive and are executed, but no reply's data leaves."""
     match = f"oifname eth0 tcp sport {format_ports(server)} ip length > 80"

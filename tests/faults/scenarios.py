@@ -125,8 +125,8 @@ def fail_one_server(injector, trial):
         trial.hold_fault()
 
 
-def fail_single_processes(injector, trial):
-    """Fail one process on each server of a minority, and measure the longest wait for a version."""
+def fail_components(injector, trial):
+    """Fail one process or port on each server of a minority, and limit the wait for a version."""
     stall_seconds = 0
     with trial.inject_faults(injector, trial.choose_minority()):
         for _ in range(4):
@@ -291,7 +291,7 @@ def list_scenarios(use_namespaces):
             ("killed", injectors.inject_process_kill),
             ("paused", injectors.inject_process_pause),
         ):
-            scenarios[f"{prefix}_{kind}"] = partial(fail_single_processes, partial(injector, kind))
+            scenarios[f"{prefix}_{kind}"] = partial(fail_components, partial(injector, kind))
     if find_libfaketime():
         scenarios["clock_skew"] = partial(fail_one_server, injectors.inject_clock_skew)
     if use_namespaces:
@@ -303,6 +303,7 @@ def list_scenarios(use_namespaces):
             "partial_partition": partial(fail_one_server, injectors.inject_partial_partition),
             "link_bypassing_coordinator": cut_link_bypassing_coordinator,
             "deposed_etcd_leader": depose_etcd_leader,
+            "blocked_peer_port": partial(fail_components, injectors.inject_blocked_peer_port),
             "mixed_minority": fail_minority_differently,
             "majority_partitioned": partial(fail_majority, injectors.inject_isolation),
             "cluster_power_loss": partial(fail_all_servers, injectors.inject_power_loss),

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.text import format_count
 from layerfair.backup.manifest import Backup, open_backup
 from layerfair.config import ServerConfig
 from layerfair.coordinator.bootstrap import wait_for_peers
@@ -66,7 +67,7 @@ async def _load_objects(backup: Backup, metadata: MetadataStore, network: ShardN
     async def load_next() -> None:
         while remaining:
             if len(remaining) % _PROGRESS_OBJECT_COUNT == 0:
-                logger.info("loading the backup: %d object(s) remain", len(remaining))
+                logger.info("loading the backup: %s left", format_count(len(remaining), "object"))
             await _load_object(backup, remaining.pop(), metadata, network)
 
     await gather_or_cancel(load_next() for _ in range(_CONCURRENCY))

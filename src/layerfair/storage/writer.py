@@ -150,6 +150,6 @@ def _describe_failure(
         getattr(error, "errno", None) == errno.ENOSPC or getattr(error, "status", None) == 507
         for error in errors
     )
-    message = f"{usable_count} server(s) can store the object, {required_count} are required"
+    message = f"only {usable_count} of the {required_count} required servers can store the object"
     error_type = InsufficientStorageError if is_disk_full else UnavailableError
     return error_type("; ".join([message, *sorted({str(error) for error in errors})]))
