@@ -47,11 +47,12 @@ REAL_TASKS = {
     "strikes": TorchTask(
         "strikes",
         LoraEncoder(),
+        metric="auc",
         batch_size=16,
         max_step_count=3,
         round_count=30,
         max_validation_row_count=64,
-        max_test_row_count=300,
+        max_test_row_count=500,
         attendance=Attendance((9, 1), (9, 1), 0, 1, Outage(), Outage()),
         pooled_step_count=9,
         pooled_learning_rate=1e-3,
@@ -71,13 +72,13 @@ ATTACKS = {
     "scale": Attack(source="own", scale=100, loss_scale=3),
     "extreme": Attack(),
 }
-ATTACKER_COUNTS = {"demo": 1, "wabash": 12, "bookings": 1, "votes": 1}
+ATTACKER_COUNTS = {"demo-long": 1, "demo-epochs": 1, "wabash": 12, "bookings": 1, "votes": 1}
 
 
 def create_attack_tasks(name, task):
     """Return `task` under each attack. The suffix "-16x" gives attackers 16 times the rows."""
     attacker_count, variants = ATTACKER_COUNTS[name], {"": task}
-    if name in SCENARIOS:
+    if not isinstance(task, TorchTask):
         variants["-16x"] = replace(task, data=replace(task.data, row_scales=(16,) * attacker_count))
     return {
         f"{name}{suffix}+{key}": replace(
@@ -88,7 +89,20 @@ def create_attack_tasks(name, task):
     }
 
 
-TASKS = REAL_TASKS | SCENARIOS
+TASKS = (
+    REAL_TASKS
+    | SCENARIOS
+    | {
+        "demo-long": replace(SCENARIOS["demo"], round_count=300),
+        "demo-epochs": replace(
+            SCENARIOS["demo"],
+            round_count=100,
+            local_step_count=None,
+            batch_size=128,
+            learning_rate=0.1,
+        ),
+    }
+)
 for task_name in ATTACKER_COUNTS:
     TASKS |= create_attack_tasks(task_name, TASKS[task_name])
 
