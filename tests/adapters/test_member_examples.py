@@ -57,3 +57,21 @@ def test_the_curl_member_trains_and_does_not_repeat_an_update(tmp_path):
             assert run_member("member-001", *training_command)["round_number"] == 2
             assert list_committed_updates(client, 1) == [receipt["update_id"]]
             assert client.get_report(1)["members"]["member-001"]["accuracy"] > 0.85
+
+
+def test_the_opacus_example_learns_and_keeps_its_budget_across_runs(tmp_path, monkeypatch):
+    pytest.importorskip("opacus")
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    command = [sys.executable, EXAMPLES_DIRECTORY / "pytorch_opacus.py"]
+    model_path = tmp_path / "initial.safetensors"
+    subprocess.run([*command, "save-model", model_path], check=True)
+    rounds = RoundSettings(round_seconds=0.2)
+    with LocalCluster.create(tmp_path, model_path, 1, ["a"], rounds=rounds) as cluster:
+        command += ["train", cluster.member_kits["a"], "--epsilon", "3", "--rounds", "4"]
+        outputs = [subprocess.check_output(command, text=True, timeout=300) for _ in range(2)]
+        with Client(cluster.member_kits["a"]) as client:
+            assert client.fetch_model().version == 4
+            report = wait_until(lambda: client.get_report(4))
+    assert outputs[0] == outputs[1]
+    assert 2.9 < float(outputs[0].partition("epsilon")[2].split()[0]) <= 3
+    assert report["members"]["a"]["metrics"]["auc"] > 0.8

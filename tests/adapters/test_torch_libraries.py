@@ -59,6 +59,19 @@ def test_lora_on_a_hugging_face_model_changes_only_the_trainable_tensors(tmp_pat
     assert names == {name for name, tensor in model.named_parameters() if tensor.requires_grad}
 
 
+def test_a_causal_language_model_is_not_scored_against_unshifted_labels():
+    transformers = pytest.importorskip("transformers")
+    config = transformers.GPT2Config(vocab_size=20, n_embd=8, n_layer=1, n_head=1)
+    model, tokens = transformers.GPT2LMHeadModel(config).eval(), torch.arange(12).view(2, 6)
+    batch = {"input_ids": tokens, "labels": tokens}
+    with pytest.raises(ValueError, match=r"shifted.*predict="):
+        adapter.evaluate_classifier(model, [batch])
+    evaluation = adapter.evaluate_classifier(
+        model, [tokens], predict=lambda model, batch: (model(batch).logits[:, :-1], batch[:, 1:])
+    )
+    assert evaluation.loss == pytest.approx(model(**batch).loss.item(), rel=1e-5)
+
+
 @pytest.mark.parametrize("mode", ["hooks", "ew"])
 def test_an_opacus_model_joins_a_deployment_of_the_plain_model(tmp_path, mode):
     opacus = pytest.importorskip("opacus")

@@ -16,6 +16,10 @@ _PREDICT_HINT = "pass predict=lambda model, batch: (logits, labels)"
 
 def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
     """Return the logits and labels of a batch that is a mapping or a sequence."""
+    if getattr(unwrap_module(model), "can_generate", bool)():
+        raise ValueError(
+            f"a generative model's logits may be shifted against its labels; {_PREDICT_HINT}"
+        )
     device = next(model.parameters()).device
     signature = inspect.getfullargspec(inspect.unwrap(unwrap_module(model).forward))
     arguments, keywords, labels = _split_batch(batch, signature)
