@@ -134,7 +134,7 @@ def test_members_continue_with_their_kits_and_never_see_an_older_version(tmp_pat
         run_command(admin_kit, "model", "export", 1, "-o", tmp_path / "first")
         assert hashlib.sha256((tmp_path / "first").read_bytes()).hexdigest() == models[0].digest
         actions = [entry["action"] for entry in read_json(admin_kit, "audit")]
-        assert actions == ["backup.start", "backup.restore"]
+        assert actions == ["backup.start", "backup.restore", "model.export"]
         assert not (restored.servers[0].config.directory / "restore").exists()
 
 
@@ -264,8 +264,8 @@ def test_interrupted_backup_resumes_and_damage_is_named(cluster, admin, tmp_path
     with closing(start_cluster(tmp_path / "other")) as other:
         assert "another deployment" in get_restore_error(directory, other)
     newer = shutil.copytree(directory, tmp_path / "newer")
-    complete_backup(newer, json.dumps({"format_version": 2}).encode(), {})
-    assert "format_version 2" in get_restore_error(newer)
+    complete_backup(newer, json.dumps({"format_version": 3}).encode(), {})
+    assert "format_version 3" in get_restore_error(newer)
     backup = open_backup(directory)
     path = backup.get_verified_path(backup.manifest.objects[-1])
     path.write_bytes(path.read_bytes()[:-1])
