@@ -15,7 +15,8 @@ from layerfair.errors import ConfigurationError
 if TYPE_CHECKING:
     from layerfair.cluster.local import LocalCluster
 
-_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+# By name, because Windows imports this module too and has no SIGHUP.
+_STOP_SIGNALS = [item for item in signal.Signals if item.name in ("SIGINT", "SIGTERM", "SIGHUP")]
 POLL_INTERVAL_SECONDS = 0.1
 
 
