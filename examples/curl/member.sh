@@ -5,6 +5,7 @@
 #
 # The program receives three more arguments: the model file to read, the safetensors file of
 # trained minus base weights to write, and the JSON file of its evaluation of the model to write.
+# Its environment variable LAYERFAIR_SETTINGS holds the operator's settings as a JSON object.
 set -euo pipefail
 
 kit_directory=${1:?usage: member.sh KIT_DIRECTORY TRAINING_COMMAND...}
@@ -45,12 +46,13 @@ require_success() {
 }
 
 get_header() {
-  grep -i "^$1:" "$headers" | cut -d ' ' -f 2 | tr -d '\r'
+  grep -i "^$1:" "$headers" | cut -d ' ' -f 2- | tr -d '\r'
 }
 
 require_success /v1/model
 version=$(get_header Layerfair-Version)
 digest=$(get_header Layerfair-Digest)
+settings=$(get_header Layerfair-Settings)
 mv "$response" "$work_directory/model.safetensors"
 echo "$digest  $work_directory/model.safetensors" | sha256sum --check --quiet
 
@@ -58,7 +60,7 @@ echo "$digest  $work_directory/model.safetensors" | sha256sum --check --quiet
 update_path=/v1/updates/version-$version-${digest:0:12}
 status=$(send_request "$update_path")
 if [[ $status != 200 ]]; then
-  "$@" "$work_directory"/{model.safetensors,delta.safetensors,evaluation.json}
+  LAYERFAIR_SETTINGS=$settings "$@" "$work_directory"/{model.safetensors,delta.safetensors,evaluation.json}
   tr -d '\r\n' < "$work_directory/evaluation.json" |
     sed "s/{/{\"digest\":\"$digest\",/" > "$work_directory/body.json"
   require_success "/v1/evaluations/$version" --upload-file "$work_directory/body.json"

@@ -158,6 +158,8 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}?offset=1")
     admin.request("DELETE", "/v1/admin/backups/b")
     admin.send_json("POST", "/v1/admin/rollback?request_id=c", {"version": 0})
+    admin.send_json("PATCH", "/v1/admin/member-settings", {"rate": 0.1, "seed": None})
+    admin.request("GET", "/v1/admin/member-settings")
     for path in ("settings", "members", "versions", "versions/0/model", "audit?limit=9"):
         admin.request("GET", f"/v1/admin/{path}")
     admin.request("GET", "/metrics")

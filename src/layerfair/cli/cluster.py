@@ -7,6 +7,7 @@ import typer
 
 from layerfair._support.quorum import get_minority_count
 from layerfair.cli import machines
+from layerfair.cli.assignments import parse_assignments
 from layerfair.cli.output import print_json, print_table
 from layerfair.cli.session_options import (
     WRITE_TIMEOUT_SECONDS,
@@ -15,7 +16,6 @@ from layerfair.cli.session_options import (
     Timeout,
     connect,
 )
-from layerfair.errors import ConfigurationError
 
 app = typer.Typer(no_args_is_help=True, help="Change settings and maintain servers.")
 
@@ -55,12 +55,8 @@ def set_settings(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Change round settings while running, and show all of them."""
-    patch = {}
-    for assignment in assignments or ():
-        name, separator, value = assignment.partition("=")
-        if not separator:
-            raise ConfigurationError(f"expected NAME=VALUE, received {assignment!r}")
-        patch[name.replace("-", "_")] = None if value == "default" else value
+    values = parse_assignments(assignments)
+    patch = {name.replace("-", "_"): value for name, value in values.items()}
     result = _patch_settings(kit, timeout, patch)
     if as_json:
         print_json(result)

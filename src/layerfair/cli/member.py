@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from layerfair.cli.member_settings import set_member_settings
 from layerfair.cli.output import format_percentage, format_time, print_json, print_table
 from layerfair.cli.provisioning_options import IdColumn
 from layerfair.cli.session_options import (
@@ -22,7 +23,10 @@ if TYPE_CHECKING:
     from layerfair.admin.kits import KitIssuer
     from layerfair.admin.session import Session
 
-app = typer.Typer(no_args_is_help=True, help="Add, list, rotate and revoke members.")
+app = typer.Typer(
+    no_args_is_help=True,
+    help="Add, list, rotate and revoke members, and publish settings for them.",
+)
 
 MemberId = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
 OutputDirectory = Annotated[
@@ -148,3 +152,6 @@ def revoke_member(
         session.apply("POST", "/v1/admin/members/revoke", {"member_id": member_id})
         typer.echo(f"Revoked {member_id}.")
         save_roster(session)
+
+
+app.command("settings")(set_member_settings)

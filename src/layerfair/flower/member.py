@@ -43,11 +43,13 @@ def run_member(
     context = Context(0, 0, dict(node_config or {}), RecordDict(), dict(run_config or {}))
     trainer = create_trainer(client, context, loss_key, has_order=bool(tensor_names))
     round_key = "server-round" if isinstance(trainer, MessageTrainer) else "server_round"
+    settings = options.setdefault("settings", {})
 
     def create_config(function: ConfigFunction | None, server_round: int) -> dict[str, Any]:
-        return function(server_round) if function else {round_key: server_round}
+        return (function(server_round) if function else {round_key: server_round}) | settings
 
     def evaluate(weights: Weights, version: int) -> Evaluation:
+        context.run_config = {**(run_config or {}), **settings}
         result = trainer.evaluate(weights, create_config(on_evaluate_config_fn, version))
         return create_evaluation(result, accuracy_key)
 

@@ -55,6 +55,7 @@ class DistributedModel(TorchModel):
             match messages[0]:
                 case ("evaluate", arrays, settings):
                     load_arrays(self.state.module, arrays)
+                    self._settings.clear()
                     self._settings.update(settings)
                     self.call_evaluate()
                 case ("train", version):

@@ -63,7 +63,7 @@ def iterate_rounds(
     run_loop = partial(iterate_versions, kit_directory, **options)
     local_model: TorchModel
     if distributed:
-        local_model = DistributedModel(state, partial(evaluate, model), {})
+        local_model = DistributedModel(state, partial(evaluate, model), options.get("settings", {}))
         versions = local_model.iterate_versions(run_loop)
     else:
         local_model = TorchModel(state, partial(evaluate, model))

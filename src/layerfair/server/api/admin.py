@@ -16,11 +16,13 @@ from layerfair.admin_actions.audit import (
     get_entry_count,
     list_audit_entries,
 )
+from layerfair.admin_actions.member_settings import change_member_settings
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.protocol.kit import validate_member_id
 from layerfair.rounds import keys
+from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.records import (
     Member,
     Published,
@@ -107,6 +109,18 @@ async def patch_settings(request: web.Request) -> web.StreamResponse:
     configured, patch = request.app[NODE].config.rounds, await read_json_object(request)
     await _apply_action(request, administration.change_settings(configured, patch))
     return await get_live_settings(request)
+
+
+@routes.get("/v1/admin/member-settings")
+async def get_member_settings(request: web.Request) -> web.Response:
+    snapshot = await request.app[NODE].metadata.read(keys.MEMBER_SETTINGS)
+    return web.json_response(text=get_encoded_settings(snapshot))
+
+
+@routes.patch("/v1/admin/member-settings")
+async def patch_member_settings(request: web.Request) -> web.StreamResponse:
+    await _apply_action(request, change_member_settings(await read_json_object(request)))
+    return await get_member_settings(request)
 
 
 @routes.get("/v1/admin/members")

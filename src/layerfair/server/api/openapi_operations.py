@@ -20,7 +20,7 @@ from layerfair.server.api.openapi_schemas import (
     create_object,
     refer_to,
 )
-from layerfair.server.api.reports import MAX_SUMMARY_COUNT
+from layerfair.server.api.reports import MAX_SUMMARY_COUNT, REPORT_FORMATS
 
 Content = Mapping[str, Schema]
 """Schemas by media type."""
@@ -150,7 +150,7 @@ _MEMBER_OPERATIONS = (
         {200: {**_as_json("Report"), "text/csv": STRING}}, ["report_not_found"],
         [
             Parameter("query", "revision", COUNT, "By default, the latest."),
-            Parameter("query", "format", {"enum": ["json", "csv"]}, "By default, json."),
+            Parameter("query", "format", {"enum": list(REPORT_FORMATS)}, "By default, json."),
         ],
     ),
     Operation(
@@ -173,6 +173,17 @@ _ADMINISTRATOR_OPERATIONS = (
         "PATCH /v1/admin/settings", "patchSettings", "administrator",
         "Override round settings; null drops an override",
         {200: _as_json("SettingsState")}, ["conflict"], [_REQUEST_ID], _as_json("SettingsPatch"),
+    ),
+    Operation(
+        "GET /v1/admin/member-settings", "getMemberSettings", "administrator",
+        "Get the settings that members receive with each download",
+        {200: _as_json("MemberSettings")},
+    ),
+    Operation(
+        "PATCH /v1/admin/member-settings", "patchMemberSettings", "administrator",
+        "Change settings for members; null removes one",
+        {200: _as_json("MemberSettings")}, ["conflict"], [_REQUEST_ID],
+        _as_json("MemberSettingsPatch"),
     ),
     Operation(
         "GET /v1/admin/members", "listMembers", "administrator", "List the members",

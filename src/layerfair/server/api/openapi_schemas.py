@@ -6,10 +6,12 @@ from pydantic import TypeAdapter
 from pydantic.json_schema import GenerateJsonSchema
 
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH
+from layerfair.protocol.problems import Problem
+from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.report import ListedSummary, Report
 from layerfair.protocol.status import Status
+from layerfair.rounds.member_settings import NAME_PATTERN
 from layerfair.rounds.records import LiveSettings
-from layerfair.server.api.problems import STATUS_BY_CODE
 
 Schema = dict[str, Any]
 
@@ -49,6 +51,7 @@ class _UntitledSchemaGenerator(GenerateJsonSchema):
         return False
 
 
+_SCALAR = {"type": ["number", "boolean", "string"]}
 _SETTINGS = LiveSettings.model_json_schema()["properties"]
 _EVALUATION = {"loss": allow_null(NUMBER), "sample_count": COUNT}
 
@@ -64,9 +67,6 @@ def _generate_schemas(*types: type) -> dict[str, Schema]:
 
 
 SCHEMAS: dict[str, Schema] = {
-    "Problem": create_object(
-        {"title": STRING, "status": COUNT, "code": {"enum": list(STATUS_BY_CODE)}, "detail": STRING}
-    ),
     "Evaluation": create_object(
         {"digest": DIGEST, **_EVALUATION},
         accuracy=allow_null(FRACTION),
@@ -74,15 +74,9 @@ SCHEMAS: dict[str, Schema] = {
         uses_local_tensors=BOOLEAN,
         confusion_matrix=allow_null(create_array(create_array(COUNT))),
     ),
-    "Receipt": create_object(
-        {
-            "update_id": STRING,
-            "state": {"enum": ["pending", "committed", "rejected"]},
-            "round_number": COUNT,
-            "reason": allow_null(STRING),
-        }
-    ),
-    **_generate_schemas(Status, Report, ListedSummary),
+    "MemberSettings": create_map(_SCALAR) | {"propertyNames": {"pattern": NAME_PATTERN}},
+    "MemberSettingsPatch": create_map(allow_null(_SCALAR)),
+    **_generate_schemas(Problem, Receipt, Status, Report, ListedSummary),
     "Summary": refer_to("ListedSummary"),
     "Settings": create_object(_SETTINGS),
     "SettingsPatch": create_object({}, **{k: allow_null(one) for k, one in _SETTINGS.items()}),

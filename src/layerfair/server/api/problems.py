@@ -10,8 +10,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError, RequestError, UnavailableError
-from layerfair.protocol.problems import STATUS_BY_CODE as STATUS_BY_CODE
-from layerfair.protocol.problems import ErrorCode, Problem
+from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode, Problem
 from layerfair.storage.writer import InsufficientStorageError
 from layerfair.tensors.header import SafetensorsError
 
