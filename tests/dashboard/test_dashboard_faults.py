@@ -4,18 +4,28 @@ import os
 import re
 import subprocess
 import sys
+from contextlib import suppress
 
+import psutil
 import pytest
-from faults.injectors import inject_isolation
+from faults.injectors import inject_isolation, repeat_in_background
 from faults.namespaces import UNSHARE_COMMAND, can_create_namespaces
 from faults.testbed import RESERVED_DISK_BYTES, start_testbed
 from playwright.sync_api import expect
 from support.browser import CHROMIUM_PATH, TIMEOUT_MILLISECONDS, sign_in
 from support.commands import run_command
+from support.processes import list_processes
 from support.raw_api import RawApi, connect_members
 
 IN_NAMESPACES_VARIABLE = "LAYERFAIR_TEST_IN_NAMESPACES"
 expect.set_options(timeout=TIMEOUT_MILLISECONDS)
+
+
+def kill_etcd_processes(testbed):
+    for server in testbed.servers:
+        for process in list_processes(server, "etcd"):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 def check_partition(page, testbed):
@@ -43,10 +53,11 @@ def check_full_disks(page, testbed):
     assert "layerfair_accepting_updates 0.0" in metrics
     assert 'layerfair_server_problem{code="disk_full"} 1.0' in metrics
 
-    # With no free block etcd keeps exiting, and meanwhile only /readyz can give the reason.
+    # With no free block etcd exits at some later write, and then only /readyz can give the reason.
     for disk in testbed.disks.values():
         assert disk.fill() < 65536
-    expect(page.locator("#status-bar")).to_have_text(re.compile("^Not ready.*too little disk"))
+    with repeat_in_background(lambda: kill_etcd_processes(testbed)):
+        expect(page.locator("#status-bar")).to_have_text(re.compile("^Not ready.*too little disk"))
     for disk in testbed.disks.values():
         disk.free_space()
 
