@@ -41,7 +41,11 @@ class QuadraticClient(flwr.client.NumPyClient):
 
     def evaluate(self, parameters, config):
         self.losses.append(float(np.mean((np.array(parameters) - self.targets) ** 2)))
-        return self.losses[-1], 10, {"accuracy": 1 / (1 + self.losses[-1]), "auc": 0.75, "id": 7}
+        return (
+            self.losses[-1],
+            10,
+            {"accuracy": 1 / (1 + self.losses[-1]), "auc": 0.75, "id": 7, "uses_local_tensors": 1},
+        )
 
 
 OFFSETS = [[1, 0, 0], [-0.2, 2, 0], [0, -0.1, 0.5]]
@@ -92,6 +96,7 @@ def test_a_client_joins_unchanged(tmp_path, wrap_client):
     assert client.losses[3] < 0.9
     assert report["members"]["a"]["accuracy"] == pytest.approx(1 / (1 + client.losses[3]))
     assert report["members"]["a"]["metrics"] == {"auc": 0.75}
+    assert report["members"]["a"]["uses_local_tensors"] is True
 
 
 def test_named_tensors_need_an_order_and_accuracy_key_must_exist(tmp_path):
@@ -101,7 +106,7 @@ def test_named_tensors_need_an_order_and_accuracy_key_must_exist(tmp_path):
         kit_directory = cluster.member_kits["member-001"]
         with pytest.raises(InvalidModelError, match="tensor_names"):
             adapter.run_member(kit_directory, client, once=True)
-        with pytest.raises(InvalidUpdateError, match=r"\['accuracy', 'auc', 'id'\].*'f1'"):
+        with pytest.raises(InvalidUpdateError, match=r"\['accuracy', 'auc'.*'f1'"):
             adapter.run_member(kit_directory, client, tensor_names=names, accuracy_key="f1")
     assert client.losses == [1]
 
@@ -207,7 +212,7 @@ def test_the_message_strategy_equals_the_aggregator_and_rejects_a_bad_client():
     bad_client.evaluate = lambda arrays, config: (
         np.nan,
         10,
-        {"accuracy": 0.5, "auc": 0.5, "id": 7},
+        {"accuracy": 0.5, "auc": 0.5, "id": 7, "uses_local_tensors": 1},
     )
     result = run_message_strategy([*map(QuadraticClient, OFFSETS), bad_client], create_arrays())
     assert result.train_metrics_clientapp[3]["rejected_count"] == 1
@@ -302,3 +307,30 @@ def test_positional_layer_norm_weights_are_trainable():
     state = torch.nn.TransformerEncoderLayer(8, 2).state_dict()
     names = conversion.generate_tensor_names([tensor.numpy() for tensor in state.values()])
     assert not [name for name in names if "running" in name]
+
+
+def test_strategy_clients_train_with_a_negative_loss_or_no_rows():
+    clients = [QuadraticClient(1), QuadraticClient(2)]
+    clients[0].evaluate = lambda arrays, config: (-0.05, 10, {"accuracy": 0.5})
+    clients[1].evaluate = lambda arrays, config: (np.nan, 0, {"accuracy": np.nan})
+    result = run_message_strategy(clients, create_arrays())
+    assert result.train_metrics_clientapp[3]["rejected_count"] == 0
+    assert (np.array(result.arrays.to_numpy_ndarrays()) > create_arrays()).all()
+
+
+class DivergingClient(QuadraticClient):
+    """Returns NaN for all weights other than the initial ones."""
+
+    def fit(self, parameters, config):
+        scale = np.nan if parameters[0].any() else 1
+        return [scale * array for array in super().fit(parameters, config)[0]], 10, {}
+
+    def evaluate(self, parameters, config):
+        self.losses.append(np.nan if parameters[0].any() else 1.0)
+        return self.losses[-1], 10, {"accuracy": 0.5}
+
+
+def test_the_strategy_restores_a_version_on_which_every_client_diverges():
+    clients = [DivergingClient(1), DivergingClient(2)]
+    run_message_strategy(clients, create_arrays())
+    np.testing.assert_array_equal(clients[0].losses[:3], [1, np.nan, 1])

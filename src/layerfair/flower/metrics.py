@@ -32,12 +32,19 @@ def create_evaluation(result: EvaluateResult, accuracy_key: str | None) -> Evalu
             f"evaluate returned no accuracy among its metrics {sorted(metrics)}; "
             f"set accuracy_key (received {accuracy_key!r}) to the metric's name"
         )
+    uses_local_tensors = bool(metrics.pop("uses_local_tensors", False))
     scores = (
         (name, float(value))
         for name, value in metrics.items()
         if is_valid_metric_name(name) and isinstance(value, float | np.floating)
     )
-    return Evaluation(loss, accuracy, sample_count, metrics=dict(islice(scores, MAX_METRIC_COUNT)))
+    return Evaluation(
+        loss,
+        accuracy,
+        sample_count,
+        metrics=dict(islice(scores, MAX_METRIC_COUNT)),
+        uses_local_tensors=uses_local_tensors,
+    )
 
 
 def read_evaluate_reply(
