@@ -52,7 +52,7 @@ class Election:
             self.resign()
         if (revision := get_revision(snapshot, keys.HEARTBEAT)) != self._heartbeat_revision:
             self._heartbeat_revision, self._heartbeat_seen_at = revision, time.monotonic()
-        if not self.table.has_majority():
+        if not self.table.has_majority() or self._has_better_candidate():
             return
         if self._task:
             renewal = Transaction({keys.TERM: self._term_revision}, {keys.HEARTBEAT: b""})
@@ -71,6 +71,13 @@ class Election:
         if self._task:
             self._task.cancel()
             self._task = None
+
+    def _has_better_candidate(self) -> bool:
+        """Return whether this server's disk is failing, and that of a ready server is not."""
+        healths = map(self.table.get_health, self.table.list_up())
+        return self.table.get_health(self.server_index).has_problem("disk_failing") and any(
+            health.is_ready and not health.has_problem("disk_failing") for health in healths
+        )
 
     def _is_lease_expired(self, holder: int | None) -> bool:
         if holder is None or holder == self.server_index:

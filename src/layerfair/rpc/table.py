@@ -29,6 +29,8 @@ class ServerHealth:
     free_disk_bytes: int = 0
     metadata_bytes: int = 0
     problems: tuple[ServerProblem, ...] = ()
+    disk_latency_seconds: float = 0.0
+    """The shorter duration of the last two synced probe writes."""
     worker_restart_count: int = 0
     excluded_indexes: tuple[int, ...] = ()
     """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
