@@ -7,7 +7,17 @@ from importlib.resources import files
 import pytest
 import urllib3
 from playwright.sync_api import expect
-from support.browser import PAGE_NAMES, TIMEOUT_MILLISECONDS, open_page, sign_in, submit_credential
+from support.browser import (
+    PAGE_NAMES,
+    TIMEOUT_MILLISECONDS,
+    download_rows,
+    get_tile_value,
+    list_member_names,
+    open_page,
+    show_round,
+    sign_in,
+    submit_credential,
+)
 from support.history import create_history
 from support.history_sources import SyntheticSource, get_restored_version
 
@@ -53,15 +63,6 @@ def admin_page(page, cluster):
     return page
 
 
-def get_tile_value(page, label):
-    tiles = page.locator(".tile:visible").filter(has=page.locator("dt", has_text=label))
-    return tiles.locator(".value")
-
-
-def list_member_names(page):
-    return page.locator("#member-rows bdi").all_inner_texts()
-
-
 def test_public_routes_serve_only_the_packaged_files(cluster):
     static_directory = files("layerfair.server.dashboard") / "static"
     expected = {f"/dashboard/{file.name}": file.read_bytes() for file in static_directory.iterdir()}
@@ -95,16 +96,19 @@ def test_sign_in_refuses_bad_credentials_and_sign_out_discards_the_data(page, cl
 
 def test_pages_show_the_values_of_the_report(admin_page, report):
     page = admin_page
-    fields = {"Worst 10%": "worst_decile_accuracy", "Five largest": "largest_members_accuracy"}
-    for label, field in (fields | {"Mean": "mean_accuracy", "Coverage": "coverage"}).items():
-        expect(get_tile_value(page, label)).to_have_text(f"{report[field]:.1%}")
+    figures = report | report["headline"]["all_members"]
+    fields = {"Worst 10%": "worst_decile", "Five largest": "largest_members", "Mean": "mean"}
+    for label, field in (fields | {"Coverage": "coverage"}).items():
+        expect(get_tile_value(page, label)).to_have_text(f"{figures[field]:.1%}")
     bar_titles = page.locator("#distribution-chart rect title").all_text_contents()
     assert sum(int(re.search(r"(\d+) members?$", text)[1]) for text in bar_titles) == sum(
         member["accuracy"] is not None or "last_known_accuracy" in member
         for member in report["members"].values()
     )
     page.get_by_label("Metric").select_option("recall")
-    expect(get_tile_value(page, "Mean")).to_have_text(f"{report['mean_recall']:.1%}")
+    expect(get_tile_value(page, "Mean")).to_have_text(
+        f"{report['scores']['recall']['all_members']['mean']:.1%}"
+    )
 
     open_page(page, "layers")
     expect(page.locator("#layer-rows tr")).to_contain_text(
@@ -122,11 +126,7 @@ def test_members_can_be_filtered_searched_and_sorted(admin_page, report):
     open_page(page, "members")
     expected_by_filter = {
         "absent": {name for name, one in members.items() if one["accuracy"] is None},
-        "behind": {
-            name
-            for name, one in members.items()
-            if one["accuracy"] and one["confidence_interval"][1] < report["mean_accuracy"]
-        },
+        "behind": set(report["behind_member_ids"]),
     }
     for name, expected in expected_by_filter.items():
         page.get_by_label("Filter").select_option(name)
@@ -135,7 +135,7 @@ def test_members_can_be_filtered_searched_and_sorted(admin_page, report):
     page.get_by_label("Filter").select_option("evaluated")
     page.get_by_role("button", name="Accuracy").press("Enter")
     accuracies = [members[name]["accuracy"] for name in list_member_names(page)]
-    assert accuracies == sorted(accuracies, reverse=True)
+    assert accuracies == sorted(accuracies)
     expect(page.get_by_role("button", name="Accuracy")).to_be_focused()
     page.get_by_label("Filter").select_option("all")
     page.get_by_label("Search").fill("CREDIT emi")
@@ -205,5 +205,40 @@ def test_absent_member_links_to_the_report_that_it_last_evaluated(admin_page, re
     expect(page.locator("#round")).to_have_value(str(member["last_known_version"]))
     assert list_member_names(page) == [member_id]
     expect(page.locator("#member-rows td").nth(1)).to_have_text(
-        f"{member['last_known_accuracy']:.1%}"
+        f"{member['last_known_balanced_accuracy']:.1%}"
     )
+
+
+def test_archived_rounds_are_anonymous_on_every_page(page, cluster):
+    sign_in(page, cluster.servers[0].url, cluster.member_kits["Crédit Émile"])
+    show_round(page, 5)
+    for page_name in PAGE_NAMES:
+        open_page(page, page_name)
+        assert "member-0" not in page.content(), page_name
+    open_page(page, "members")
+    assert {row["member_id"] for row in download_rows(page, "Download CSV")} == {"", "Crédit Émile"}
+
+
+def test_change_is_shown_only_for_members_that_evaluated_the_baseline(admin_page, cluster, report):
+    with Transport(cluster.admin_kit) as transport:
+        baseline = transport.request_json("GET", f"/v1/reports/{ROUND_COUNT - 25}")["members"]
+    open_page(admin_page, "members")
+    rows = download_rows(admin_page, "Download CSV")
+    present_ids = {key for key, member in report["members"].items() if member["accuracy"]}
+    expected_ids = {key for key in present_ids if baseline[key]["accuracy"]}
+    assert expected_ids < present_ids
+    column = f"change_since_round_{ROUND_COUNT - 25}"
+    assert {row["member_id"].removeprefix("'") for row in rows if row[column]} == expected_ids
+
+
+def test_names_and_restore_reasons_stay_readable_on_a_phone(page, cluster):
+    page.set_viewport_size({"width": 360, "height": 700})
+    sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+    names = page.locator("#lowest-members bdi", has_text="member-")
+    assert set(names.evaluate_all("names => names.map(name => name.getClientRects().length)")) == {
+        1
+    }
+    open_page(page, "rounds")
+    box = page.locator("#round-rows").get_by_text("restored the weights").bounding_box()
+    assert box["x"] + box["width"] <= 360

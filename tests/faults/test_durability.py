@@ -9,6 +9,8 @@ from support.members import EVALUATION, perturb_weights
 
 from layerfair import Client, FairAggregator, MemberUpdate
 
+SETTINGS = {"min_updates": 2, "report_visibility": "named"}
+
 
 def submit_update(client, model, seed):
     """Return the acknowledged update as an input of FairAggregator."""
@@ -44,7 +46,7 @@ def test_degraded_write_survives_the_loss_of_other_servers(
     """Only one of the servers that took the write is left, and min_updates holds the round open."""
     server_count = 2 * len(down_indices) + 1
     with (
-        start_cluster(tmp_path, create_weights(400_000), server_count, min_updates=2) as cluster,
+        start_cluster(tmp_path, create_weights(400_000), server_count, **SETTINGS) as cluster,
         Client(cluster.member_kits["member-001"]) as first,
         Client(cluster.member_kits["member-002"]) as second,
     ):
@@ -65,7 +67,7 @@ def test_degraded_write_survives_the_loss_of_other_servers(
 def test_wiped_servers_return_to_full_redundancy(tmp_path):
     """Every server is wiped in turn, so in the end the update exists only as rebuilt fragments."""
     with (
-        start_cluster(tmp_path, create_weights(400_000), server_count=3, min_updates=2) as cluster,
+        start_cluster(tmp_path, create_weights(400_000), server_count=3, **SETTINGS) as cluster,
         Client(cluster.member_kits["member-001"]) as first,
         Client(cluster.member_kits["member-002"]) as second,
     ):

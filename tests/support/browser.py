@@ -1,5 +1,6 @@
 """Headless Chromium for the dashboard's tests and benchmark."""
 
+import csv
 import shutil
 from contextlib import contextmanager
 
@@ -58,3 +59,25 @@ def sign_in(page, server_url, kit_directory, page_name="overview"):
 def open_page(page, page_name):
     page.locator(f'nav [data-page="{page_name}"]').click()
     wait_until_loaded(page, page_name)
+
+
+def show_round(page, round_number):
+    page.locator("#round").fill(str(round_number))
+    page.keyboard.press("Enter")
+    page.wait_for_selector(f'#report-caption strong:text-is("Round {round_number}")')
+
+
+def get_tile_value(page, label):
+    tiles = page.locator(".tile:visible").filter(has=page.locator("dt", has_text=label))
+    return tiles.locator(".value")
+
+
+def list_member_names(page):
+    return page.locator("#member-rows bdi").all_inner_texts()
+
+
+def download_rows(page, button_name):
+    with page.expect_download() as download:
+        page.get_by_role("button", name=button_name).click()
+    with download.value.path().open(encoding="utf-8-sig", newline="") as file:
+        return list(csv.DictReader(file))

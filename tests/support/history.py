@@ -88,7 +88,10 @@ def build_committed_rounds(source, digest, settings):
         )
         yield records.CommittedRound(record, tuple(result.evaluations))
         last_known |= {
-            key: records.LastKnownScores(number, one.accuracy) for key, one in current.items()
+            key: records.LastKnownScores(
+                *(getattr(one, name) for name in records.LastKnownScores._fields)
+            )
+            for key, one in current.items()
         }
         previous = current
 

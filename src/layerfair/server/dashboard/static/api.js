@@ -24,7 +24,7 @@ export function clearCredential() {
   sessionStorage.removeItem(STORAGE_KEY);
 }
 
-async function requestBody(path, readBody, signal) {
+export async function requestJson(path, signal) {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
   let problem;
   try {
@@ -34,7 +34,7 @@ async function requestBody(path, readBody, signal) {
       cache: "no-store",
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
-    if (response.ok) return await readBody(response);
+    if (response.ok) return await response.json();
     problem = response.headers.get("Content-Type")?.startsWith("application/problem+json")
       ? await response.json()
       : { code: "unreachable", detail: `a proxy answered with status ${response.status}` };
@@ -43,10 +43,6 @@ async function requestBody(path, readBody, signal) {
     problem = { code: "unreachable", detail };
   }
   throw new ApiError(problem.code, problem.detail);
-}
-
-export function requestJson(path, signal) {
-  return requestBody(path, (response) => response.json(), signal);
 }
 
 /** Returns what this page's server knows without a majority, or null if it does not answer. */
@@ -62,8 +58,4 @@ export async function requestReadiness() {
   } catch {
     return null;
   }
-}
-
-export function requestBlob(path) {
-  return requestBody(path, (response) => response.blob());
 }

@@ -4,6 +4,7 @@ import { createSvgElement } from "./dom.js";
 
 const MARGIN = { top: 20, right: 20, bottom: 22, left: 50 };
 const PIXELS_PER_X_TICK = 90;
+const MIN_RELATIVE_STEP = 0.001;
 
 export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {
   if (domainStart === domainEnd) return () => (rangeStart + rangeEnd) / 2;
@@ -12,16 +13,26 @@ export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {
 }
 
 /** Returns the smallest of 1, 2 or 5 times a power of ten that is at least `minimumStep`. */
-export function chooseStep(minimumStep) {
+function chooseStep(minimumStep) {
   const magnitude = 10 ** Math.floor(Math.log10(minimumStep));
   return magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= minimumStep * (1 - 1e-9));
 }
 
-/** Returns at least two evenly spaced round values that enclose the extent and are not negative. */
+/** Returns a step that divides the extent into at most `intervalCount` distinguishable parts. */
+export function divideExtent([low, high], intervalCount, minimumStep) {
+  const resolution = MIN_RELATIVE_STEP * Math.max(Math.abs(low), Math.abs(high));
+  return chooseStep(Math.max(minimumStep || resolution || 1, (high - low) / intervalCount));
+}
+
+/**
+ * Returns at least two evenly spaced round values that enclose the extent. None is negative unless
+ * `low` is. A `minimumStep` of 0 derives the minimum from the magnitude of the values.
+ */
 export function listTicks([low, high], intervalCount, minimumStep) {
-  const step = chooseStep(Math.max(minimumStep, (high - low) / intervalCount));
-  const last = Math.max(1, Math.ceil(high / step - 1e-9));
-  const first = Math.max(0, Math.min(last - 1, Math.floor(low / step + 1e-9)));
+  const step = divideExtent([low, high], intervalCount, minimumStep);
+  const lowestIndex = low < 0 ? -Infinity : 0;
+  const last = Math.max(lowestIndex + 1, Math.ceil(high / step - 1e-9));
+  const first = Math.max(lowestIndex, Math.min(last - 1, Math.floor(low / step + 1e-9)));
   return Array.from({ length: last - first + 1 }, (_, index) => (first + index) * step);
 }
 

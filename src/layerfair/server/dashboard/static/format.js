@@ -14,8 +14,34 @@ export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+// Python, and so the command line, rounds the exact binary value, and ties to even. These formats
+// do the same when they are given all digits of a number as a string.
+const ROUNDING = { roundingMode: "halfEven", useGrouping: false, signDisplay: "negative" };
+const EXACT_DIGIT_COUNT = 100;
+const FIXED_FORMATS = [0, 1, 2, 3, 4].map(
+  (count) =>
+    new Intl.NumberFormat("en-US", {
+      ...ROUNDING,
+      minimumFractionDigits: count,
+      maximumFractionDigits: count,
+    }),
+);
+const SCORE_FORMAT = new Intl.NumberFormat("en-US", { ...ROUNDING, maximumSignificantDigits: 4 });
+
+/** `decimalCount` is at most 4. */
+export function formatFixed(value, decimalCount) {
+  if (value == null) return MISSING;
+  return FIXED_FORMATS[decimalCount].format(value.toPrecision(EXACT_DIGIT_COUNT));
+}
+
+/** Formats a loss or a named score with four significant digits. */
+export function formatScore(value) {
+  if (value == null) return MISSING;
+  return Number(SCORE_FORMAT.format(value.toPrecision(EXACT_DIGIT_COUNT))).toPrecision(4);
+}
+
 export function formatPercent(fraction) {
-  return fraction == null ? MISSING : `${(100 * fraction).toFixed(1)}%`;
+  return fraction == null ? MISSING : `${formatFixed(100 * fraction, 1)}%`;
 }
 
 export function formatPercentTick(fraction) {
@@ -26,11 +52,15 @@ export function formatInterval(interval) {
   return interval ? interval.map(formatPercent).join(" to ") : MISSING;
 }
 
+export function formatSigned(value, formatMagnitude) {
+  if (value == null) return MISSING;
+  const magnitude = formatMagnitude(Math.abs(value));
+  return Number(magnitude) === 0 ? magnitude : `${value < 0 ? "−" : "+"}${magnitude}`;
+}
+
 /** Formats a difference of fractions in percentage points. */
 export function formatPoints(difference) {
-  if (difference == null) return MISSING;
-  const magnitude = Math.abs(100 * difference).toFixed(1);
-  return Number(magnitude) === 0 ? magnitude : `${difference < 0 ? "−" : "+"}${magnitude}`;
+  return formatSigned(difference, (magnitude) => formatFixed(100 * magnitude, 1));
 }
 
 export function formatDuration(seconds) {

@@ -1,20 +1,26 @@
-// A stacked histogram of fractions.
+// A stacked histogram of the members' values.
 
-import { addMarker, chooseStep, createPlot, listTicks } from "./axes.js";
+import { addMarker, createPlot, divideExtent, listTicks } from "./axes.js";
 import { createLegend } from "./components.js";
-import { createSvgElement, setChildren } from "./dom.js";
-import { formatCount, formatNumber, formatPercentTick } from "./format.js";
+import { createElement, createSvgElement, setChildren } from "./dom.js";
+import { formatCount, formatNumber } from "./format.js";
 import { computeExtent } from "./statistics.js";
 
 const HEIGHT = 240;
 const MAX_BIN_COUNT = 40;
 const MIN_BIN_WIDTH = 0.005;
 
-/** `groups` are {label, color, values}, with at least one value in all. `marker` is optional. */
-export function renderHistogram(container, groups, marker) {
+/** `groups` are {label, color, values}. `marker` is optional. */
+export function renderHistogram(container, groups, { isFraction, formatTick }, marker) {
   const [low, high] = computeExtent(groups.flatMap((group) => group.values));
-  const binWidth = chooseStep(Math.max(MIN_BIN_WIDTH, (high - low) / MAX_BIN_COUNT));
-  const binLimit = Math.round(1 / binWidth);
+  container.role = "img";
+  if (low > high) {
+    container.ariaLabel = "No member has this score.";
+    setChildren(container, createElement("p", { class: "empty" }, container.ariaLabel));
+    return;
+  }
+  const binWidth = divideExtent([low, high], MAX_BIN_COUNT, isFraction ? MIN_BIN_WIDTH : 0);
+  const binLimit = isFraction ? Math.round(1 / binWidth) : Infinity;
   // The last bin includes 100%.
   const getBinIndex = (value) => Math.min(binLimit - 1, Math.floor(value / binWidth + 1e-9));
   const totals = new Map();
@@ -29,18 +35,18 @@ export function renderHistogram(container, groups, marker) {
     width: container.clientWidth,
     height: HEIGHT,
     xDomain: [
-      Math.max(0, getBinIndex(low) - 2) * binWidth,
+      Math.max(low < 0 ? -Infinity : 0, getBinIndex(low) - 2) * binWidth,
       Math.min(binLimit, getBinIndex(high) + 3) * binWidth,
     ],
     minimumXStep: binWidth,
     yTicks: listTicks([0, Math.max(...totals.values())], 5, 1),
-    formatX: formatPercentTick,
+    formatX: formatTick,
     formatY: formatNumber,
   });
   for (const { label, color, count, base, edges } of bars) {
     const [left, right] = edges.map(plot.scaleX);
     const [bottom, top] = [base, base + count].map(plot.scaleY);
-    const range = edges.map(formatPercentTick).join(" to ");
+    const range = edges.map(formatTick).join(" to ");
     plot.svg.append(
       createSvgElement(
         "rect",
@@ -53,7 +59,6 @@ export function renderHistogram(container, groups, marker) {
   const legend = groups
     .filter(({ values }) => values.length)
     .map(({ label, color, values }) => ({ label: `${label} (${values.length})`, color }));
-  container.role = "img";
-  container.ariaLabel = `Members by score, from ${formatPercentTick(low)} to ${formatPercentTick(high)}`;
+  container.ariaLabel = `Members by score, from ${formatTick(low)} to ${formatTick(high)}`;
   setChildren(container, createLegend(legend), plot.svg);
 }

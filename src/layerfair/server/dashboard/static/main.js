@@ -28,6 +28,7 @@ const state = {
   readiness: null,
   updatedAt: null,
   reports: null,
+  failedView: null,
 };
 const mainElement = document.querySelector("main");
 let refreshController = null;
@@ -50,6 +51,10 @@ function signOut(reason = "") {
 function reportError(error) {
   if (error.code === "unauthenticated") return signOut(error.message);
   renderOutage(state, error);
+  if (state.reports?.view !== state.view) {
+    state.failedView = state.view;
+    renderPage(state);
+  }
   if (!(error instanceof ApiError)) console.error(error);
 }
 
@@ -131,7 +136,7 @@ async function signIn(event) {
 }
 
 initializeToolbar();
-initializeMembers(reportError);
+initializeMembers();
 getElement("sign-in").onsubmit = signIn;
 getElement("sign-out").onclick = () => signOut();
 if (hasCredential()) {

@@ -1,199 +1,173 @@
 // The searchable, sortable table of members.
 
-import { requestBlob } from "./api.js";
-import { createScale } from "./axes.js";
-import { createBadge, createCell, createEmptyRow, createName, createRow } from "./components.js";
-import { createElement, createSvgElement, getElement, setChildren, updateChildren } from "./dom.js";
-import { formatInterval, formatNumber, formatPercent, formatPoints } from "./format.js";
-import {
-  createStateBadges,
-  formatKnownAccuracy,
-  listStandings,
-  sortStandings,
-} from "./standings.js";
-import { computeExtent } from "./statistics.js";
-import { buildViewUrl } from "./view.js";
+import { createCell, createEmptyRow, createRow } from "./components.js";
+import { downloadCsv } from "./csv.js";
+import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
+import { formatNumber } from "./format.js";
+import { selectMeasure } from "./measures.js";
+import { listColumns } from "./member-columns.js";
+import { listStandings, sortStandings } from "./standings.js";
+import { readView, replaceView } from "./view.js";
 
 const PAGE_SIZE = 50;
 const LONG_ABSENCE_ROUND_COUNT = 10;
 const FILTERS = {
   all: { label: "All members", isMatch: () => true },
-  behind: { label: "Behind", isMatch: (one) => one.isBehind },
-  absent: { label: "Absent", isMatch: (one) => one.isAbsent },
+  behind: { label: "Behind", isMatch: (standing) => standing.isBehind },
+  absent: { label: "Absent", isMatch: (standing) => standing.state === "absent" },
   "long-absent": {
     label: `Absent ${LONG_ABSENCE_ROUND_COUNT} rounds or more`,
-    isMatch: (one) => one.absentRoundCount >= LONG_ABSENCE_ROUND_COUNT,
+    isMatch: (standing) => standing.absentRoundCount >= LONG_ABSENCE_ROUND_COUNT,
   },
-  evaluated: { label: "Evaluated", isMatch: (one) => !one.isAbsent },
-  flagged: { label: "Outlier or rejected", isMatch: (one) => one.isOutlier || one.rejectionReason },
+  never: { label: "Never evaluated", isMatch: (standing) => standing.absentRoundCount === null },
+  evaluated: { label: "Evaluated", isMatch: (standing) => standing.state === "evaluated" },
+  failed: { label: "Evaluation failed", isMatch: (standing) => standing.state === "failed" },
+  flagged: {
+    label: "Outlier or rejected",
+    isMatch: (standing) => standing.isOutlier || standing.rejectionReason,
+  },
+};
+// Latin letters that Unicode does not decompose into a base letter and a mark.
+const BASE_LETTERS = {
+  ...{ æ: "ae", ð: "d", đ: "d", ħ: "h", ı: "i", ł: "l" },
+  ...{ ŋ: "n", ø: "o", œ: "oe", ß: "ss", þ: "th", ŧ: "t" },
 };
 
-const table = { sortKey: "knownAccuracy", isDescending: false, pageIndex: 0 };
-let current = null;
+let pageIndex = 0;
+let table = null;
 
 /** Search ignores case and accents. */
 function normalizeText(text) {
   return text
     .normalize("NFKD")
+    .toLowerCase()
     .replace(/\p{Mark}/gu, "")
-    .toLowerCase();
+    .replace(/\P{ASCII}/gu, (letter) => BASE_LETTERS[letter] ?? letter);
 }
 
-function createIntervalPlot(standing, scale, mean) {
-  if (standing.knownAccuracy === null) return null;
-  const getX = (value) => `${scale(value)}%`;
-  const color = standing.isAbsent ? "gray" : standing.isBehind ? "orange" : "blue";
-  const [x1, x2] = standing.confidence_interval?.map(getX) ?? [];
-  return createSvgElement(
-    "svg",
-    { class: `interval ${color}`, "aria-hidden": true },
-    createSvgElement("line", {
-      class: "reference",
-      x1: getX(mean),
-      x2: getX(mean),
-      y1: "-45%",
-      y2: "145%",
-    }),
-    !standing.isAbsent && createSvgElement("line", { x1, x2, y1: "50%", y2: "50%" }),
-    createSvgElement("circle", { cx: getX(standing.knownAccuracy), cy: "50%", r: 3 }),
-  );
-}
-
-/** An absent member's interval and other metrics are in the report that it last evaluated. */
-function describeInterval({ memberId, confidence_interval: interval, last_known_version: round }) {
-  if (!round) return formatInterval(interval);
-  const link = createElement("a", { href: buildViewUrl({ round }) }, `See round ${round}`);
-  link.onclick = () => {
-    getElement("member-search").value = memberId;
-    getElement("member-filter").value = "all";
+/** Returns the search, filter and order in the URL, with defaults for what the table lacks. */
+function readSelection() {
+  const { search, filter, sort, order } = readView();
+  const findColumn = (key) => table.columns.find((column) => column.key === key);
+  return {
+    search: search ?? "",
+    filter: Object.hasOwn(FILTERS, filter) ? filter : "all",
+    sortColumn: findColumn(sort) ?? findColumn(table.measure.key),
+    order,
   };
-  return link;
 }
 
-function describeUpdate({ hasUpdate, rejectionReason }) {
-  if (rejectionReason) return [createBadge("Rejected", "red"), rejectionReason];
-  return hasUpdate && "Included";
+function listMatches({ search, filter, sortColumn, order }) {
+  const query = normalizeText(search.trim());
+  const matches = table.standings.filter(
+    (standing) =>
+      FILTERS[filter].isMatch(standing) && normalizeText(standing.memberId ?? "").includes(query),
+  );
+  return sortStandings(matches, sortColumn.getSortValue, order === "descending");
 }
 
-/** A column with a `key` sorts by that field of a standing. */
-function listColumns(standings, report, baseline) {
-  const bounds = standings.flatMap((one) => one.confidence_interval ?? one.knownAccuracy ?? []);
-  const scale = createScale(computeExtent(bounds), [2, 98]);
-  const createNumberColumn = (label, key, formatValue) => ({
-    label,
-    key,
-    className: "number",
-    createContent: (standing) => standing[key] != null && formatValue(standing[key]),
-  });
-  const confusionColumns = [
-    createNumberColumn("Balanced", "balanced_accuracy", formatPercent),
-    createNumberColumn("Recall", "recall", formatPercent),
-    createNumberColumn("Precision", "precision", formatPercent),
-  ];
-  return [
-    {
-      label: "Member",
-      key: "memberId",
-      className: "wrap",
-      createContent: (one) => createName(one.memberId),
-    },
-    {
-      label: "Accuracy",
-      key: "knownAccuracy",
-      className: "number",
-      createContent: formatKnownAccuracy,
-    },
-    { label: "State", key: "absentRoundCount", createContent: createStateBadges },
-    { label: "95% interval", className: "muted", createContent: describeInterval },
-    {
-      label: `Against the mean, ${formatPercent(report.mean_accuracy)}`,
-      createContent: (one) => createIntervalPlot(one, scale, report.mean_accuracy),
-    },
-    baseline && createNumberColumn(`Since round ${baseline.version}`, "change", formatPoints),
-    ...(report.mean_balanced_accuracy == null ? [] : confusionColumns),
-    createNumberColumn("Samples", "sample_count", formatNumber),
-    { label: "Update", className: "wrap", createContent: describeUpdate },
-  ].filter(Boolean);
-}
-
-function renderHeader(columns) {
+function renderHeader({ sortColumn, order }) {
   const row = getElement("member-columns");
   const focusedKey = row.contains(document.activeElement) && document.activeElement.value;
-  const direction = table.isDescending ? "descending" : "ascending";
-  const cells = columns.map(({ label, key, className }) =>
+  const cells = table.columns.map(({ label, key, className }) =>
     createElement(
       "th",
-      { class: className, "aria-sort": key === table.sortKey ? direction : null },
+      { class: className, "aria-sort": key === sortColumn.key ? order : null },
       key ? createElement("button", { value: key }, label) : label,
     ),
   );
   updateChildren(row, cells);
-  if (focusedKey) row.querySelector(`[value="${focusedKey}"]`)?.focus();
+  if (focusedKey) row.querySelector(`[value="${CSS.escape(focusedKey)}"]`)?.focus();
+}
+
+function createMemberRow(standing) {
+  const cells = table.columns.map(({ createContent, className }) =>
+    createCell(createContent(standing), className),
+  );
+  return createRow(cells, standing.memberId !== null && standing.memberId === table.memberId);
 }
 
 function renderTable() {
-  const { standings, columns, memberId } = current;
-  const query = normalizeText(getElement("member-search").value.trim());
-  const { isMatch } = FILTERS[getElement("member-filter").value];
-  const matches = sortStandings(
-    standings.filter((one) => isMatch(one) && normalizeText(one.memberId).includes(query)),
-    (one) => one[table.sortKey],
-    table.isDescending,
-  );
+  const selection = readSelection();
+  const matches = listMatches(selection);
   const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_SIZE) - 1);
-  table.pageIndex = Math.min(table.pageIndex, lastPageIndex);
-  const start = table.pageIndex * PAGE_SIZE;
-  const rows = matches.slice(start, start + PAGE_SIZE).map((standing) => {
-    const cells = columns.map((one) => createCell(one.createContent(standing), one.className));
-    return createRow(cells, standing.memberId === memberId);
-  });
-  renderHeader(columns);
+  pageIndex = Math.min(pageIndex, lastPageIndex);
+  const start = pageIndex * PAGE_SIZE;
+  const rows = matches.slice(start, start + PAGE_SIZE).map(createMemberRow);
+  const searchInput = getElement("member-search");
+  if (searchInput.value !== selection.search) searchInput.value = selection.search;
+  getElement("member-filter").value = selection.filter;
+  renderHeader(selection);
   updateChildren(
     getElement("member-rows"),
-    rows.length ? rows : createEmptyRow("No member matches.", columns.length),
+    rows.length ? rows : createEmptyRow("No member matches.", table.columns.length),
   );
   const span = rows.length ? `${start + 1} to ${start + rows.length}` : "0";
   updateChildren(getElement("member-count"), `${span} of ${formatNumber(matches.length)}`);
-  getElement("previous-members").disabled = table.pageIndex === 0;
-  getElement("next-members").disabled = table.pageIndex === lastPageIndex;
+  getElement("previous-members").disabled = pageIndex === 0;
+  getElement("next-members").disabled = pageIndex === lastPageIndex;
 }
 
-function changeTable(changes) {
-  Object.assign(table, changes);
+function showTablePage(index) {
+  pageIndex = index;
   renderTable();
 }
 
-async function downloadCsv() {
-  const { round_number: roundNumber, revision } = current.report;
-  const blob = await requestBlob(`reports/${roundNumber}?revision=${revision}&format=csv`);
-  const url = URL.createObjectURL(blob);
-  createElement("a", { href: url, download: `layerfair-round-${roundNumber}.csv` }).click();
-  URL.revokeObjectURL(url);
+function changeSelection(changes) {
+  replaceView(changes);
+  showTablePage(0);
 }
 
-export function initializeMembers(reportError) {
-  const filter = getElement("member-filter");
+/** Saves the matching rows of all pages. It sends no request, so it also works in an outage. */
+function downloadTable(hasTextIds) {
+  const { roundNumber, columns } = table;
+  const fields = columns.flatMap((column) => Object.entries(column.csvFields ?? {}));
+  downloadCsv(
+    `layerfair-round-${roundNumber}.csv`,
+    ["round_number", ...fields.map(([header]) => header)],
+    listMatches(readSelection()).map((standing) => [
+      roundNumber,
+      ...fields.map(([, getValue]) => getValue(standing)),
+    ]),
+    hasTextIds ? "member_id" : null,
+  );
+}
+
+export function initializeMembers() {
   setChildren(
-    filter,
+    getElement("member-filter"),
     Object.keys(FILTERS).map((value) => createElement("option", { value })),
   );
-  filter.onchange = getElement("member-search").oninput = () => changeTable({ pageIndex: 0 });
-  getElement("previous-members").onclick = () => changeTable({ pageIndex: table.pageIndex - 1 });
-  getElement("next-members").onclick = () => changeTable({ pageIndex: table.pageIndex + 1 });
-  getElement("download-csv").onclick = () => downloadCsv().catch(reportError);
-  getElement("member-columns").onclick = ({ target: { value: sortKey } }) => {
-    const isDescending = sortKey === table.sortKey && !table.isDescending;
-    if (sortKey) changeTable({ sortKey, isDescending, pageIndex: 0 });
+  getElement("member-filter").onchange = ({ target }) => changeSelection({ filter: target.value });
+  getElement("member-search").oninput = ({ target }) => changeSelection({ search: target.value });
+  getElement("previous-members").onclick = () => showTablePage(pageIndex - 1);
+  getElement("next-members").onclick = () => showTablePage(pageIndex + 1);
+  getElement("download-csv").onclick = () => downloadTable(false);
+  getElement("download-text-ids").onclick = () => downloadTable(true);
+  getElement("member-columns").onclick = ({ target: { value: sort } }) => {
+    const { sortColumn, order } = readSelection();
+    const isDescending = sort === sortColumn.key && order === "ascending";
+    if (sort) changeSelection({ sort, order: isDescending ? "descending" : "ascending" });
   };
 }
 
-export function renderMembers({ status, reports: { report, baseline } }) {
-  const standings = listStandings(report, baseline);
-  const columns = listColumns(standings, report, baseline);
-  current = { report, standings, columns, memberId: status.member_id };
+export function renderMembers({ view, status, reports: { report, baseline } }) {
+  const isAnonymous = report.visibility === "anonymous";
+  const measure = selectMeasure(report, isAnonymous ? "accuracy" : view.metric);
+  const standings = listStandings(report, measure, baseline);
+  table = {
+    roundNumber: report.round_number,
+    memberId: status.member_id,
+    measure,
+    standings,
+    columns: listColumns(standings, report, measure, baseline),
+  };
+  getElement("anonymity-notice").hidden = !isAnonymous;
   for (const option of getElement("member-filter").options) {
     const { label, isMatch } = FILTERS[option.value];
-    updateChildren(option, `${label} (${formatNumber(standings.filter(isMatch).length)})`);
+    const count = formatNumber(standings.filter(isMatch).length);
+    // An anonymous report lacks the other members' states, so a count would be too low.
+    updateChildren(option, isAnonymous ? label : `${label} (${count})`);
   }
   renderTable();
 }

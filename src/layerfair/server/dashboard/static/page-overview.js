@@ -1,180 +1,142 @@
-// Fairness at a glance, and for a member its own standing.
+// The alliance's scores in one round and over time.
 
-import { createCell, createName, createRow, createTile } from "./components.js";
-import { createElement, getElement, setChildren } from "./dom.js";
-import {
-  formatCount,
-  formatInterval,
-  formatNumber,
-  formatPercent,
-  formatPercentTick,
-  formatPoints,
-} from "./format.js";
+import { createCell, createRow, createTile } from "./components.js";
+import { getElement, setChildren } from "./dom.js";
+import { formatFixed, formatNumber, formatPercent, formatPercentTick } from "./format.js";
 import { renderHistogram } from "./histogram.js";
 import { renderHistoryChart } from "./history-chart.js";
-import { createStateBadges, formatKnownAccuracy, listStandings } from "./standings.js";
-import { computeWorstDecile } from "./statistics.js";
+import { findScoredSummary, selectMeasure } from "./measures.js";
+import { renderOwnStanding } from "./own-standing.js";
+import {
+  createMemberName,
+  createStateBadges,
+  formatKnownValue,
+  listStandings,
+} from "./standings.js";
 
 const LOWEST_MEMBER_COUNT = 8;
-const METRIC_LABELS = {
-  accuracy: "Accuracy",
-  balanced_accuracy: "Balanced accuracy",
-  recall: "Recall",
-  precision: "Precision",
-};
-const PERCENT_AXIS = { formatValue: formatPercent, formatTick: formatPercentTick };
+// Either end of a named score or the loss can be the worse one.
+const NUMBER_STATISTICS = [
+  ["Lowest 10%", "orange", "lowest_decile"],
+  ["Mean", "blue", "mean"],
+  ["Highest 10%", "gray", "highest_decile"],
+  ["Five largest", "green", "largest_members"],
+];
+const FRACTION_STATISTICS = [
+  ["Worst 10%", "orange", "worst_decile"],
+  ["Mean", "blue", "mean"],
+  ["Five largest", "green", "largest_members"],
+];
 
-function describeOwnAccuracy(own, standings, report, summaries) {
-  if (own.knownAccuracy === null) return "You have not evaluated any version yet.";
-  const accuracy = createElement("strong", {}, formatPercent(own.knownAccuracy));
-  if (own.isAbsent) {
-    const summary = summaries.find((one) => one.version === own.last_known_version);
-    return [
-      "You did not evaluate this version. You had ",
-      accuracy,
-      ` on version ${own.last_known_version}`,
-      summary ? `, when the mean was ${formatPercent(summary.mean_accuracy)}.` : ".",
-    ];
-  }
-  const rank = 1 + standings.filter((other) => other.accuracy > own.accuracy).length;
-  return [
-    "Your accuracy is ",
-    accuracy,
-    ` (95% interval ${formatInterval(own.confidence_interval)}), `,
-    `${formatPoints(own.accuracy - report.mean_accuracy)} points from the mean. `,
-    `You rank ${rank} of ${formatCount(report.evaluation_count, "evaluated member")}.`,
-    own.balanced_accuracy != null &&
-      ` Your balanced accuracy is ${formatPercent(own.balanced_accuracy)}, ` +
-        `against a mean of ${formatPercent(report.mean_balanced_accuracy)}.`,
-  ];
+const listStatistics = (measure) => (measure.isFraction ? FRACTION_STATISTICS : NUMBER_STATISTICS);
+
+function createStatisticTile(groups, measure, [label, color, field]) {
+  const { all_members: allMembers, evaluated } = groups ?? {};
+  const detail =
+    allMembers?.member_count > evaluated?.member_count
+      ? `${measure.label}; ${measure.formatValue(evaluated[field])} without absent members`
+      : measure.label;
+  return createTile(label, measure.formatValue(allMembers?.[field]), detail, color);
 }
 
-function describeOwnUpdate(own) {
-  if (own.rejectionReason) return `Your update was rejected: ${own.rejectionReason}.`;
-  if (own.isOutlier) return "Your update was treated as an outlier in this round.";
-  return own.hasUpdate ? "Your update is in this round." : "You have no update in this round.";
+function createFairnessTile({ headline, fairness_score: fairnessScore }) {
+  const isSameScore = !headline || headline.fairness_score === fairnessScore;
+  return createTile("Fairness score", formatFixed(headline?.fairness_score, 4), [
+    `Jain's index of ${(headline?.metric ?? "accuracy").replace("_", " ")}`,
+    !isSameScore && `; ${formatFixed(fairnessScore, 4)} of evaluated accuracies`,
+  ]);
 }
 
-function renderOwnStanding(memberId, own, standings, report, summaries) {
-  const card = getElement("own-standing");
-  card.hidden = memberId === null;
-  if (card.hidden) return;
-  const paragraphs = own
-    ? [describeOwnAccuracy(own, standings, report, summaries), describeOwnUpdate(own)]
-    : ["You were not enrolled when this round was committed."];
-  setChildren(
-    card,
-    createElement("h2", {}, "You and the alliance"),
-    createElement(
-      "p",
-      {},
-      paragraphs.map((text) => [text, " "]),
-    ),
-  );
-}
-
-function renderTiles(report, standings, metric) {
-  const isAccuracy = metric === "accuracy";
-  const knownAccuracies = standings.map((one) => one.knownAccuracy).filter((one) => one !== null);
-  const worstDetail =
-    isAccuracy && knownAccuracies.length > report.evaluation_count
-      ? `${formatPercent(computeWorstDecile(knownAccuracies))} with absent members`
-      : METRIC_LABELS[metric];
-  const meanDetail =
-    isAccuracy && report.mean_balanced_accuracy != null
-      ? `Balanced accuracy ${formatPercent(report.mean_balanced_accuracy)}`
-      : METRIC_LABELS[metric];
-  const gap = formatPoints(report.largest_members_accuracy - report.worst_decile_accuracy);
-  const deviation = (100 * report.accuracy_standard_deviation).toFixed(1);
+function renderTiles(report, measure) {
+  const groups = measure.getGroups(report);
+  const gap = groups?.all_members.gap_points;
+  const localCount = report.local_tensor_evaluation_count;
   setChildren(
     getElement("overview-tiles"),
-    createTile("Worst 10%", formatPercent(report[`worst_decile_${metric}`]), worstDetail, "orange"),
-    createTile("Mean", formatPercent(report[`mean_${metric}`]), meanDetail, "blue"),
-    isAccuracy &&
-      createTile(
-        "Five largest",
-        formatPercent(report.largest_members_accuracy),
-        `${gap} points from the worst 10%`,
-        "green",
-      ),
-    createTile(
-      "Fairness score",
-      report.fairness_score.toFixed(4),
-      `Standard deviation ${deviation} points`,
-    ),
-    createTile(
-      "Coverage",
-      formatPercent(report.coverage),
+    listStatistics(measure).map((statistic) => createStatisticTile(groups, measure, statistic)),
+    measure.isFraction && [
+      createTile("Gap in points", formatFixed(gap, 1), "The five largest minus the worst 10%"),
+      createFairnessTile(report),
+    ],
+    createTile("Coverage", formatPercent(report.coverage), [
       `${formatNumber(report.evaluation_count)} of ${formatNumber(report.member_count)} evaluated`,
-    ),
+      localCount > 0 && `, ${formatNumber(localCount)} with local tensors`,
+    ]),
   );
 }
 
-function renderHistory(summaries, view, metric, memberId) {
-  const createSeries = (label, color, field) => ({ label, color, getValue: (one) => one[field] });
-  const isAccuracy = metric === "accuracy";
-  const title = `${METRIC_LABELS[metric]} by round`;
-  const shared = { ...PERCENT_AXIS, summaries, selectedRound: view.round };
+function renderHistory(summaries, view, measure, memberId) {
+  const title = `${measure.label} by round`;
+  const ownSeries = { label: "You", color: "purple", getValue: measure.getOwnValue };
+  const series = listStatistics(measure).map(([label, color, field]) => ({
+    label,
+    color,
+    getValue: (summary) => measure.getGroups(summary)?.all_members[field],
+  }));
   getElement("history-title").textContent = title;
   renderHistoryChart(getElement("accuracy-chart"), {
-    ...shared,
+    summaries,
+    selectedRound: view.round,
     title,
     height: 280,
-    minimumTickStep: 0.001,
-    series: [
-      isAccuracy && memberId !== null && createSeries("You", "purple", "own_accuracy"),
-      createSeries("Worst 10%", "orange", `worst_decile_${metric}`),
-      createSeries("Mean", "blue", `mean_${metric}`),
-      isAccuracy && createSeries("Five largest", "green", "largest_members_accuracy"),
-    ].filter(Boolean),
+    formatValue: measure.formatValue,
+    formatTick: measure.formatTick,
+    minimumTickStep: measure.isFraction ? 0.001 : 0,
+    series: memberId !== null && measure.getOwnValue ? [ownSeries, ...series] : series,
   });
   renderHistoryChart(getElement("coverage-chart"), {
-    ...shared,
+    summaries,
+    selectedRound: view.round,
     title: "Coverage by round",
     height: 100,
+    formatValue: formatPercent,
+    formatTick: formatPercentTick,
     minimumTickStep: 0.5,
     includedValues: [0, 1],
     hasKey: false,
-    series: [createSeries("Coverage", "gray", "coverage")],
+    series: [{ label: "Coverage", color: "gray", getValue: (summary) => summary.coverage }],
   });
 }
 
-function renderDistribution(standings, metric, own) {
-  const listValues = (field) => standings.map((one) => one[field]).filter((one) => one != null);
-  const groups = [{ label: "Evaluated", color: "blue", values: listValues(metric) }];
-  if (metric === "accuracy") {
-    const values = listValues("last_known_accuracy");
-    groups.push({ label: "Absent, last known", color: "gray", values });
-  }
-  const ownValue = own?.[metric === "accuracy" ? "knownAccuracy" : metric];
-  const marker = ownValue != null && { value: ownValue, color: "purple", label: "You" };
-  getElement("distribution-title").textContent = `${METRIC_LABELS[metric]} distribution`;
-  renderHistogram(getElement("distribution-chart"), groups, marker);
+function renderDistribution(standings, measure, own) {
+  const known = standings.filter((standing) => standing.knownValue !== null);
+  const listValues = (isCurrent) =>
+    known.filter(({ value }) => (value !== null) === isCurrent).map(({ knownValue }) => knownValue);
+  const groups = [
+    { label: "Evaluated", color: "blue", values: listValues(true) },
+    { label: "Absent, last known", color: "gray", values: listValues(false) },
+  ];
+  const value = own?.knownValue;
+  const marker = value != null && { value, color: "purple", label: "You" };
+  getElement("distribution-title").textContent = `${measure.label} distribution`;
+  renderHistogram(getElement("distribution-chart"), groups, measure, marker);
 }
 
-function renderLowestMembers(standings, own) {
+function renderLowestMembers(standings, measure, own) {
   const rows = standings.slice(0, LOWEST_MEMBER_COUNT).map((standing) => {
     const cells = [
-      createCell(createName(standing.memberId)),
-      createCell(formatKnownAccuracy(standing), "number"),
+      createCell(createMemberName(standing)),
+      createCell(formatKnownValue(standing, measure), "number"),
       createCell(createStateBadges(standing)),
     ];
     return createRow(cells, standing === own);
   });
+  getElement("lowest-measure").textContent = measure.shortLabel;
   setChildren(getElement("lowest-members"), rows);
 }
 
-export function renderOverview({ view, status, reports: { report, summaries } }) {
-  const standings = listStandings(report);
-  const own = standings.find((standing) => standing.memberId === status.member_id);
-  // Metrics other than accuracy exist only where members sent confusion matrices.
-  const metric = report[`mean_${view.metric}`] == null ? "accuracy" : view.metric;
-  const selector = getElement("metric");
-  for (const option of selector.options) option.disabled = report[`mean_${option.value}`] == null;
-  selector.value = metric;
-  renderOwnStanding(status.member_id, own, standings, report, summaries);
-  renderTiles(report, standings, metric);
-  renderHistory(summaries, view, metric, status.member_id);
-  renderDistribution(standings, metric, own);
-  renderLowestMembers(standings, own);
+export function renderOverview({ view, status: { member_id: memberId }, reports }) {
+  const { report, summaries } = reports;
+  const measure = selectMeasure(findScoredSummary(reports), view.metric);
+  renderOwnStanding(memberId, report, measure);
+  renderTiles(report, measure);
+  renderHistory(summaries, view, measure, memberId);
+
+  // An anonymous report has no other score of single members than their accuracy.
+  const memberMeasure =
+    report.visibility === "anonymous" ? selectMeasure(report, "accuracy") : measure;
+  const standings = listStandings(report, memberMeasure);
+  const own = standings.find((standing) => memberId !== null && standing.memberId === memberId);
+  renderDistribution(standings, memberMeasure, own);
+  renderLowestMembers(standings, memberMeasure, own);
 }

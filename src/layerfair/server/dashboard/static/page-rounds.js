@@ -1,9 +1,8 @@
 // Round timing and participation.
 
-import { createBar, createCell, createRow, createTile } from "./components.js";
+import { createBadge, createBar, createCell, createRow, createTile } from "./components.js";
 import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
 import {
-  MISSING,
   capitalizeText,
   formatCount,
   formatDuration,
@@ -29,6 +28,7 @@ const STAGE_LABELS = {
 
 // After a failover the two timestamps come from different clocks, so a difference can be negative.
 const getPublicationSeconds = (round) => Math.max(0, round.published_at - round.closed_at);
+const getOpenSeconds = (round) => Math.max(0, round.closed_at - round.opened_at);
 const getCommitSeconds = (round) => Math.max(0, round.committed_at - round.published_at);
 
 function renderTiles(summaries) {
@@ -50,12 +50,8 @@ function renderTiles(summaries) {
       detail,
       "green",
     ),
-    createTile(
-      "Time open",
-      formatDuration(getMedian((one) => one.closed_at - one.opened_at)),
-      detail,
-    ),
-    createTile("Updates", Math.round(getMedian((one) => one.update_count)), detail),
+    createTile("Time open", formatDuration(getMedian(getOpenSeconds)), detail),
+    createTile("Updates", Math.round(getMedian((summary) => summary.update_count)), detail),
   );
 }
 
@@ -78,8 +74,8 @@ function renderCharts(summaries, selectedRound) {
     formatValue: formatNumber,
     minimumTickStep: 1,
     series: [
-      { label: "Updates", color: "blue", getValue: (one) => one.update_count },
-      { label: "Members", color: "gray", getValue: (one) => one.member_count },
+      { label: "Updates", color: "blue", getValue: (summary) => summary.update_count },
+      { label: "Members", color: "gray", getValue: (summary) => summary.member_count },
     ],
   });
 }
@@ -103,19 +99,29 @@ function renderStages(report) {
   setChildren(getElement("stage-rows"), rows);
 }
 
-function createRoundRow(summary, selectedRound) {
+/** A restore's reason gets a row of its own, so that it stays readable on a narrow screen. */
+function createRoundRows(summary, selectedRound) {
   const round = summary.round_number;
   const cells = [
     createCell(createElement("a", { href: buildViewUrl({ round }) }, round)),
     createCell(formatTime(summary.closed_at)),
     createCell(formatNumber(summary.update_count), "number"),
     createCell(formatPercent(summary.coverage), "number"),
-    createCell(formatPercent(summary.worst_decile_accuracy), "number"),
+    createCell(formatPercent(summary.headline?.all_members.worst_decile), "number"),
+    createCell(formatDuration(getOpenSeconds(summary)), "number"),
     createCell(formatDuration(getPublicationSeconds(summary)), "number"),
     createCell(formatDuration(getCommitSeconds(summary)), "number"),
-    createCell(capitalizeText(summary.restore_reason ?? MISSING), "wrap"),
   ];
-  return createRow(cells, round === selectedRound);
+  const isSelected = round === selectedRound;
+  if (summary.restore_reason === null) return createRow(cells, isSelected);
+  const reason = createElement(
+    "p",
+    { class: "restore-reason" },
+    createBadge("Restore", "red"),
+    capitalizeText(summary.restore_reason),
+  );
+  const reasonCell = createElement("td", { colspan: cells.length }, reason);
+  return [createRow(cells, isSelected), createRow(reasonCell, isSelected)];
 }
 
 export function renderRounds({ view, reports: { report, summaries } }) {
@@ -129,6 +135,6 @@ export function renderRounds({ view, reports: { report, summaries } }) {
   const listed = [...earlierRestores, ...summaries.slice(-RECENT_ROUND_COUNT)].reverse();
   updateChildren(
     getElement("round-rows"),
-    listed.map((one) => createRoundRow(one, view.round)),
+    listed.map((summary) => createRoundRows(summary, view.round)),
   );
 }

@@ -1,13 +1,14 @@
 // Everything around the pages: navigation, the toolbar and notices.
 
-import { getElement, updateChildren } from "./dom.js";
-import { capitalizeText, formatTime } from "./format.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { capitalizeText, formatCount, formatTime } from "./format.js";
+import { findScoredSummary, listMeasures, selectMeasure } from "./measures.js";
 import { renderLayers } from "./page-layers.js";
 import { renderMembers } from "./page-members.js";
 import { renderOverview } from "./page-overview.js";
 import { renderRounds } from "./page-rounds.js";
 import { HISTORY_PAGES } from "./reports.js";
-import { buildViewUrl, changeView } from "./view.js";
+import { buildViewUrl, changeView, DEFAULT_TABLE_SELECTION } from "./view.js";
 
 const REPORT_PAGES = {
   overview: renderOverview,
@@ -16,7 +17,12 @@ const REPORT_PAGES = {
   rounds: renderRounds,
 };
 
+// The view that was last rendered, and the one in which the round number was last edited.
+let renderedView = null;
+let editedView = null;
+
 export function initializeToolbar() {
+  getElement("round").oninput = () => (editedView = renderedView);
   getElement("round-form").onsubmit = (event) => {
     event.preventDefault();
     changeView({ round: getElement("round").valueAsNumber });
@@ -29,32 +35,66 @@ export function initializeToolbar() {
 
 function renderNavigation(view) {
   for (const link of document.querySelectorAll("a[data-page]")) {
-    link.href = buildViewUrl({ page: link.dataset.page });
+    link.href = buildViewUrl({ ...DEFAULT_TABLE_SELECTION, page: link.dataset.page });
     link.ariaCurrent = link.dataset.page === view.page ? "page" : null;
   }
   document.title = `${capitalizeText(view.page)} · layerfair`;
 }
 
-function renderToolbar(view, reports) {
+function renderMetricControl(view, reports, report) {
+  const hasChoice =
+    view.page === "overview" || (view.page === "members" && report?.visibility === "named");
+  getElement("metric-control").hidden = !(report && hasChoice);
+  if (!report) return;
+  const summary = findScoredSummary(reports);
+  updateChildren(
+    getElement("metric"),
+    listMeasures(summary).map(({ key, label }) => createElement("option", { value: key }, label)),
+  );
+  getElement("metric").value = selectMeasure(summary, view.metric).key;
+}
+
+/** `report` is the one on the screen, or null. While the next one loads, it is the previous one. */
+function renderToolbar(view, reports, report) {
   getElement("toolbar").hidden = view.page === "cluster" || !reports?.lastRound;
   if (!reports) return;
-  const { report } = reports;
   const roundInput = getElement("round");
-  // A refresh must not overwrite a number that is being typed.
-  if (document.activeElement !== roundInput) roundInput.value = reports.roundNumber;
+  // A refresh must not overwrite a number that is being typed, but navigation must.
+  if (document.activeElement !== roundInput || editedView !== view) {
+    roundInput.value = report?.round_number ?? view.round ?? reports.lastRound;
+  }
   roundInput.max = reports.lastRound;
   getElement("show-latest").disabled = view.round === null;
   getElement("range").value = view.range;
   getElement("range-control").hidden = !HISTORY_PAGES.includes(view.page);
-  getElement("metric-control").hidden = view.page !== "overview";
-  getElement("report-caption").textContent = report
-    ? `Committed ${formatTime(report.committed_at)}, revision ${report.revision}`
-    : "";
+  renderMetricControl(view, reports, report);
+  updateChildren(
+    getElement("report-caption"),
+    report && [
+      createElement("strong", {}, `Round ${report.round_number}`),
+      `, revision ${report.revision}, committed ${formatTime(report.committed_at)}`,
+    ],
+  );
+}
+
+function listNotices(report) {
+  return [
+    report.restore_reason && `This round restored earlier weights: ${report.restore_reason}.`,
+    report.evaluation_count === 0 &&
+      "No member has evaluated this version. Its round was committed for a rollback to proceed.",
+    report.failed_evaluation_count > 0 &&
+      `${report.failed_evaluation_count} of ${formatCount(report.evaluation_count, "evaluation")}` +
+        " of this version failed with a NaN or infinite loss.",
+  ].filter(Boolean);
 }
 
 /** Returns why a page that needs a report cannot be shown, or null if it can. */
-function explainMissingReport(view, reports) {
-  if (reports?.view.page !== view.page) return "Loading…";
+function explainMissingReport({ view, reports, failedView }) {
+  const isOtherPage = reports?.view.page !== view.page;
+  if (failedView === view && (isOtherPage || reports.view.round !== view.round)) {
+    return `${view.round === null ? "The latest round" : `Round ${view.round}`} cannot be loaded.`;
+  }
+  if (isOtherPage) return "Loading…";
   if (reports.lastRound === 0) {
     return (
       "No round is committed yet. The first report appears once members have submitted " +
@@ -67,18 +107,20 @@ function explainMissingReport(view, reports) {
 
 export function renderPage(state) {
   const { view, status, reports } = state;
+  renderedView = view;
   const isCluster = view.page === "cluster";
-  const explanation = isCluster && status ? null : explainMissingReport(view, reports);
-  const restoreReason = !isCluster && reports?.report?.restore_reason;
+  const explanation = isCluster && status ? null : explainMissingReport(state);
+  const report = explanation === null && !isCluster ? reports.report : null;
+  const notices = report ? listNotices(report) : [];
   renderNavigation(view);
-  renderToolbar(view, reports);
+  renderToolbar(view, reports, report);
   getElement("placeholder").hidden = explanation === null;
   updateChildren(getElement("placeholder"), explanation);
-  getElement("restore-notice").hidden = !restoreReason;
-  updateChildren(getElement("restore-notice"), restoreReason && `In this round, ${restoreReason}.`);
+  getElement("restore-notice").hidden = notices.length === 0;
+  updateChildren(getElement("restore-notice"), notices.join(" "));
   // A chart measures its container, so the page must be visible before it is rendered.
   for (const page of document.querySelectorAll(".page")) {
     page.hidden = explanation !== null || page.id !== `page-${view.page}`;
   }
-  if (explanation === null && !isCluster) REPORT_PAGES[view.page](state);
+  if (report) REPORT_PAGES[view.page](state);
 }

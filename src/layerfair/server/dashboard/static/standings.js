@@ -1,42 +1,52 @@
-// Each member's position in one report.
+// Each member's results in one report.
 
-import { createBadge } from "./components.js";
-import { formatCount, formatPercent } from "./format.js";
+import { createBadge, createName } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount } from "./format.js";
 
-/** Returns the member's accuracy, or its last known one, or null if it never evaluated. */
-function getKnownAccuracy(member) {
-  return member?.accuracy ?? member?.last_known_accuracy ?? null;
-}
+const NAME_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 
-/** Returns one record per member, by ascending accuracy. `baseline` is an optional report. */
-export function listStandings(report, baseline) {
+/**
+ * Returns one record per member, by ascending value of `measure`. An anonymous member's `memberId`
+ * is null. `change` needs a value on both this version and that of the optional report `baseline`.
+ */
+export function listStandings(report, measure, baseline) {
   // Member IDs are arbitrary text such as "constructor", so they are not used as property names.
   const earlierMembers = new Map(Object.entries(baseline?.members ?? {}));
   const participantIds = new Set(report.updates.map((update) => update.member_id));
-  const rejections = new Map(report.rejected_updates.map((one) => [one.member_id, one.reason]));
-  const standings = Object.entries(report.members).map(([memberId, member]) => {
-    const knownAccuracy = getKnownAccuracy(member);
-    const earlierAccuracy = getKnownAccuracy(earlierMembers.get(memberId));
-    const isAbsent = member.accuracy === null;
-    const lastVersion = isAbsent ? member.last_known_version : report.version;
-    const hasChange = earlierAccuracy !== null && lastVersion > baseline.version;
+  const rejections = new Map(
+    report.rejected_updates.map((update) => [update.member_id, update.reason]),
+  );
+  const behindIds = new Set(report.behind_member_ids);
+  const outlierIds = new Set(report.outlier_member_ids);
+  const members = [
+    ...Object.entries(report.members),
+    ...(measure.key === "accuracy" ? report.other_accuracies : []).map((accuracy) => [
+      null,
+      { state: "evaluated", accuracy },
+    ]),
+  ];
+  const standings = members.map(([memberId, member]) => {
+    const value = measure.getValue(member);
+    const earlierValue = measure.getValue(earlierMembers.get(memberId) ?? {});
+    const lastVersion = member.state ? report.version : member.last_known_version;
     return {
       ...member,
       memberId,
-      knownAccuracy,
-      isAbsent,
-      absentRoundCount: report.version - (lastVersion ?? 0),
-      isBehind: !isAbsent && member.confidence_interval[1] < report.mean_accuracy,
-      isOutlier: report.outlier_member_ids.includes(memberId),
+      state: member.state ?? "absent",
+      value,
+      knownValue: value ?? measure.getLastKnownValue(member),
+      interval: measure.getInterval(member),
+      absentRoundCount: lastVersion == null ? null : report.version - lastVersion,
+      isBehind: behindIds.has(memberId),
+      isOutlier: outlierIds.has(memberId),
       hasUpdate: participantIds.has(memberId),
       rejectionReason: rejections.get(memberId),
-      change: hasChange ? knownAccuracy - earlierAccuracy : null,
+      change: value === null || earlierValue === null ? null : value - earlierValue,
     };
   });
-  return sortStandings(standings, (standing) => standing.knownAccuracy);
+  return sortStandings(standings, (standing) => standing.knownValue);
 }
-
-const NAME_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 
 /** Missing values come last in either direction. */
 export function sortStandings(standings, getValue, isDescending = false) {
@@ -48,19 +58,36 @@ export function sortStandings(standings, getValue, isDescending = false) {
   });
 }
 
-export function formatKnownAccuracy({ knownAccuracy, isAbsent }) {
-  const text = formatPercent(knownAccuracy);
-  return isAbsent && knownAccuracy !== null ? `(${text})` : text;
+/** A last known value is in parentheses. */
+export function formatKnownValue(member, measure) {
+  const lastKnownValue = measure.getLastKnownValue(member);
+  return lastKnownValue === null
+    ? measure.formatValue(measure.getValue(member))
+    : `(${measure.formatValue(lastKnownValue)})`;
 }
 
-export function createStateBadges(standing) {
+export function createMemberName({ memberId }) {
+  return memberId === null
+    ? createElement("span", { class: "member-name muted" }, "Another member")
+    : createElement("span", { class: "member-name" }, createName(memberId));
+}
+
+/** Returns a [text, color] for each state that applies. */
+export function listStates(standing) {
   const absence =
-    standing.knownAccuracy === null
+    standing.absentRoundCount === null
       ? "Never evaluated"
       : `Absent ${formatCount(standing.absentRoundCount, "round")}`;
   return [
-    standing.isAbsent && createBadge(absence, "gray"),
-    standing.isBehind && createBadge("Behind", "orange"),
-    standing.isOutlier && createBadge("Outlier", "red"),
-  ];
+    standing.state === "absent" && [absence, "gray"],
+    standing.state === "failed" && ["Evaluation failed", "red"],
+    standing.state === "no_rows" && ["No rows", "gray"],
+    standing.isBehind && ["Behind", "orange"],
+    standing.isOutlier && ["Outlier", "red"],
+    standing.uses_local_tensors && ["Local tensors", "blue"],
+  ].filter(Boolean);
+}
+
+export function createStateBadges(standing) {
+  return listStates(standing).map(([text, color]) => [createBadge(text, color), " "]);
 }

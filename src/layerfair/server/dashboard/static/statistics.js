@@ -14,11 +14,6 @@ export function sortNumbers(values) {
   return values.toSorted((left, right) => left - right);
 }
 
-/** The same definition as a report's: the mean of the lowest ceil(n / 10) values. */
-export function computeWorstDecile(values) {
-  return computeMean(sortNumbers(values).slice(0, Math.ceil(values.length / 10)));
-}
-
 export function computeMedian(values) {
   const middle = (values.length - 1) / 2;
   return computeMean(sortNumbers(values).slice(Math.floor(middle), Math.ceil(middle) + 1));

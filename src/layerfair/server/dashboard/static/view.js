@@ -3,8 +3,11 @@
 const CHOICES = {
   page: ["overview", "members", "layers", "rounds", "cluster"],
   range: ["2000", "50", "200", "all"],
-  metric: ["accuracy", "balanced_accuracy", "recall", "precision"],
+  order: ["ascending", "descending"],
 };
+// The pages validate these, since their valid values depend on the report.
+const TEXT_PARAMETERS = ["metric", "search", "filter", "sort"];
+export const DEFAULT_TABLE_SELECTION = { search: null, filter: null, sort: null, order: null };
 
 /** An invalid value becomes the first of its CHOICES. `round` is null to follow the latest. */
 export function readView() {
@@ -14,16 +17,22 @@ export function readView() {
   for (const [name, choices] of Object.entries(CHOICES)) {
     view[name] = choices.includes(parameters.get(name)) ? parameters.get(name) : choices[0];
   }
+  for (const name of TEXT_PARAMETERS) view[name] = parameters.get(name);
   return view;
 }
 
 export function buildViewUrl(changes) {
   const entries = Object.entries({ ...readView(), ...changes }).filter(
-    ([name, value]) => value !== null && (name === "page" || value !== CHOICES[name]?.[0]),
+    ([name, value]) => value && (name === "page" || value !== CHOICES[name]?.[0]),
   );
   return `#${new URLSearchParams(entries)}`;
 }
 
 export function changeView(changes) {
   location.hash = buildViewUrl(changes);
+}
+
+/** Changes the URL without a history entry and without loading or rendering anything. */
+export function replaceView(changes) {
+  history.replaceState(null, "", buildViewUrl(changes));
 }

@@ -1,0 +1,104 @@
+// A measure gives uniform access to one score of a report: its statistics and its members' values.
+
+import {
+  formatPercent,
+  formatPercentTick,
+  formatPoints,
+  formatScore,
+  formatSigned,
+} from "./format.js";
+
+const SCORE_LABELS = {
+  accuracy: "Accuracy",
+  balanced_accuracy: "Balanced accuracy",
+  recall: "Recall",
+  precision: "Precision",
+};
+const INTERVAL_FIELDS = {
+  accuracy: "confidence_interval",
+  balanced_accuracy: "balanced_confidence_interval",
+};
+const FRACTION_FORMATS = {
+  isFraction: true,
+  formatValue: formatPercent,
+  formatTick: formatPercentTick,
+  formatDifference: formatPoints,
+};
+const NUMBER_FORMATS = {
+  isFraction: false,
+  formatValue: formatScore,
+  formatTick: (value) => String(Number(value.toPrecision(6))),
+  formatDifference: (difference) => formatSigned(difference, formatScore),
+  getInterval: () => null,
+};
+
+/** Members choose the names of metrics, so a name such as "constructor" must not be inherited. */
+function getOwnProperty(object, name) {
+  return object && Object.hasOwn(object, name) ? object[name] : null;
+}
+
+/** As in a report's headline, a member without a balanced accuracy enters with its accuracy. */
+export function createScoreMeasure(name) {
+  const names = name === "balanced_accuracy" ? [name, "accuracy"] : [name];
+  const findValue = (getValue) => names.map(getValue).find((value) => value != null) ?? null;
+  return {
+    ...FRACTION_FORMATS,
+    key: name,
+    label: SCORE_LABELS[name],
+    shortLabel: SCORE_LABELS[name].split(" ")[0],
+    getGroups: (summary) =>
+      summary.headline?.metric === name ? summary.headline : summary.scores[name],
+    getValue: (member) => findValue((field) => member[field]),
+    getLastKnownValue: (member) => findValue((field) => member[`last_known_${field}`]),
+    getInterval: (member) => findValue((field) => member[INTERVAL_FIELDS[field]]),
+    getOwnValue: (summary) => findValue((field) => summary.own_scores[field]),
+  };
+}
+
+function createMetricMeasure(name) {
+  return {
+    ...NUMBER_FORMATS,
+    key: `metric:${name}`,
+    label: name,
+    shortLabel: name,
+    getGroups: (summary) => getOwnProperty(summary.metrics, name),
+    getValue: (member) => getOwnProperty(member.metrics, name),
+    getLastKnownValue: (member) => getOwnProperty(member.last_known_metrics, name),
+    getOwnValue: (summary) => getOwnProperty(summary.own_metrics, name),
+  };
+}
+
+const LOSS_MEASURE = {
+  ...NUMBER_FORMATS,
+  key: "loss",
+  label: "Loss",
+  shortLabel: "Loss",
+  getGroups: (summary) => summary.loss_summary,
+  getValue: (member) => member.loss ?? null,
+  getLastKnownValue: () => null,
+  getOwnValue: null,
+};
+
+/** Returns the measures that `summary` has, or only accuracy if it has none. */
+export function listMeasures(summary) {
+  const measures = [
+    ...Object.keys(summary.scores).map(createScoreMeasure),
+    ...Object.keys(summary.metrics).map(createMetricMeasure),
+    ...(summary.loss_summary ? [LOSS_MEASURE] : []),
+  ];
+  return measures.length ? measures : [createScoreMeasure("accuracy")];
+}
+
+/** Returns the measure `key` if `summary` has it, and otherwise that of its headline. */
+export function selectMeasure(summary, key) {
+  const measures = listMeasures(summary);
+  const findMeasure = (expected) => measures.find((measure) => measure.key === expected);
+  return findMeasure(key) ?? findMeasure(summary.headline?.metric) ?? measures[0];
+}
+
+/** Returns the summary whose measures a page offers: the report's, unless it has no scores. */
+export function findScoredSummary({ report, summaries }) {
+  const hasScores = (summary) =>
+    summary.headline || summary.loss_summary || Object.keys(summary.metrics).length > 0;
+  return hasScores(report) ? report : (summaries?.findLast(hasScores) ?? report);
+}

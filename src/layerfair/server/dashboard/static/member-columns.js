@@ -1,0 +1,132 @@
+// The columns of the member table, for the screen and for its CSV file.
+
+import { createScale } from "./axes.js";
+import { createBadge } from "./components.js";
+import { createElement, createSvgElement } from "./dom.js";
+import { formatInterval, formatNumber } from "./format.js";
+import { listMeasures } from "./measures.js";
+import { createMemberName, createStateBadges, formatKnownValue, listStates } from "./standings.js";
+import { computeExtent } from "./statistics.js";
+import { buildViewUrl } from "./view.js";
+
+function createIntervalPlot(standing, scale, mean) {
+  if (standing.knownValue === null) return null;
+  const getX = (value) => `${scale(value)}%`;
+  const color = standing.value === null ? "gray" : standing.isBehind ? "orange" : "blue";
+  const [x1, x2] = standing.interval?.map(getX) ?? [];
+  return createSvgElement(
+    "svg",
+    { class: `interval ${color}`, "aria-hidden": true },
+    createSvgElement("line", {
+      class: "reference",
+      x1: getX(mean),
+      x2: getX(mean),
+      y1: "-45%",
+      y2: "145%",
+    }),
+    standing.interval && createSvgElement("line", { x1, x2, y1: "50%", y2: "50%" }),
+    createSvgElement("circle", { cx: getX(standing.knownValue), cy: "50%", r: 3 }),
+  );
+}
+
+/** An absent member's interval is in the report that it last evaluated. */
+function describeInterval({ memberId, interval, last_known_version: round }) {
+  if (!round) return formatInterval(interval);
+  const href = buildViewUrl({ round, search: memberId, filter: null });
+  return createElement("a", { href }, `See round ${round}`);
+}
+
+function describeUpdate({ hasUpdate, rejectionReason }) {
+  if (rejectionReason) return [createBadge("Rejected", "red"), rejectionReason];
+  return hasUpdate && "Included";
+}
+
+function createMeasureColumn(measure) {
+  return {
+    label: measure.shortLabel,
+    key: measure.key,
+    getSortValue: (standing) => measure.getValue(standing) ?? measure.getLastKnownValue(standing),
+    className: "number",
+    createContent: (standing) => formatKnownValue(selectScores(standing, measure), measure),
+    csvFields: {
+      [measure.key]: (standing) => measure.getValue(selectScores(standing, measure)),
+      [`last_known_${measure.key}`]: measure.getLastKnownValue,
+    },
+  };
+}
+
+/** An anonymous member's accuracy must not stand in for its hidden balanced accuracy. */
+function selectScores(standing, measure) {
+  return standing.memberId === null && measure.key !== "accuracy" ? {} : standing;
+}
+
+function createPlotColumn(standings, measure, mean) {
+  const bounds = standings.flatMap((standing) => standing.interval ?? standing.knownValue ?? []);
+  const scale = createScale(computeExtent([...bounds, mean]), [2, 98]);
+  return {
+    label: `Against the mean, ${measure.formatValue(mean)}`,
+    createContent: (standing) => createIntervalPlot(standing, scale, mean),
+  };
+}
+
+/** A column with a `key` can be sorted. `csvFields` maps CSV headers to functions of a standing. */
+export function listColumns(standings, report, measure, baseline) {
+  const mean = measure.getGroups(report)?.all_members.mean;
+  const otherMeasures = listMeasures(report).filter(({ key }) => key !== measure.key);
+  return [
+    {
+      label: "Member",
+      key: "member",
+      getSortValue: (standing) => standing.memberId,
+      createContent: createMemberName,
+      csvFields: { member_id: (standing) => standing.memberId },
+    },
+    createMeasureColumn(measure),
+    {
+      label: "State",
+      key: "state",
+      getSortValue: (standing) => standing.absentRoundCount,
+      createContent: createStateBadges,
+      csvFields: {
+        state: (standing) => listStates(standing).map(([text]) => text).join("; ") || "Evaluated",
+      },
+    },
+    measure.key.endsWith("accuracy") && {
+      label: "95% interval",
+      className: "muted",
+      createContent: describeInterval,
+      csvFields: {
+        [`${measure.key}_low`]: (standing) => standing.interval?.[0],
+        [`${measure.key}_high`]: (standing) => standing.interval?.[1],
+        last_known_version: (standing) => standing.last_known_version,
+      },
+    },
+    mean != null && createPlotColumn(standings, measure, mean),
+    baseline && {
+      label: `Since round ${baseline.version}`,
+      key: "change",
+      getSortValue: (standing) => standing.change,
+      className: "number",
+      createContent: (standing) => measure.formatDifference(standing.change),
+      csvFields: { [`change_since_round_${baseline.version}`]: (standing) => standing.change },
+    },
+    ...otherMeasures.map(createMeasureColumn),
+    {
+      label: "Samples",
+      key: "samples",
+      getSortValue: (standing) => standing.sample_count,
+      className: "number",
+      createContent: (standing) => formatNumber(standing.sample_count),
+      csvFields: { sample_count: (standing) => standing.sample_count },
+    },
+    {
+      label: "Update",
+      className: "wrap",
+      createContent: describeUpdate,
+      csvFields: {
+        update: ({ hasUpdate, rejectionReason }) =>
+          rejectionReason ? `Rejected: ${rejectionReason}` : hasUpdate ? "Included" : null,
+      },
+    },
+  ].filter(Boolean);
+}
