@@ -9,11 +9,12 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from layerfair.client import Client, Model, Receipt
     from layerfair.errors import InvalidUpdateError, LayerfairError
-    from layerfair.in_process import FairAggregator, MemberUpdate
+    from layerfair.in_process import Encodings, FairAggregator, MemberUpdate
     from layerfair.protocol.evaluation import Evaluation
 
 __all__ = [
     "Client",
+    "Encodings",
     "Evaluation",
     "FairAggregator",
     "InvalidUpdateError",
@@ -25,6 +26,7 @@ __all__ = [
 
 _MODULE_BY_NAME = {
     "Client": "client",
+    "Encodings": "in_process",
     "Evaluation": "protocol.evaluation",
     "FairAggregator": "in_process",
     "InvalidUpdateError": "errors",

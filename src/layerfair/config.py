@@ -23,6 +23,7 @@ from pydantic import (
 
 from layerfair._support.paths import describe_missing_file
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, StepEncoding
 from layerfair.protocol.report import Visibility
 
 CONFIG_FILE_NAME = "layerfair.toml"
@@ -82,6 +83,7 @@ class RoundSettings(Settings):
     max_staleness: int = Field(default=6, ge=0)
     retained_versions: Count = 144
     strategy: Literal["projected", "min-norm"] = "projected"
+    step_encoding: StepEncoding = DEFAULT_STEP_ENCODING
     report_visibility: Visibility = "anonymous"
 
 

@@ -12,6 +12,7 @@ from layerfair.tensors import build_schema, flatten_delta
 from layerfair.tensors.header import encode_header
 from layerfair.tensors.model_file import import_model, view_weights, write_model
 from layerfair.tensors.schema import CODE_BY_DTYPE
+from layerfair.tensors.tiles import get_tiling
 from layerfair.tensors.update_file import UpdateFile, get_max_file_size
 
 seeded = settings(derandomize=True, deadline=None, database=None)
@@ -45,17 +46,23 @@ def test_header_is_byte_identical_to_the_librarys(layout):
 
 @seeded
 @given(layouts, st.data())
-def test_any_coordinate_range_is_read_from_the_required_prefix(layout, data):
+def test_any_tile_range_is_read_from_the_required_prefix(layout, data):
     delta = create_weights(layout)
     schema, content = build_schema(delta), safetensors.numpy.save(delta)
     assert len(content) <= get_max_file_size(schema)
-    start = data.draw(st.integers(0, schema.coordinate_count - 1))
-    stop = data.draw(st.integers(start + 1, schema.coordinate_count))
+    tiles = get_tiling(schema).tiles
+    first = data.draw(st.integers(0, len(tiles) - 1))
+    indexes = range(first, data.draw(st.integers(first + 1, len(tiles))))
+    first_piece, last_piece = tiles[first][0], tiles[indexes[-1]][-1]
+    start, stop = (
+        first_piece.tensor.start + first_piece.start,
+        last_piece.tensor.start + last_piece.stop,
+    )
     with tempfile.TemporaryFile(buffering=0) as file:
         header = view_weights(np.frombuffer(content, np.uint8))[1]
         update_file = UpdateFile(schema, header, file.fileno())
-        file.write(content[: update_file.get_required_size(start, stop)])
-        values = update_file.read_coordinates(start, stop)
+        file.write(content[: update_file.get_required_size(indexes)])
+        values = np.frombuffer(b"".join(update_file.read_tiles(indexes)[1]), np.float32)
     np.testing.assert_array_equal(values, flatten_delta(schema, delta)[start:stop], strict=True)
 
 

@@ -217,6 +217,8 @@ class LayerReport:
     relaxed_member_ids: tuple[str, ...] = ()
     # Live updates that the priority-weighted mean would have conflicted with.
     conflict_count: int = 0
+    # Bits per quantized value of the applied direction, or 32 if it is exact.
+    step_bit_count: int = 32
 
 
 @dataclass(frozen=True)

@@ -9,9 +9,10 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from os import PathLike
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, get_args
 
 from layerfair.client.call import Call
+from layerfair.client.delta_file import DeltaFile, UploadDtype, create_delta_file
 from layerfair.client.download import Download, Model, PartialDownload
 from layerfair.client.errors import (
     ApiError,
@@ -20,21 +21,20 @@ from layerfair.client.errors import (
     UnauthorizedUpdateError,
     UpdateRefusedError,
 )
+from layerfair.client.held_model import HeldModel
 from layerfair.client.progress import ProgressCallback
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     Transport,
     quote_path_segment,
 )
-from layerfair.client.upload import DeltaFile, Upload
+from layerfair.client.upload import Upload
 from layerfair.errors import InvalidUpdateError, LayerfairError
+from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
 
-UploadDtype = Literal["float32", "bfloat16"]
-
-_CODE_BY_UPLOAD_DTYPE = {"float32": "F32", "bfloat16": "BF16"}
 _URL_REFRESH_SECONDS = 600.0
 _URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
 
@@ -85,16 +85,15 @@ class Client:
         on_progress: ProgressCallback | None = None,
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
         state_directory: str | PathLike[str] | None = None,
-        # "bfloat16" halves the upload. It is off because it rounds each change to 8 significant
-        # bits and saves nothing on a fast link; turn it on when the uplink limits participation.
-        # See journal/client-bfloat16.md.
-        upload_dtype: UploadDtype = "float32",
+        # "float32" sends exact values in 7.5 times the bytes, for no measured gain in accuracy.
+        # Use it to replay rounds from unrounded updates. See journal/compact-encodings.md.
+        upload_dtype: UploadDtype = DEFAULT_UPLOAD_ENCODING,
     ) -> None:
-        if upload_dtype not in _CODE_BY_UPLOAD_DTYPE:
+        if upload_dtype not in get_args(UploadDtype):
             raise ValueError(
-                f"upload_dtype must be 'float32' or 'bfloat16', received {upload_dtype!r}"
+                f"upload_dtype must be one of {get_args(UploadDtype)}, received {upload_dtype!r}"
             )
-        self._dtype_code = _CODE_BY_UPLOAD_DTYPE[upload_dtype]
+        self.upload_dtype = upload_dtype
         self.transport = Transport(
             kit_directory, retry_timeout=retry_timeout, state_directory=state_directory
         )
@@ -114,7 +113,11 @@ class Client:
             after_version = operator.index(after_version)
             after_version = None if after_version < 0 else after_version
         download = Download(
-            self.transport.state_file, after_version, timeout != 0, self.on_progress
+            self.transport.state_file,
+            HeldModel(self.transport.state_directory),
+            after_version,
+            timeout != 0,
+            self.on_progress,
         )
         with self._lock:
             previous, self._partial_download = self._partial_download, None
@@ -162,14 +165,26 @@ class Client:
         `evaluation` is that of `model`, before training. After TimeoutError the outcome is
         unknown: repeat the call with the error's `update_id`.
         """
-        encoded_evaluation = _encode_evaluation(model, evaluation)
+        _encode_evaluation(model, evaluation)  # Reports a bad argument before the costlier work.
         if update_id is None:
             update_id = uuid.uuid4().hex
         elif not is_valid_update_id(update_id):
             raise InvalidUpdateError(
                 f"update_id must be {UPDATE_ID_RULE}, received {update_id!r:.200}"
             )
-        file = DeltaFile(trained_weights, model.published_weights, dtype_code=self._dtype_code)
+        file = create_delta_file(model, trained_weights, self.upload_dtype)
+        return self.submit_file(model, file, evaluation, update_id, timeout)
+
+    def submit_file(
+        self,
+        model: Model,
+        file: DeltaFile,
+        evaluation: Evaluation,
+        update_id: str,
+        timeout: float | None = None,
+    ) -> Receipt:
+        """Like `submit_update`, for an update that is already encoded."""
+        encoded_evaluation = _encode_evaluation(model, evaluation)
         upload = Upload(update_id, model.version, encoded_evaluation, file, self.on_progress)
         try:
             with _translate_refusals():

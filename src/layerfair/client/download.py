@@ -2,12 +2,16 @@
 
 import hashlib
 import json
+import logging
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from email.message import Message
 from functools import cached_property
+from itertools import compress
 from typing import Any
 from urllib.parse import urlencode
 
+import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.client.buffers import allocate_buffer, copy_weights
@@ -20,10 +24,15 @@ from layerfair.client.errors import (
     ServerFailedError,
     create_proxy_failure,
 )
+from layerfair.client.held_model import HeldModel
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.state import StateFile
+from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import get_frozen_names, view_weights
+from layerfair.tensors.step_file import StepFileError, apply_step_files
+
+logger = logging.getLogger("layerfair.client")
 
 # Each block is hashed while it is still in the CPU cache.
 _BLOCK_BYTES = 256 * 1024
@@ -39,6 +48,7 @@ class Model:
     digest: str
     published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
     frozen_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
+    quantized_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
     settings: Mapping[str, Any] = field(default_factory=dict, kw_only=True)
     """The operator's settings for members at the time of the download."""
 
@@ -49,15 +59,34 @@ class Model:
 
 
 class PartialDownload:
-    """The first `offset` bytes of one version, and their running SHA-256."""
+    """The first `offset` bytes of one version's model or steps, and their running SHA-256."""
 
-    def __init__(self, version: int, digest: str, size: int) -> None:
-        self.version = version
-        self.digest = digest
-        self.content = allocate_buffer(size)
+    def __init__(self, headers: Message, held_digest: str | None) -> None:
+        self.held_digest = held_digest
+        self.version = int(headers["Layerfair-Version"])
+        self.digest = headers["Layerfair-Digest"]
+        # A proxy that compresses the body marks the tag as weak.
+        self.entity_tag = headers.get("ETag", f'"{self.digest}"').removeprefix("W/")
+        self.has_steps = headers.get_content_type() == STEP_MEDIA_TYPE
+        self.quantized_flags = headers[QUANTIZED_HEADER]
+        self.content = allocate_buffer(int(headers["Layerfair-Size"] or headers["Content-Length"]))
         self.offset = 0
         self.hasher = hashlib.sha256()
         self.settings: dict[str, Any] = {}
+
+
+def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model:
+    content.flags.writeable = False
+    weights, header = view_weights(content)
+    flags = decode_flags(partial.quantized_flags) if partial.quantized_flags else []
+    return Model(
+        partial.version,
+        partial.digest,
+        weights,
+        frozen_names=get_frozen_names(header),
+        quantized_names=frozenset(compress(sorted(weights), flags)),
+        settings=partial.settings,
+    )
 
 
 @dataclass
@@ -65,10 +94,12 @@ class Download:
     """One `fetch_model` call. `partial` survives failed attempts."""
 
     state_file: StateFile
+    held_model: HeldModel
     after_version: int | None
     should_wait: bool
     on_progress: ProgressCallback | None
     partial: PartialDownload | None = None
+    _is_held_model_usable: bool = True
 
     def resume_if_latest(self, call: Call, partial: PartialDownload) -> None:
         """Continue an earlier call's download, unless a newer version has been published."""
@@ -92,7 +123,11 @@ class Download:
                 call.record_progress()
                 continue
             self.partial = None
-            if partial.hasher.hexdigest() != partial.digest:
+            if (
+                content := self._apply_steps(partial) if partial.has_steps else partial.content
+            ) is None:
+                continue
+            if not partial.has_steps and partial.hasher.hexdigest() != partial.digest:
                 raise ServerFailedError(
                     f"version {partial.version}: expected SHA-256 {partial.digest}, "
                     f"received {partial.hasher.hexdigest()}"
@@ -102,28 +137,43 @@ class Download:
                     continue  # Another user of this kit received a newer version meanwhile.
                 self._check_version(state, partial.version, partial.digest)
                 state.update(version=partial.version, digest=partial.digest)
-            partial.content.flags.writeable = False
-            weights, header = view_weights(partial.content)
-            frozen_names = get_frozen_names(header)
-            return Model(
-                partial.version,
-                partial.digest,
-                weights,
-                frozen_names=frozen_names,
-                settings=partial.settings,
-            )
+            if len(partial.content):
+                self.held_model.save_content(partial.digest, content)
+            return _create_model(partial, content)
+
+    def _apply_steps(self, partial: PartialDownload) -> NDArray[np.uint8] | None:
+        """Return the verified model, or None if it has to be downloaded whole."""
+        try:
+            content = self.held_model.read_content()
+            apply_step_files(partial.content.data, content)
+            if hashlib.sha256(content.data).hexdigest() == partial.digest:
+                return content
+            reason = "the SHA-256 differs"
+        except (OSError, StepFileError) as error:
+            reason = str(error)
+        logger.info("version %d is downloaded whole: %s", partial.version, reason)
+        self._is_held_model_usable = False
+        return None
 
     def _receive(self, call: Call) -> PartialDownload | None:
         """Send one request, and return the complete download, or None after status 204."""
-        target, headers, wait = "/v1/model", {}, 0.0
+        headers, wait = {}, 0.0
+        query: dict[str, object] = {}
         if self.partial:
             if self.partial.offset == len(self.partial.content):
                 return self.partial
             headers["Range"] = f"bytes={self.partial.offset}-"
-            headers["If-Match"] = f'"{self.partial.digest}"'
-        elif self.after_version is not None:
-            wait = min(_LONG_POLL_SECONDS, call.get_remaining_seconds()) if self.should_wait else 0
-            target += "?" + urlencode({"after_version": self.after_version, "wait": f"{wait:.3f}"})
+            headers["If-Match"] = self.partial.entity_tag
+            held_digest = self.partial.held_digest if self.partial.has_steps else None
+        else:
+            held_digest = self.held_model.read_digest() if self._is_held_model_usable else None
+            if self.after_version is not None:
+                if self.should_wait:
+                    wait = min(_LONG_POLL_SECONDS, call.get_remaining_seconds())
+                query = {"after_version": self.after_version, "wait": f"{wait:.3f}"}
+        if held_digest:
+            query["held_digest"] = held_digest
+        target = f"/v1/model?{urlencode(query)}".removesuffix("?")
         state = self.state_file.read()
         with call.open_response("GET", target, headers, stall_timeout=wait + 10) as connection:
             response = connection.response
@@ -133,11 +183,9 @@ class Download:
             if "Layerfair-Version" not in response.headers:
                 raise create_proxy_failure(response.status, connection.read_body())
             if response.status != 206 or self.partial is None:
-                version = int(response.headers["Layerfair-Version"])
-                digest = response.headers["Layerfair-Digest"]
-                self._check_version(state, version, digest)
-                size = int(response.headers["Layerfair-Size"] or response.headers["Content-Length"])
-                self.partial = PartialDownload(version, digest, size)
+                partial = PartialDownload(response.headers, held_digest)
+                self._check_version(state, partial.version, partial.digest)
+                self.partial = partial
             self.partial.settings = json.loads(response.headers.get("Layerfair-Settings", "{}"))
             self._read_content(call, connection, self.partial)
         return self.partial
@@ -148,7 +196,8 @@ class Download:
             call.check_deadline()
             block = content[partial.offset : partial.offset + _BLOCK_BYTES]
             count = connection.read_into(block)
-            partial.hasher.update(block[:count])
+            if not partial.has_steps:
+                partial.hasher.update(block[:count])
             partial.offset += count
             call.record_position(partial.offset)
             if self.on_progress:

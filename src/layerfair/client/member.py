@@ -13,8 +13,9 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Protocol, TypedDict, Unpack
 
-from layerfair.client.api import Client, UploadDtype
+from layerfair.client.api import Client
 from layerfair.client.best_versions import keep_version
+from layerfair.client.delta_file import UploadDtype
 from layerfair.client.download import Model
 from layerfair.client.errors import EvaluationWindowClosedError, UpdateRefusedError
 from layerfair.client.outbox import load_update, save_update
@@ -22,6 +23,7 @@ from layerfair.client.progress import ConsoleReporter
 from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.receipts import Receipt
@@ -96,7 +98,7 @@ def iterate_versions(
         on_progress=reporter.print_progress,
         retry_timeout=DEFAULT_RETRY_TIMEOUT_SECONDS if once else math.inf,
         state_directory=options.get("state_directory"),
-        upload_dtype=options.get("upload_dtype", "float32"),
+        upload_dtype=options.get("upload_dtype", DEFAULT_UPLOAD_ENCODING),
     )
     with client, ExitStack() as stack:
         if client.transport.kit.member_id is None:
@@ -198,7 +200,13 @@ class _MemberLoop:
         Divergence in the loop's first update raises, because it indicates an error in the program.
         """
         try:
-            save_update(self._outbox_path, base, self.local_model.get_weights(), evaluation)
+            save_update(
+                self._outbox_path,
+                base,
+                self.local_model.get_weights(),
+                evaluation,
+                self.client.upload_dtype,
+            )
         except DivergedUpdateError as error:
             if is_first:
                 raise
@@ -210,17 +218,19 @@ class _MemberLoop:
     def _save_zero_update(self, base: Model, evaluation: Evaluation, reason: str) -> None:
         """Write an update that changes nothing, but lets the round reach `min_updates`."""
         logger.warning("version %d: %s; sending no change", base.version, reason)
-        save_update(self._outbox_path, base, base.published_weights, evaluation)
+        save_update(
+            self._outbox_path, base, base.published_weights, evaluation, self.client.upload_dtype
+        )
 
     def _send_saved_update(self) -> Receipt | None:
         if not self._outbox_path.exists():
             return None
-        update = load_update(self._outbox_path)
+        update = load_update(self._outbox_path, self.client.upload_dtype)
         base, receipt = update.base, None
         update_id = _get_update_id(base.version, base.digest)
         try:
-            receipt = self.client.get_receipt(update_id) or self.client.submit_update(
-                base, update.delta, update.evaluation, update_id
+            receipt = self.client.get_receipt(update_id) or self.client.submit_file(
+                base, update.file, update.evaluation, update_id
             )
         except UpdateRefusedError as error:
             if error.code not in _FINAL_REFUSAL_CODES:

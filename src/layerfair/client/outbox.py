@@ -10,27 +10,30 @@ from typing import Any
 import numpy as np
 
 from layerfair._support.files import stage_file
+from layerfair.client.delta_file import DeltaFile, UploadDtype, create_delta_file
 from layerfair.client.download import Model
-from layerfair.client.upload import DeltaFile
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
-from layerfair.tensors import Weights
 from layerfair.tensors.model_file import map_weights, view_weights
 
-FORMAT_VERSION = "1"
+FORMAT_VERSION = "2"
 
 
 @dataclass(frozen=True)
 class SavedUpdate:
-    """`base` has the trained version's number and digest, and weights of zero."""
+    """`base` has the trained version's number and digest, but no weights."""
 
     base: Model
-    delta: Weights
+    file: DeltaFile
     evaluation: Evaluation
 
 
 def save_update(
-    path: Path, base: Model, trained: Mapping[str, Any], evaluation: Evaluation
+    path: Path,
+    base: Model,
+    trained: Mapping[str, Any],
+    evaluation: Evaluation,
+    upload_dtype: UploadDtype,
 ) -> None:
     """Write the delta atomically, or raise InvalidUpdateError and write nothing."""
     metadata = {
@@ -39,23 +42,35 @@ def save_update(
         "digest": base.digest,
         "evaluation": json.dumps(asdict(validate_evaluation(evaluation))),
     }
-    blocks = DeltaFile(trained, base.published_weights, metadata).iterate_blocks()
+    blocks = create_delta_file(base, trained, upload_dtype, metadata).iterate_blocks()
     with stage_file(path) as temporary_path, temporary_path.open("wb") as file:
         file.writelines(blocks)
 
 
-def load_update(path: Path) -> SavedUpdate:
+def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
+    """Return the update with the values that any earlier attempt sent."""
     try:
         if sys.platform == "win32":  # It cannot delete a file that is mapped.
             delta, header = view_weights(np.fromfile(path, np.uint8))
         else:
             delta, header = map_weights(path)
         metadata = header.metadata
-        if (format_version := metadata["format_version"]) != FORMAT_VERSION:
-            raise ValueError(f"format_version is {format_version}, expected {FORMAT_VERSION}")
-        zeros = {name: np.broadcast_to(np.float32(0), a.shape) for name, a in delta.items()}
-        base = Model(int(metadata["version"]), metadata["digest"], zeros)
-        return SavedUpdate(base, delta, Evaluation(**json.loads(metadata["evaluation"])))
+        if (format_version := metadata["format_version"]) not in ("1", FORMAT_VERSION):
+            raise ValueError(f"format_version is {format_version}, expected 1 or {FORMAT_VERSION}")
+        # Format 1 holds float32 values, which were rounded to bfloat16 only while being sent.
+        is_bfloat16 = (format_version == "1" and upload_dtype == "bfloat16") or any(
+            location.dtype_code == "BF16" for location in header.locations.values()
+        )
+        encoded = {name: delta.pop(name) for name in list(delta) if delta[name].dtype == np.uint8}
+        file = DeltaFile(
+            delta,
+            {name: np.broadcast_to(np.float32(0), array.shape) for name, array in delta.items()},
+            encoded,
+            {key: value for key, value in metadata.items() if key.startswith("layerfair.")},
+            "bfloat16" if is_bfloat16 else "float32",
+        )
+        base = Model(int(metadata["version"]), metadata["digest"], {})
+        return SavedUpdate(base, file, Evaluation(**json.loads(metadata["evaluation"])))
     except (OSError, ValueError, KeyError) as error:
         raise ConfigurationError(
             f"cannot read the saved update {path}: {error}; delete the file to train again"

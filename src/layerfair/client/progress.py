@@ -11,7 +11,10 @@ from rich.filesize import decimal
 
 @dataclass(frozen=True)
 class TransferProgress:
-    """`transferred_bytes` decreases when a transfer restarts on another server."""
+    """Bytes on the network, after encoding.
+
+    `transferred_bytes` decreases when a transfer restarts on another server.
+    """
 
     direction: Literal["download", "upload"]
     version: int

@@ -1,4 +1,4 @@
-"""Resumable uploads of deltas that are computed block by block while they are sent."""
+"""Resumable uploads of updates."""
 
 import json
 import secrets
@@ -6,86 +6,17 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
 from layerfair.client.call import Call
 from layerfair.client.connection import Buffer
+from layerfair.client.delta_file import DeltaFile
 from layerfair.client.errors import EvaluationWindowClosedError, RetryableError
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.transport import quote_path_segment
-from layerfair.errors import InvalidUpdateError
-from layerfair.tensors import check_delta_layout, compute_delta
-from layerfair.tensors.deltas import convert_to_array
-from layerfair.tensors.header import encode_header
 
-# A block stays in the CPU cache between subtraction, validation and encryption.
-_BLOCK_VALUES = 64 * 1024
-_MIN_SEND_BYTES = 64 * 1024
 # A busy server stops reading an upload until older ones have finished.
 _STALL_TIMEOUT_SECONDS = 120.0
 # Proxies commonly limit one header, or all of a request's headers, to 8 KiB.
 _MAX_EVALUATION_HEADER_BYTES = 4096
-
-
-class DeltaFile:
-    """The safetensors file of `trained - base`, which is never held in memory.
-
-    Every block is validated before it is yielded, so a file with a bad value is never complete.
-    """
-
-    def __init__(
-        self,
-        trained: Mapping[str, Any],
-        base: Mapping[str, NDArray[Any]],
-        metadata: dict[str, str] | None = None,
-        dtype_code: str = "F32",
-    ) -> None:
-        if not isinstance(trained, Mapping):
-            raise InvalidUpdateError(
-                f"trained_weights must map names to arrays, received {type(trained).__name__}"
-            )
-        self._trained = {name: convert_to_array(name, value) for name, value in trained.items()}
-        self._base = base
-        check_delta_layout(
-            {name: array.shape for name, array in base.items()},
-            {name: array.shape for name, array in self._trained.items()},
-        )
-        self.header = encode_header(
-            ((name, dtype_code, a.shape) for name, a in base.items()), metadata
-        )
-
-    def iterate_blocks(self, offset: int = 0) -> Iterator[Buffer]:
-        """Yield the file from byte `offset`, with small tensors joined into one block."""
-        pieces: list[Buffer] = []
-        size = 0
-        for piece in self._iterate_pieces(offset):
-            pieces.append(piece)
-            size += len(piece)
-            if size >= _MIN_SEND_BYTES:
-                yield piece if len(pieces) == 1 else b"".join(pieces)
-                pieces, size = [], 0
-        if size:
-            yield b"".join(pieces)
-
-    def _iterate_pieces(self, offset: int) -> Iterator[Buffer]:
-        yield self.header.encoded[offset:]
-        for name, location in self.header.locations.items():
-            if location.stop <= offset:
-                continue
-            trained, base = self._trained[name].reshape(-1), self._base[name].reshape(-1)
-            first_index, skipped_bytes = divmod(
-                max(0, offset - location.start), location.dtype.itemsize
-            )
-            for start in range(first_index, base.size, _BLOCK_VALUES):
-                block = slice(start, start + _BLOCK_VALUES)
-                delta = compute_delta(name, trained[block], base[block])
-                yield delta.astype(location.dtype, copy=False).view(np.uint8).data[skipped_bytes:]
-                skipped_bytes = 0
-
-    def validate(self) -> None:
-        for _ in self._iterate_pieces(0):
-            pass
 
 
 def _split_evaluation(evaluation: Mapping[str, Any]) -> tuple[str, bytes | None]:

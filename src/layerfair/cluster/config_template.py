@@ -22,6 +22,7 @@ _COMMENTS = {
     "max_staleness": "An update trained on a model more than this many versions old is refused.",
     "retained_versions": "Model versions to keep, besides pinned ones.",
     "strategy": '"projected", or "min-norm" for the method of the FedLF paper.',
+    "step_encoding": 'Bits per value of a step: "int4", "int5", "int6", "int8" or "float32".',
     "report_visibility": '"anonymous", or "named" to let members read the results of all others.',
     "member_concurrency": "Simultaneous requests from one member.",
     "member_requests_per_second": "Sustained request rate of one member.",

@@ -1,14 +1,11 @@
-"""Which server computes each chunk of coordinates."""
+"""Which server computes each chunk, which is one tile of every row."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import zip_longest
 
-from layerfair.storage.layout import Layout, get_layout
-from layerfair.tensors import ModelSchema
-
-COORDINATE_BYTES = 4
+from layerfair.storage.layout import Layout
 
 
 @dataclass(frozen=True)
@@ -16,17 +13,6 @@ class ChunkShare:
     home: tuple[int, ...]
     substitute: tuple[int, ...]
     """Chunks whose home server is not an owner."""
-
-
-def get_vector_layout(schema: ModelSchema, server_count: int) -> Layout:
-    """Return the layout that all updates and directions share."""
-    return get_layout(schema.coordinate_count * COORDINATE_BYTES, server_count)
-
-
-def get_coordinate_range(layout: Layout, chunk_index: int) -> tuple[int, int]:
-    start = chunk_index * layout.chunk_size
-    stop = min(layout.size, start + layout.chunk_size)
-    return start // COORDINATE_BYTES, stop // COORDINATE_BYTES
 
 
 @lru_cache(maxsize=4)

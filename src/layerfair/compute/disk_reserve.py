@@ -1,6 +1,6 @@
 """The disk space that a round's computation needs."""
 
-from layerfair.compute.assignment import COORDINATE_BYTES
+from layerfair.compute.row_objects import get_row_size
 from layerfair.config import ServerConfig
 from layerfair.tensors import ModelSchema
 
@@ -8,9 +8,9 @@ from layerfair.tensors import ModelSchema
 def get_reserved_bytes(config: ServerConfig, schema: ModelSchema) -> int:
     """Return the free disk space that uploads must leave, so that a round can always finish.
 
-    A round writes a model and a direction, each as a scratch file and as up to k shards, and may
-    have to rebuild its base model.
+    A round writes a model, a step and a direction, each as a scratch file and as up to k shards.
+    It also writes the step's payloads, and may have to rebuild its base model.
     """
     model_size = sum(tensor.size * tensor.dtype.itemsize for tensor in schema.tensors)
-    vector_size = schema.coordinate_count * COORDINATE_BYTES
-    return config.limits.reserved_disk_bytes + 3 * model_size + 2 * vector_size
+    row_size = get_row_size(schema, "float32")
+    return config.limits.reserved_disk_bytes + 3 * model_size + 5 * row_size

@@ -19,11 +19,12 @@ from layerfair.aggregation import (
     assess_round,
     finish_round,
 )
+from layerfair.aggregation.step_rounding import LayerStep, StepRounding
 from layerfair.compute import messages
+from layerfair.compute.tasks import merge_results
 from layerfair.compute.triangles import get_triangle_size, unpack_triangle
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
-from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
 
@@ -99,48 +100,55 @@ class RoundJob:
         self.grams.session, self.grams.row_ids = session, ordered_ids
         return session, summaries
 
-    async def solve(
-        self, plan: RoundPlan, row_ids: Sequence[str]
-    ) -> tuple[RoundOutcome, list[LayerSolution]]:
+    async def compute_step(
+        self, plan: RoundPlan, row_ids: Sequence[str], bit_counts: Sequence[int]
+    ) -> tuple[RoundOutcome, messages.StepDescription]:
+        """Solve every layer, and sum it until its quantized direction conflicts with no update."""
         session, responses = await self.update_grams(row_ids, is_final=True)
         started_at = time.monotonic()
         assessment = await asyncio.to_thread(_assess_summaries, plan, responses)
         self.timings["assess"] = time.monotonic() - started_at
-        solution_by_layer: dict[int, LayerSolution] = {}
+        solutions: dict[int, LayerSolution] = {}
         request = messages.SolveRequest(session, plan, assessment)
         for response in await self._run_stage(messages.SOLVE_PATH, request):
-            solution_by_layer |= decode_json(dict[int, LayerSolution], response)
-        solutions = [solution_by_layer[index] for index in range(len(solution_by_layer))]
-        return finish_round(plan, assessment, solutions), solutions
+            solutions |= decode_json(dict[int, LayerSolution], response)
+        rounding = StepRounding([solutions[index] for index in sorted(solutions)], bit_counts)
+        payloads: dict[int, messages.Payload | None] = {}
+        while rounding.pending:
+            result = await self._combine_rows(row_ids, rounding.pending)
+            payloads |= result.payloads
+            verified: dict[int, LayerStep] = {}
+            if steps := rounding.unverified:
+                check = messages.VerifyRequest(session, plan.rows, steps, result.products)
+                for response in await self._run_stage(messages.VERIFY_PATH, check):
+                    verified |= decode_json(dict[int, LayerStep], response)
+            rounding.advance(verified)
+        outcome = finish_round(plan, assessment, rounding.solutions)
+        changed = {index: payload for index, payload in payloads.items() if payload}
+        return outcome, messages.StepDescription(changed, outcome.steps)
+
+    async def _combine_rows(
+        self, row_ids: Sequence[str], steps: dict[int, LayerStep]
+    ) -> messages.CombineResult:
+        request = messages.CombineRequest(self.job_id, self.owner_indexes, tuple(row_ids), steps)
+        responses = await self._run_stage(messages.COMBINE_PATH, request)
+        return merge_results([decode_json(messages.CombineResult, body) for body in responses])
 
     async def store_model(
-        self,
-        base: StoredModel,
-        row_ids: Sequence[str],
-        outcome: RoundOutcome,
-        solutions: Sequence[LayerSolution],
-        model: ObjectReference,
-        direction: ObjectReference,
-    ) -> str:
-        """Return the next model's digest once it and its direction are durable."""
-        coefficients = tuple(solution.coefficients for solution in solutions)
-        await self._run_stage(
-            messages.COMBINE_PATH,
-            messages.CombineRequest(self.job_id, self.owner_indexes, tuple(row_ids), coefficients),
-        )
+        self, base: StoredModel, step: messages.StepDescription, objects: messages.RoundObjects
+    ) -> messages.AssembleResult:
+        """Return the digests of the next model and its step once `objects` are durable."""
         server_count = self.control.table.server_count
         placement = plan_placement(
             self.server_indexes, server_count, {}, random.randrange(server_count)
         )
-        request = messages.AssembleRequest(
-            self.job_id, self.owner_indexes, base, outcome.steps, model, direction, placement
-        )
-        digests = set(await self._run_stage(messages.ASSEMBLE_PATH, request))
-        if len(digests) != 1:
-            raise UnavailableError(f"the servers assembled different models: {digests}")
+        request = messages.AssembleRequest(self.job_id, base, step, objects, placement)
+        results = set(await self._run_stage(messages.ASSEMBLE_PATH, request))
+        if len(results) != 1:
+            raise UnavailableError(f"the servers assembled different models: {results}")
         if not is_durable(placement, server_count):
-            raise UnavailableError(f"placement {placement} of {model.object_id} is not durable")
-        return digests.pop().decode()
+            raise UnavailableError(f"placement {placement} of {objects} is not durable")
+        return decode_json(messages.AssembleResult, results.pop())
 
     def release(self) -> None:
         """Free the job's files in the background. A missed server does so later."""
@@ -168,7 +176,8 @@ class RoundJob:
         )
         if errors:
             raise StageError(path, errors)
-        self.timings[path.rpartition("/")[2]] = time.monotonic() - started_at
+        stage = path.rpartition("/")[2]
+        self.timings[stage] = self.timings.get(stage, 0.0) + time.monotonic() - started_at
         return [responses[index] for index in self.server_indexes]
 
 

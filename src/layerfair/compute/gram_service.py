@@ -15,8 +15,9 @@ import safetensors.numpy
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import LayerShape, LayerSolution, partition_layers, summarize_layers
+from layerfair.aggregation.step_rounding import LayerStep
 from layerfair.compute import tasks
-from layerfair.compute.assignment import get_vector_layout, split_share
+from layerfair.compute.assignment import split_share
 from layerfair.compute.messages import (
     PARTIALS_PATH,
     GramRequest,
@@ -24,7 +25,9 @@ from layerfair.compute.messages import (
     ReduceRequest,
     Session,
     SolveRequest,
+    VerifyRequest,
 )
+from layerfair.compute.row_objects import get_tile_layout
 from layerfair.compute.triangles import (
     Triangle,
     get_triangle_size,
@@ -56,7 +59,7 @@ class GramService:
         self._server_index = server_index
         self._control = control
         self._pool = pool
-        self._layout = get_vector_layout(schema, control.table.server_count)
+        self._layout = get_tile_layout(schema, control.table.server_count)
         self._layers = [LayerShape(one.name, one.size, one.is_buffer) for one in schema.layers]
         self._pass: _Pass | None = None
 
@@ -111,7 +114,7 @@ class GramService:
 
     async def solve_layers(self, request: SolveRequest) -> bytes:
         current, stride = self._get_pass(request.session), self._pool.worker_count
-        partitions, current.partitions, current.partials = current.partitions, [], {}
+        partitions, current.partials = current.partitions, {}
         results = await gather_or_cancel(
             self._pool.run(
                 tasks.solve_partitions, request.plan, request.assessment, partitions[start::stride]
@@ -122,6 +125,21 @@ class GramService:
             k: v for result in results for k, v in result.items()
         }
         return encode_json(solutions)
+
+    async def verify_steps(self, request: VerifyRequest) -> bytes:
+        """Check the quantized direction of this server's layers."""
+        calls = []
+        for partition in self._get_pass(request.session).partitions:
+            if steps := {i: request.steps[i] for i in partition if i in request.steps}:
+                zeros = [0.0] * (len(request.rows) + 1)
+                products = {i: np.array(request.products.get(i, zeros)) for i in steps}
+                calls.append(
+                    self._pool.run(tasks.verify_partition, request.rows, steps, products, partition)
+                )
+        results: dict[int, LayerStep] = {}
+        for result in await gather_or_cancel(calls):
+            results |= result
+        return encode_json(results)
 
     def _summarize_layers(self, current: _Pass, order: Sequence[int]) -> bytes:
         triangles = select_rows(current.totals, order)

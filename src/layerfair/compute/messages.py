@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 
-from layerfair.aggregation import Assessment, RoundPlan
+from layerfair.aggregation import Assessment, RoundPlan, Row
+from layerfair.aggregation.step_rounding import LayerStep
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 
@@ -10,11 +11,12 @@ GRAM_PATH = "/compute/gram"
 REDUCE_PATH = "/compute/reduce"
 SOLVE_PATH = "/compute/solve"
 COMBINE_PATH = "/compute/combine"
+VERIFY_PATH = "/compute/verify"
 ASSEMBLE_PATH = "/compute/assemble"
 RELEASE_PATH = "/compute/release"
 # Between servers, during the reduce and assemble stages.
 PARTIALS_PATH = "/compute/partials"
-DIRECTION_PATH = "/compute/direction"
+PAYLOADS_PATH = "/compute/payloads"
 # The body of a response with this status is the ID of an object that cannot be recovered.
 OBJECT_LOST_STATUS = 410
 # A request to another server failed. The body is that server's index, a space and the error.
@@ -74,20 +76,66 @@ class JobRequest:
 class CombineRequest(JobRequest):
     owner_indexes: tuple[int, ...]
     row_ids: tuple[str, ...]
-    coefficients: tuple[tuple[float, ...], ...]
-    """By layer, then by row."""
+    steps: dict[int, LayerStep]
+    """The layers to sum in this pass."""
 
 
 @dataclass(frozen=True)
-class DirectionRequest(JobRequest):
-    chunk_indexes: tuple[int, ...]
+class Payload:
+    """One piece of the quantized direction, and the server that holds it."""
+
+    server_index: int
+    bit_count: int
+    size: int
+    digest: str
+
+
+@dataclass(frozen=True)
+class CombineResult:
+    payloads: dict[int, Payload | None]
+    """By piece index. None if the piece is zero."""
+    products: dict[int, tuple[float, ...]]
+    """By unverified layer, this server's part of the argument of `verify_steps`."""
+
+
+@dataclass(frozen=True)
+class VerifyRequest:
+    session: Session
+    rows: tuple[Row, ...]
+    steps: dict[int, LayerStep]
+    products: dict[int, tuple[float, ...]]
+
+
+@dataclass(frozen=True)
+class PayloadsRequest(JobRequest):
+    extents: tuple[tuple[int, int], ...]
+    """(Offset, size) pairs in the job's file of payloads."""
+
+
+@dataclass(frozen=True)
+class StepDescription:
+    payloads: dict[int, Payload]
+    """By piece index."""
+    step_sizes: tuple[float, ...]
+    """By layer index."""
+
+
+@dataclass(frozen=True)
+class RoundObjects:
+    model: ObjectReference
+    step: ObjectReference
+    direction: ObjectReference
 
 
 @dataclass(frozen=True)
 class AssembleRequest(JobRequest):
-    owner_indexes: tuple[int, ...]
     base: StoredModel
-    steps: tuple[float, ...]
-    model: ObjectReference
-    direction: ObjectReference
+    step: StepDescription
+    objects: RoundObjects
     placement: dict[int, frozenset[int]]
+
+
+@dataclass(frozen=True)
+class AssembleResult:
+    model: StoredModel
+    step: StoredModel

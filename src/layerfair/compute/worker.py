@@ -9,9 +9,9 @@ from typing import Any, Concatenate, NoReturn, ParamSpec, TypeVar
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import gather_or_cancel
-from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.messages import STAGE_TIMEOUT_SECONDS
+from layerfair.compute.row_objects import get_tile_layout
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
@@ -20,6 +20,7 @@ from layerfair.storage.layout import Layout
 from layerfair.storage.network import ShardNetwork, open_shard_network
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
+from layerfair.tensors.tiles import Tiling, get_tiling
 from layerfair.tls.contexts import reload_certificates
 
 P = ParamSpec("P")
@@ -35,6 +36,10 @@ class Worker:
     scratch: Scratch
 
     @cached_property
+    def tiling(self) -> Tiling:
+        return get_tiling(self.schema)
+
+    @cached_property
     def reserved_bytes(self) -> int:
         return get_reserved_bytes(self.config, self.schema)
 
@@ -46,7 +51,7 @@ async def _serve_tasks(
     config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Channel
 ) -> None:
     """Run in a worker process: answer each call with its (result, exception)."""
-    layout = get_vector_layout(schema, table.server_count)
+    layout = get_tile_layout(schema, table.server_count)
     network = open_shard_network(config, table)
     worker = Worker(config, schema, layout, network, Scratch(config.data_directory))
 

@@ -16,10 +16,13 @@ from layerfair.aggregation import (
     UpdateSummary,
     plan_round,
 )
-from layerfair.compute.assignment import COORDINATE_BYTES
+from layerfair.compute.assembly import plan_step_file
 from layerfair.compute.driver import RoundJob
+from layerfair.compute.messages import AssembleResult, RoundObjects
+from layerfair.compute.row_objects import create_row_reference
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot
+from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -27,6 +30,7 @@ from layerfair.rounds.records import (
     Published,
     RetainedVersion,
     RoundRecord,
+    StoredStep,
     Update,
     UpdateInput,
     find_record,
@@ -43,6 +47,8 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 logger = logging.getLogger(__name__)
 
+# Bounds the record that every download reads, for models that are nearly all frozen.
+_MAX_STEP_COUNT = 64
 # One report of a loss may come from a read that raced a repair.
 _LOSS_CONFIRMATION_COUNT = 3
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
@@ -95,19 +101,36 @@ def _advance_checkpoint(
     return Checkpoint(outcome.state, history)
 
 
+def _extend_steps(previous: Published, stored: AssembleResult) -> tuple[StoredStep, ...]:
+    """Append the new step, and keep the latest ones that are together smaller than the model."""
+    step = StoredStep(previous.model.digest, stored.model.digest, stored.step)
+    steps = (*previous.steps, step)[-_MAX_STEP_COUNT:]
+    while sum(kept.file.reference.size for kept in steps) >= stored.model.reference.size:
+        steps = steps[1:]
+    return steps
+
+
 def _build_publication(
     job: RoundJob,
-    digest: str,
+    stored: AssembleResult,
+    step_encoding: StepEncoding,
     updates: Sequence[Update],
     plan: RoundPlan,
     outcome: RoundOutcome,
     removal_reasons: dict[str, str],
 ) -> Publication:
     return Publication(
-        digest=digest,
+        digest=stored.model.digest,
         published_at=time.time(),
         updates=tuple(
-            UpdateInput(u.member_id, u.update_id, u.base_version, u.loss, u.sample_count)
+            UpdateInput(
+                u.member_id,
+                u.update_id,
+                u.base_version,
+                u.loss,
+                u.sample_count,
+                encoding=u.encoding,
+            )
             for u in updates
         ),
         rejections=plan.rejections
@@ -118,6 +141,9 @@ def _build_publication(
         restored_version=plan.base_version if plan.restore_reason else None,
         restore_reason=plan.restore_reason,
         timings={stage: round(seconds, 4) for stage, seconds in job.timings.items()},
+        step_encoding=step_encoding,
+        step_bytes=stored.step.reference.size,
+        stored_update_bytes=sum(update.reference.size for update in updates),
     )
 
 
@@ -170,28 +196,38 @@ async def publish_closed_round(
     plan = plan_closed_round(record, checkpoint, updates)
     base = await _read_base_model(term, previous, plan.base_version)
     row_ids = _list_row_ids(plan, updates, checkpoint, previous)
-    outcome, solutions = await job.solve(plan, row_ids)
+    encoding = state.settings.step_encoding
+    bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[encoding])
+    outcome, step = await job.compute_step(plan, row_ids, bit_counts)
 
     next_checkpoint = _advance_checkpoint(checkpoint, updates, plan, outcome)
     encoded = encode_json(next_checkpoint)
     checkpoint_reference = create_reference("checkpoint", len(encoded))
-    model = create_reference("model", base.reference.size)
-    direction = create_reference("direction", term.schema.coordinate_count * COORDINATE_BYTES)
-    async with declare_intent(term.metadata, model, direction, checkpoint_reference) as intent:
-        digest, _ = await gather_or_cancel(
+    objects = RoundObjects(
+        model=create_reference("model", base.reference.size),
+        step=create_reference("step", plan_step_file(term.schema, step)[1]),
+        direction=create_row_reference("direction", term.schema, get_direction_encoding(encoding)),
+    )
+    references = (*vars(objects).values(), checkpoint_reference)
+    async with declare_intent(term.metadata, *references) as intent:
+        stored, _ = await gather_or_cancel(
             [
-                job.store_model(base, row_ids, outcome, solutions, model, direction),
+                job.store_model(base, step, objects),
                 write_object(term.network, checkpoint_reference, create_memory_source(encoded)),
             ]
         )
-        publication = _build_publication(job, str(digest), updates, plan, outcome, removal_reasons)
+        assert stored is not None  # For the type checker: only `write_object` returns None.
+        publication = _build_publication(
+            job, stored, encoding, updates, plan, outcome, removal_reasons
+        )
         published = Published(
             version=number,
-            model=StoredModel(model, publication.digest),
+            model=stored.model,
             published_at=publication.published_at,
             participant_count=len(publication.participant_ids),
             checkpoint=checkpoint_reference,
-            direction=direction,
+            direction=objects.direction,
+            steps=() if plan.restore_reason else _extend_steps(previous, stored),
         )
         revision = get_revision(snapshot, rejections_key)
         transaction = term.fence(publish_round(basis, record, publication, published, revision))

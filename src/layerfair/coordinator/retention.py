@@ -90,6 +90,7 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
         published.model.reference,
         published.checkpoint,
         published.direction,
+        *(step.file.reference for step in published.steps),
         *checkpoint.history.values(),
         *(segment.reference for segment in get_archive(snapshot).segments),
         *(one.model.reference for one in list_records(snapshot, keys.VERSIONS, RetainedVersion)),

@@ -9,6 +9,7 @@ from pydantic import TypeAdapter
 from layerfair._support.files import stage_file
 from layerfair.aggregation import AggregationSettings, AggregatorState
 from layerfair.errors import InvalidModelError
+from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.tensors import ModelSchema, Weights
 from layerfair.tensors.model_file import map_weights, write_model
 
@@ -23,7 +24,8 @@ class CheckpointHeader:
     max_staleness: int
     retained_version_count: int
     retained_versions: tuple[int, ...]
-    format_version: Literal[1] = 1
+    encodings: Encodings = EXACT_ENCODINGS
+    format_version: Literal[1, 2] = 2
 
 
 def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:

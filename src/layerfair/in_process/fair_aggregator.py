@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -25,6 +26,7 @@ from layerfair.aggregation import (
 from layerfair.aggregation.settings import Strategy
 from layerfair.errors import ConfigurationError
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
+from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.in_process.inputs import MemberUpdate, admit_updates, summarize_evaluations
 from layerfair.in_process.rows import (
     DeltaView,
@@ -87,6 +89,9 @@ class FairAggregator:
         buffers: Sequence[str] = (),
         frozen: Sequence[str] = (),
         tied_names: Sequence[Sequence[str]] | None = None,
+        # Pass Encodings() to round updates and steps as a deployment does, which a replay of its
+        # rounds needs. In one process, rounding saves no bytes. See journal/compact-encodings.md.
+        encodings: Encodings = EXACT_ENCODINGS,
         max_staleness: int = 6,
         retained_version_count: int | None = None,
         thread_count: int | None = None,
@@ -109,6 +114,7 @@ class FairAggregator:
         self._max_staleness = _validate_count("max_staleness", max_staleness, 0)
         self._retained_count = _validate_count("retained_version_count", retained_version_count, 1)
         self._thread_count = _validate_count("thread_count", thread_count, 1)
+        self.encodings = encodings
         self.state = AggregatorState()
         self._versions = {0: _copy_weights(initial_weights)}
         self._copy_updates = copy_updates
@@ -192,6 +198,7 @@ class FairAggregator:
             self._max_staleness,
             self._retained_count,
             tuple(self._versions),
+            encodings=self.encodings,
         )
         write_checkpoint(Path(path), header, arrays)
 
@@ -209,6 +216,7 @@ class FairAggregator:
             versions[header.state.version],
             settings=header.settings,
             frozen=[tensor.name for tensor in header.schema.tensors if tensor.is_frozen],
+            encodings=header.encodings,
             max_staleness=header.max_staleness,
             retained_version_count=header.retained_version_count,
             thread_count=thread_count,
@@ -240,6 +248,10 @@ class FairAggregator:
             summaries, live_rows, ignored_updates = admit_updates(
                 updates, read_delta, self.version, self._max_staleness, map_tasks
             )
+            round_update = partial(self.encodings.round_update, self.schema)
+            live_rows = dict(
+                zip(live_rows, map_tasks(round_update, live_rows.values()), strict=True)
+            )
             inputs = RoundInputs(
                 summaries,
                 evaluation_summaries,
@@ -255,7 +267,7 @@ class FairAggregator:
             weights = self._apply_direction(plan, outcome, direction)
             self._store_history(plan, outcome.state, live_rows, map_tasks)
 
-        self._stored_rows[None] = direction
+        self._stored_rows[None] = self.encodings.round_momentum(self.schema, direction)
         self.state = outcome.state
         self._versions = {
             version: retained
@@ -308,7 +320,9 @@ class FairAggregator:
         for indices in aggregation.partition_layers(shapes, len(rows)):
             part = slice(indices.start, indices.stop)
             solutions += aggregation.solve_layers(plan, assessment, shapes[part], grams[part])
-        direction = matrix.compute_direction([solution.coefficients for solution in solutions])
+        direction, solutions = self.encodings.compute_direction(
+            plan, matrix, shapes, grams, solutions
+        )
         return aggregation.finish_round(plan, assessment, solutions), direction
 
     def _apply_direction(

@@ -2,7 +2,7 @@
 
 import bisect
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from layerfair.aggregation import accumulate_gram, combine_rows
 from layerfair.aggregation.records import FloatArray
+from layerfair.aggregation.step_rounding import accumulate_products
 from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.threads import MapFunction
 from layerfair.tensors import ModelSchema, check_delta_layout, check_delta_values
@@ -73,7 +74,7 @@ class RowMatrix:
     def __init__(
         self, schema: ModelSchema, rows: Sequence[RowData], map_tasks: MapFunction
     ) -> None:
-        self._schema = schema
+        self.schema = schema
         self._rows = rows
         self._map_tasks = map_tasks
         self._scratch = threading.local()
@@ -101,21 +102,33 @@ class RowMatrix:
                 grams[layer_index] += gram
             else:
                 grams[layer_index] = gram
-        return [
-            grams[i] if i in grams else np.zeros(shape) for i in range(len(self._schema.layers))
-        ]
+        return [grams[i] if i in grams else np.zeros(shape) for i in range(len(self.schema.layers))]
 
-    def compute_direction(self, coefficients: Sequence[Sequence[float]]) -> Vector:
-        """Return the sum of the rows, weighted by each layer's `coefficients`."""
-        direction = np.zeros(self._schema.coordinate_count, np.float32)
+    def sum_rows(self, coefficients: Mapping[int, FloatArray], direction: Vector) -> None:
+        """Write the weighted sum of the rows to `direction`, in the layers of `coefficients`."""
 
         def combine_task(task: _Task) -> None:
-            weights = np.array(coefficients[task[0]], np.float32)
             for columns, block in self._iterate_blocks(task):
-                direction[columns] = combine_rows(weights, block)
+                direction[columns] = combine_rows(coefficients[task[0]], block)
 
-        list(self._map_tasks(combine_task, self._tasks))
-        return direction
+        list(self._map_tasks(combine_task, [t for t in self._tasks if t[0] in coefficients]))
+
+    def compute_products(
+        self, layer_indexes: Collection[int], direction: Vector
+    ) -> dict[int, FloatArray]:
+        """Return the result of `accumulate_products` for each of these layers."""
+
+        def multiply_task(task: _Task) -> FloatArray:
+            products = np.zeros(len(self._rows) + 1)
+            for columns, block in self._iterate_blocks(task):
+                accumulate_products(products, block, direction[columns])
+            return products
+
+        totals = {index: np.zeros(len(self._rows) + 1) for index in layer_indexes}
+        tasks = [task for task in self._tasks if task[0] in totals]
+        for task, products in zip(tasks, self._map_tasks(multiply_task, tasks), strict=True):
+            totals[task[0]] += products
+        return totals
 
     def _iterate_blocks(self, task: _Task) -> Iterator[tuple[slice, Vector]]:
         """Gather the task's columns of every row into this thread's buffer; yield its blocks."""

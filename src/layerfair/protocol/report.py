@@ -9,6 +9,8 @@ from typing import Annotated, Literal, Required
 from pydantic import Field
 from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
 
+from layerfair.protocol.encodings import Encoding, StepEncoding
+
 Count = Annotated[int, Field(ge=0)]
 Fraction = Annotated[float, Field(ge=0, le=1)]
 Timestamp = Annotated[float, Field(description="Seconds since 1970-01-01 UTC.")]
@@ -92,6 +94,9 @@ class Summary(TypedDict):
     worst_decile_precision: Fraction | None
     strategy: str
     step_size: float
+    step_encoding: StepEncoding
+    step_bytes: Count | None
+    stored_update_bytes: Count | None
     restored_version: Count | None
     restore_reason: str | None
     opened_at: Timestamp
@@ -139,6 +144,7 @@ class ReportedUpdate(TypedDict):
     member_id: str
     update_id: str
     base_version: Count
+    encoding: Encoding
     loss: float | None
     sample_count: Count
 
@@ -162,6 +168,7 @@ class Layer(TypedDict):
     min_cosine: float
     history_share: Fraction
     conflict_count: Count
+    step_bit_count: Count
     relaxed_count: Count
     relaxed_member_ids: list[str]
 

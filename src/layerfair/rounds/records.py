@@ -8,6 +8,7 @@ from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerRepor
 from layerfair.config import RoundSettings
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
+from layerfair.protocol.encodings import Encoding, StepEncoding
 from layerfair.protocol.report import EvaluationState
 from layerfair.rounds import keys
 from layerfair.storage.layout import ObjectReference
@@ -40,6 +41,15 @@ class OpenRound:
 
 
 @dataclass(frozen=True)
+class StoredStep:
+    """The step file that turns the model with `base_digest` into the one with `digest`."""
+
+    base_digest: str
+    digest: str
+    file: StoredModel
+
+
+@dataclass(frozen=True)
 class Published:
     """The latest version. `format_version` covers every key and record of this package."""
 
@@ -49,6 +59,8 @@ class Published:
     participant_count: int = 0
     checkpoint: ObjectReference | None = None
     direction: ObjectReference | None = None
+    steps: tuple[StoredStep, ...] = ()
+    """The consecutive steps that lead to this version, oldest first."""
     format_version: Literal[1, 2] = 2
 
 
@@ -76,6 +88,7 @@ class UpdateInput:
     base_version: int
     loss: float | None
     sample_count: int
+    encoding: Encoding = field(default="float32", kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -147,6 +160,9 @@ class Publication:
     restored_version: int | None
     restore_reason: str | None
     timings: dict[str, float]
+    step_encoding: StepEncoding = "float32"
+    step_bytes: int | None = None
+    stored_update_bytes: int | None = None
 
     @property
     def participant_ids(self) -> set[str]:

@@ -109,6 +109,9 @@ def _build_summary(revision: _Revision) -> Summary:
         "worst_decile_precision": get_evaluated("precision", "worst_decile"),
         "strategy": record.strategy,
         "step_size": publication.step_size,
+        "step_encoding": publication.step_encoding,
+        "step_bytes": publication.step_bytes,
+        "stored_update_bytes": publication.stored_update_bytes,
         "restored_version": publication.restored_version,
         "restore_reason": publication.restore_reason,
         "opened_at": record.opened_at,
@@ -182,6 +185,7 @@ def _describe_update(update: UpdateInput) -> ReportedUpdate:
         "member_id": update.member_id,
         "update_id": update.update_id,
         "base_version": update.base_version,
+        "encoding": update.encoding,
         "loss": update.loss,
         "sample_count": update.sample_count,
     }
@@ -195,6 +199,7 @@ def _describe_layer(layer: LayerReport, tensor_names: Mapping[str, Sequence[str]
         "min_cosine": layer.min_cosine,
         "history_share": layer.history_share,
         "conflict_count": layer.conflict_count,
+        "step_bit_count": layer.step_bit_count,
         "relaxed_count": len(layer.relaxed_member_ids),
         "relaxed_member_ids": list(layer.relaxed_member_ids),
     }

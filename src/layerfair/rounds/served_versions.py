@@ -11,6 +11,7 @@ from layerfair.rounds.members import Caller, create_authentication_error
 from layerfair.rounds.records import (
     Published,
     RetainedVersion,
+    StoredStep,
     find_record,
     get_record,
     get_revisions,
@@ -24,7 +25,18 @@ class Offer:
 
     version: int
     model: StoredModel
+    steps: tuple[StoredStep, ...] = ()
+    """Consecutive recent steps, which may also lead past this version."""
     transaction: Transaction | None = None
+
+    def find_steps(self, held_digest: str) -> tuple[StoredModel, ...] | None:
+        """Return the fewest step files that turn the model `held_digest` into this version."""
+        files: tuple[StoredModel, ...] = ()
+        digest = self.model.digest
+        for step in reversed(self.steps):
+            if digest != held_digest and step.digest == digest:
+                files, digest = (step.file, *files), step.base_digest
+        return files if digest == held_digest else None
 
 
 async def select_version(
@@ -41,12 +53,16 @@ async def select_version(
     if served_version != published.version:
         puts = {served_key: encode_json(published.version)}
         transaction = Transaction(get_revisions(snapshot, served_key), puts)
-    if is_requested(latest := Offer(published.version, published.model, transaction)):
+    if is_requested(
+        latest := Offer(published.version, published.model, published.steps, transaction)
+    ):
         return latest
     if served_version is not None:
         key = keys.build_key(keys.VERSIONS, served_version)
         retained = find_record(await metadata.read(key), key, RetainedVersion)
-        if retained and is_requested(offer := Offer(served_version, retained.model)):
+        if retained and is_requested(
+            offer := Offer(served_version, retained.model, published.steps)
+        ):
             return offer
     raise RequestError(
         "model_superseded", f"the latest version is {published.version}; download that"

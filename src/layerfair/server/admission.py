@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.archive.lookup import Ledger, list_fate_keys
+from layerfair.compute.row_objects import get_row_encoding
 from layerfair.config import RoundSettings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
@@ -78,6 +79,7 @@ def plan_admission(
         round_number=get_record(snapshot, keys.OPEN_ROUND, OpenRound).number,
         content_digest=content_digest,
         reference=reference,
+        encoding=get_row_encoding(reference.object_id) or "float32",
     )
     update_key = keys.build_key(keys.UPDATES, base.member_id, submission.update_id)
     admission_key = submission.get_admission_key(snapshot)

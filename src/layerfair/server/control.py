@@ -144,10 +144,11 @@ class ControlPlane:
         node = self._node
         snapshot = await node.metadata.read(keys.PUBLISHED)
         if published := find_record(snapshot, keys.PUBLISHED, Published):
-            await asyncio.to_thread(
-                node.scratch.models.evict_models, published.model.reference.object_id
-            )
-            await node.scratch.models.ensure_cached(node.network, published.model)
+            files = [*(step.file for step in published.steps), published.model]
+            object_ids = {file.reference.object_id for file in files}
+            await asyncio.to_thread(node.scratch.models.evict_files, object_ids)
+            for file in reversed(files[-2:]):
+                await node.scratch.models.ensure_cached(node.network, file)
         await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, _READY_SECONDS)
 
     async def _reclaim_space(self) -> None:

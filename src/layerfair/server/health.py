@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.text import format_duration
-from layerfair.compute.assignment import get_vector_layout
+from layerfair.compute.row_objects import get_row_size
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
@@ -54,7 +54,7 @@ class HealthMonitor:
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
             failure = None if is_full else f"a write to the disk failed: {error.strerror}"
-        update_bytes = get_vector_layout(self.node.schema, self.node.table.server_count).size
+        update_bytes = get_row_size(self.node.schema, "float32")
         is_full |= not failure and self._free_disk_bytes < self.node.reserved_bytes + update_bytes
         self._set_problem("disk_failing", failure)
         self._set_problem("disk_full", _DISK_FULL_DETAIL if is_full else None)

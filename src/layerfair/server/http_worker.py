@@ -7,7 +7,7 @@ from aiohttp import web
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import PrioritySemaphore
-from layerfair.compute.assignment import COORDINATE_BYTES
+from layerfair.compute.row_objects import get_row_size
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.rpc import PeerTable
@@ -54,7 +54,7 @@ def create_api_application(node: Node) -> web.Application:
         client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
-    batch_ratio = max(1, _MIN_SLOT_BYTES // (COORDINATE_BYTES * node.schema.coordinate_count))
+    batch_ratio = max(1, _MIN_SLOT_BYTES // get_row_size(node.schema, "int4"))
     application[NODE] = node
     application[COUNTERS] = RequestCounters(node.scratch.root)
     application[LIMITER] = MemberLimiter(node.config.limits, node.scratch.root)

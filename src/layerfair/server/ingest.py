@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from xxhash import xxh3_64_intdigest
 
 from layerfair._support.concurrency import PrioritySemaphore
-from layerfair.compute.assignment import COORDINATE_BYTES, get_vector_layout
+from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds.content_digest import finish_content_hash, start_content_hash
@@ -17,7 +17,6 @@ from layerfair.server.admission import Submission, admit_update
 from layerfair.server.node import Node
 from layerfair.server.spool import Spool
 from layerfair.storage.catalog import declare_intent
-from layerfair.storage.layout import create_reference
 from layerfair.storage.writer import write_object
 from layerfair.tensors.header import (
     LENGTH_PREFIX_BYTES,
@@ -52,7 +51,7 @@ async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
 
 
 class UpdateStream:
-    """The update as a validated float32 vector, hashed the first time that it is read.
+    """The update as validated tiles, hashed the first time that they are read.
 
     The upload with the fewest bytes left goes first. In a burst, uploads then finish one after
     another at full speed, instead of all at the end with their last bytes in socket buffers.
@@ -62,7 +61,7 @@ class UpdateStream:
         self, submission: Submission, spool: Spool, file: UpdateFile, slots: PrioritySemaphore
     ) -> None:
         self._spool = spool
-        self._file = file
+        self.file = file
         self._slots = slots
         self._hash = start_content_hash(submission.base)
         self._hashed_size = 0
@@ -70,17 +69,17 @@ class UpdateStream:
 
     @asynccontextmanager
     async def read_range(self, start: int, stop: int) -> AsyncIterator[memoryview]:
-        first, last = start // COORDINATE_BYTES, stop // COORDINATE_BYTES
+        tile_indexes = range(start // self.file.tile_size, stop // self.file.tile_size)
 
         def read_and_hash() -> memoryview:
-            content = self._file.read_coordinates(first, last).data.cast("B")
+            content, parts = self.file.read_tiles(tile_indexes)
             # Shards of two passes that encode different bytes would decode to garbage.
             checksum = xxh3_64_intdigest(content)
             if self._checksums.setdefault(start, checksum) != checksum:
                 # A RequestError also discards the file, so that no retry resumes from it.
                 raise RequestError("unavailable", f"the received file changed near byte {start}")
             if start == self._hashed_size:
-                self._hash.update(content)
+                self._hash.update(b"".join(parts))
                 self._hashed_size = stop
             return content
 
@@ -89,7 +88,7 @@ class UpdateStream:
         if start < self._hashed_size and is_nearly_received:
             yield await asyncio.to_thread(read_and_hash)
             return
-        await self._spool.receive_until(self._file.get_required_size(first, last))
+        await self._spool.receive_until(self.file.get_required_size(tile_indexes))
         async with self._slots.acquire(
             -max(stop, self._hashed_size), self._spool.receive_buffered, _TRICKLE_SECONDS
         ):
@@ -97,11 +96,13 @@ class UpdateStream:
 
     async def compute_digest(self, node: Node) -> str:
         """The digest covers values, base version and evaluation, but not tensor order or dtype."""
-        layout = get_vector_layout(node.schema, node.table.server_count)
+        layout = get_tile_layout(node.schema, node.table.server_count, self.file.encoding)
         for start, stop in map(layout.get_byte_range, layout.list_batches()):
             if start == self._hashed_size < stop:
                 async with self.read_range(start, stop):
                     pass
+        await self._spool.receive_until(self._spool.total_size)
+        await asyncio.to_thread(self.file.check_frozen_tensors)
         return finish_content_hash(self._hash)
 
 
@@ -114,7 +115,7 @@ async def ingest_update(
     is_resumed: bool,
 ) -> Receipt:
     async def store_and_admit() -> Receipt:
-        reference = create_reference("update", node.schema.coordinate_count * COORDINATE_BYTES)
+        reference = create_row_reference("update", node.schema, stream.file.encoding)
         async with declare_intent(node.metadata, reference) as intent:
             await write_object(node.network, reference, stream.read_range, node.reserved_bytes)
             digest = await stream.compute_digest(node)

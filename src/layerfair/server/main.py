@@ -14,7 +14,6 @@ from layerfair._support.channel import Channel
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
 from layerfair.archive.index import prepare_index
-from layerfair.compute.assignment import get_vector_layout
 from layerfair.compute.worker import WorkerPool
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -35,6 +34,8 @@ logger = logging.getLogger(__name__)
 
 _MAX_HTTP_WORKERS = 8
 _MAX_COMPUTE_WORKERS = 32
+# A smaller share of the model does not repay a further process.
+_MIN_WORKER_VALUES = 16384
 # No request handler computes nearly this long without returning to the event loop.
 _MAX_HANDLER_CPU_SECONDS = 30.0
 _LOCK_WAIT_SECONDS = 3.0
@@ -61,8 +62,7 @@ async def _lock_data_directory(config: ServerConfig) -> None:
 def _choose_worker_counts(config: ServerConfig, schema: ModelSchema) -> tuple[int, int]:
     """Return the numbers of HTTP workers and of compute workers."""
     cpu_count = min(config.cpu_count or count_usable_cpus(), count_usable_cpus())
-    # A task never divides a stripe, so further workers would be idle.
-    useful_count = max(2, get_vector_layout(schema, len(config.servers)).stripe_count)
+    useful_count = max(2, schema.coordinate_count // (len(config.servers) * _MIN_WORKER_VALUES))
     return (
         config.http_worker_count or min(_MAX_HTTP_WORKERS, max(1, cpu_count // 2)),
         config.compute_worker_count or min(_MAX_COMPUTE_WORKERS, cpu_count, useful_count),

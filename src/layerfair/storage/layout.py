@@ -26,10 +26,16 @@ class ObjectReference:
     object_id: str
     size: int
 
+    def get_layout(self, server_count: int) -> "Layout":
+        """An ID is KIND-CHUNK_SIZE-UUID, or KIND-UUID if the chunk size follows from `size`."""
+        text = self.object_id.rpartition("-")[0].rpartition("-")[2]
+        return get_layout(self.size, server_count, int(text) if text.isdecimal() else None)
 
-def create_reference(kind: str, size: int) -> ObjectReference:
+
+def create_reference(kind: str, size: int, chunk_size: int | None = None) -> ObjectReference:
     """Every write attempt gets a new ID, so that two attempts never share a shard."""
-    return ObjectReference(f"{kind}-{uuid.uuid4().hex}", size)
+    prefix = kind if chunk_size is None else f"{kind}-{chunk_size}"
+    return ObjectReference(f"{prefix}-{uuid.uuid4().hex}", size)
 
 
 @dataclass(frozen=True)
@@ -72,6 +78,11 @@ class Layout:
             return 0
         return len(range(shard_index, stripe_count * self.data_count, self.server_count))
 
+    def locate_chunk(self, chunk_index: int) -> tuple[int, int, int]:
+        """Return the chunk's shard, its stripe, and the index of its record in the shard's file."""
+        record_index, shard_index = divmod(chunk_index, self.server_count)
+        return shard_index, chunk_index // self.data_count, record_index
+
     def list_data_shards(self, stripe_index: int) -> tuple[int, ...]:
         """Return the shards that hold the stripe's chunks, in the chunks' order."""
         first_chunk = stripe_index * self.data_count
@@ -88,8 +99,11 @@ class Layout:
 
 
 @lru_cache(maxsize=256)
-def get_layout(size: int, server_count: int) -> Layout:
+def get_layout(size: int, server_count: int, chunk_size: int | None = None) -> Layout:
     data_count = get_majority_count(server_count)
+    if chunk_size is not None:
+        stripe_count = -(-size // (data_count * chunk_size))
+        return Layout(size, server_count, data_count, stripe_count, chunk_size)
     stripe_count = max(1, -(-size // (data_count * MAX_CHUNK_BYTES)))
     unit_count = max(1, -(-size // (stripe_count * data_count * _CHUNK_ALIGNMENT_BYTES)))
     return Layout(size, server_count, data_count, stripe_count, unit_count * _CHUNK_ALIGNMENT_BYTES)

@@ -1,4 +1,4 @@
-"""Whole model files on the local disk, for downloads and as the base of the next version.
+"""Model and step files on the local disk, for downloads and as the base of the next version.
 
 The cache is derived data: it is never synced, and is emptied at start-up. A file is the model
 followed by one checksum per block, so that a corrupt block is never served or trained on.
@@ -9,7 +9,7 @@ import fcntl
 import hashlib
 import os
 import uuid
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -105,13 +105,14 @@ class ModelCache:
             finally:
                 os.close(lock)
 
-    def evict_models(self, published_id: str) -> None:
-        """Keep the published model and the newest files, one of which may be about to follow it."""
-        with suppress(FileNotFoundError):
-            paths = sorted(self.directory.glob("model-*"), key=lambda path: path.stat().st_mtime)
-            for path in paths[:-_RETAINED_COUNT]:
-                if path.name != published_id:
-                    path.unlink()
+    def evict_files(self, published_ids: Container[str]) -> None:
+        """Keep the published files and the newest ones, which may be about to be published."""
+        for pattern in ("model-*", "step-*"):
+            with suppress(FileNotFoundError):
+                paths = sorted(self.directory.glob(pattern), key=lambda path: path.stat().st_mtime)
+                for path in paths[:-_RETAINED_COUNT]:
+                    if path.name not in published_ids:
+                        path.unlink()
 
     async def _rebuild(
         self, network: ShardNetwork, reference: ObjectReference, digest: str

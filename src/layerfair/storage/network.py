@@ -10,7 +10,7 @@ from layerfair.config import ServerConfig
 from layerfair.rpc import PeerClient, PeerTable
 from layerfair.rpc.hedging import call_with_duplicate
 from layerfair.storage.codec import Buffer
-from layerfair.storage.layout import Layout, ObjectReference, get_layout
+from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.shards import RecordAddress, ShardStore, ShardWrite
 
 APPEND_PATH = "/shards/append"
@@ -43,7 +43,7 @@ class ShardNetwork:
         return self.peers.table
 
     def get_layout(self, reference: ObjectReference) -> Layout:
-        return get_layout(reference.size, self.table.server_count)
+        return reference.get_layout(self.table.server_count)
 
     async def append(self, server_index: int, write: ShardWrite, records: bytes) -> None:
         if server_index == self.server_index:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from layerfair._support.files import sync_path
 from layerfair.storage.codec import Buffer, unwrap_record
-from layerfair.storage.layout import Layout, ObjectReference, get_layout
+from layerfair.storage.layout import Layout, ObjectReference
 
 logger = logging.getLogger(__name__)
 _WRITEBACK_BYTES = 4 << 20
@@ -70,7 +70,7 @@ class ShardStore:
     def append(self, write: ShardWrite, records: Buffer) -> None:
         if write.reserved_bytes and self.get_free_bytes() < write.reserved_bytes + len(records):
             raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
-        layout = get_layout(write.reference.size, self._server_count)
+        layout = write.reference.get_layout(self._server_count)
         shard_index = write.shard_index
         name = f"{write.reference.object_id}.{shard_index}"
         path = self._incoming / f"{name}.{write.writer_id}"
@@ -106,7 +106,7 @@ class ShardStore:
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
         """Concatenate the records. One that is missing or corrupt fails its checksum."""
-        layouts = [get_layout(a.reference.size, self._server_count) for a in addresses]
+        layouts = [a.reference.get_layout(self._server_count) for a in addresses]
         records = bytearray(sum(layout.record_size for layout in layouts))
         remaining = memoryview(records)
         for address, layout in zip(addresses, layouts, strict=True):

@@ -16,6 +16,8 @@ import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.tensors.quantization import MIN_QUANTIZED_SIZE
+
 Weights = dict[str, NDArray[Any]]
 
 # In the order in which the safetensors library lays tensors out, which keeps each one aligned.
@@ -85,6 +87,15 @@ class ModelSchema:
     @cached_property
     def tensor_by_name(self) -> dict[str, TensorSpec]:
         return {tensor.name: tensor for tensor in self.tensors}
+
+    def is_quantized(self, tensor: TensorSpec, min_size: int = MIN_QUANTIZED_SIZE) -> bool:
+        """Return whether compact encodings round `tensor`. Buffers and small ones stay exact."""
+        return tensor.size >= min_size and not self.layers[tensor.layer_index].is_buffer
+
+    def list_bit_counts(self, bit_count: int, min_size: int = MIN_QUANTIZED_SIZE) -> list[int]:
+        """Return `bit_count` for each layer that has a quantized tensor, and 32 for the others."""
+        indexes = {t.layer_index for t in self.tensors if self.is_quantized(t, min_size)}
+        return [bit_count if index in indexes else 32 for index in range(len(self.layers))]
 
     def iterate_tensors(self, start: int, stop: int) -> Iterator[tuple[TensorSpec, int, int]]:
         """Yield each tensor that overlaps coordinates [start, stop), with the overlap's bounds."""

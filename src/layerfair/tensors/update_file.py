@@ -1,16 +1,28 @@
-"""Read any coordinate range of an uploaded update, while the rest of its file is still arriving."""
+"""Read any tiles of an uploaded update, while the rest of its file is still arriving."""
 
+import json
 import os
-from collections.abc import Iterator
-from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.errors import InvalidUpdateError
+from layerfair.protocol.encodings import ALIASES_METADATA_KEY, ENCODING_METADATA_KEY
 from layerfair.tensors.deltas import check_delta_layout, check_delta_values, copy_delta_values
-from layerfair.tensors.header import Header
+from layerfair.tensors.header import Header, TensorLocation
+from layerfair.tensors.quantization import (
+    BIT_COUNTS,
+    BLOCK_SIZE,
+    Encoding,
+    count_blocks,
+    estimate_magnitudes,
+    get_encoded_size,
+)
 from layerfair.tensors.schema import ModelSchema
+from layerfair.tensors.tiles import Piece, get_tiling
 
+_CHECK_BYTES = 4 << 20
 _HEADER_BYTES_PER_TENSOR = 512
 _METADATA_BYTES = 64 * 1024
 _MAX_ITEM_BYTES = 8
@@ -27,39 +39,105 @@ def get_max_file_size(schema: ModelSchema) -> int:
     return get_max_header_size(schema) + _MAX_ITEM_BYTES * schema.coordinate_count
 
 
-@dataclass(frozen=True)
+def get_quantized_shape(value_count: int, encoding: Encoding) -> tuple[int, int]:
+    """Return the shape of the U8 tensor that holds a quantized tensor's blocks."""
+    return count_blocks(value_count), get_encoded_size(BLOCK_SIZE, encoding)
+
+
+def _parse_encoding(header: Header) -> Encoding:
+    text = header.metadata.get(ENCODING_METADATA_KEY, "float32")
+    for encoding in BIT_COUNTS:
+        if text == encoding:
+            return encoding
+    raise InvalidUpdateError(
+        f"metadata {ENCODING_METADATA_KEY!r} must be one of {', '.join(BIT_COUNTS)}, "
+        f"received {text!r:.80}"
+    )
+
+
+def _resolve_aliases(header: Header) -> dict[str, TensorLocation]:
+    text = header.metadata.get(ALIASES_METADATA_KEY, "{}")
+    try:
+        aliases = {name: header.locations[target] for name, target in json.loads(text).items()}
+    except (ValueError, TypeError, AttributeError, KeyError, RecursionError):
+        raise InvalidUpdateError(
+            f"metadata {ALIASES_METADATA_KEY!r} must be a JSON object whose values name tensors "
+            f"of the file, received {text!r:.200}"
+        ) from None
+    return aliases | header.locations
+
+
 class UpdateFile:
-    schema: ModelSchema
-    header: Header
-    descriptor: int
+    """An upload whose header matches the model. Frozen tensors may be omitted."""
 
-    def __post_init__(self) -> None:
-        shapes = {name: location.shape for name, location in self.header.locations.items()}
-        check_delta_layout(self.schema, shapes)
+    def __init__(self, schema: ModelSchema, header: Header, descriptor: int) -> None:
+        self.encoding = _parse_encoding(header)
+        self._tiling = get_tiling(schema)
+        self.tile_size = self._tiling.tile_sizes[self.encoding]
+        self._descriptor = descriptor
+        self._locations = _resolve_aliases(header)
+        tensors = [t for t in schema.tensors if not t.is_frozen or t.name in self._locations]
+        self._frozen_tensors = [tensor for tensor in tensors if tensor.is_frozen]
+        quantized_shapes = {
+            tensor.name: get_quantized_shape(tensor.size, self.encoding)
+            for tensor in tensors
+            if self.encoding != "float32" and schema.is_quantized(tensor)
+        }
+        check_delta_layout(
+            {tensor.name: quantized_shapes.get(tensor.name, tensor.shape) for tensor in tensors},
+            {name: location.shape for name, location in self._locations.items()},
+        )
+        for name in quantized_shapes:
+            if (code := self._locations[name].dtype_code) != "U8":
+                raise InvalidUpdateError(f"quantized tensor {name!r}: expected U8, received {code}")
 
-    def get_required_size(self, start: int, stop: int) -> int:
-        """Return how much of the file must exist before coordinates [start, stop) can be read."""
-        return max(byte_stop for *_, byte_stop in self._locate(start, stop))
+    def get_required_size(self, tile_indexes: range) -> int:
+        """Return how much of the file must exist before these tiles can be read."""
+        return max((self._locate(p).stop for p in self._list_pieces(tile_indexes)), default=0)
 
-    def read_coordinates(self, start: int, stop: int) -> NDArray[np.float32]:
-        """Return validated float32 values, or raise InvalidUpdateError."""
-        values = np.empty(stop - start, np.float32)
-        for name, columns, byte_start, byte_stop in self._locate(start, stop):
-            dtype, destination = self.header.locations[name].dtype, values[columns]
-            raw = destination if dtype == np.float32 else np.empty(len(destination), dtype)
-            count = os.preadv(self.descriptor, [raw.view(np.uint8).data], byte_start)
-            if count != byte_stop - byte_start:
-                raise OSError(f"read {count} bytes of tensor {name!r}, expected {raw.nbytes}")
-            tensor = self.schema.tensor_by_name[name]
-            if raw is destination:
-                check_delta_values(name, destination, tensor.is_frozen)
+    def read_tiles(self, tile_indexes: range) -> tuple[memoryview, list[memoryview]]:
+        """Return the validated tiles, and their parts other than padding.
+
+        Quantized tensors keep their bytes, and all others become float32.
+        """
+        tiles, parts = np.zeros((len(tile_indexes), self.tile_size), np.uint8), []
+        for piece in self._list_pieces(tile_indexes):
+            part = tiles[piece.tile_index - tile_indexes.start, piece.get_byte_range(self.encoding)]
+            name, offset = piece.tensor.name, self._locate(piece).start
+            if (encoding := piece.get_encoding(self.encoding)) != "float32":
+                self._read_into(part, offset)
+                check_delta_values(name, estimate_magnitudes(part, encoding))
+            elif (dtype := self._locations[name].dtype) == np.float32:
+                check_delta_values(name, self._read_into(part, offset).view(np.float32))
             else:
-                copy_delta_values(tensor, raw, destination)
-        return values
+                values = self._read_into(np.empty(piece.size, dtype), offset)
+                copy_delta_values(piece.tensor, values, part.view(np.float32))
+            parts.append(part.data)
+        return tiles.reshape(-1).data, parts
 
-    def _locate(self, start: int, stop: int) -> Iterator[tuple[str, slice, int, int]]:
-        for tensor, first, last in self.schema.iterate_tensors(start, stop):
-            location = self.header.locations[tensor.name]
-            byte_start = location.start + (first - tensor.start) * location.dtype.itemsize
-            byte_stop = byte_start + (last - first) * location.dtype.itemsize
-            yield tensor.name, slice(first - start, last - start), byte_start, byte_stop
+    def check_frozen_tensors(self) -> None:
+        """Raise InvalidUpdateError if the complete file changes a frozen tensor."""
+        for tensor in self._frozen_tensors:
+            location = self._locations[tensor.name]
+            for start in range(location.start, location.stop, _CHECK_BYTES):
+                content = np.empty(min(_CHECK_BYTES, location.stop - start), np.uint8)
+                values = self._read_into(content, start).view(location.dtype)
+                check_delta_values(tensor.name, values, is_frozen=True)
+
+    def _list_pieces(self, tile_indexes: range) -> list[Piece]:
+        return [piece for index in tile_indexes for piece in self._tiling.tiles[index]]
+
+    def _locate(self, piece: Piece) -> range:
+        """Return the piece's bytes in the file."""
+        location, encoding = self._locations[piece.tensor.name], piece.get_encoding(self.encoding)
+        if encoding == "float32":
+            start, stop = (count * location.dtype.itemsize for count in (piece.start, piece.stop))
+        else:
+            start, stop = (get_encoded_size(count, encoding) for count in (piece.start, piece.stop))
+        return range(location.start + start, location.start + stop)
+
+    def _read_into(self, array: NDArray[Any], offset: int) -> NDArray[Any]:
+        count = os.preadv(self._descriptor, [array.view(np.uint8).data], offset)
+        if count != array.nbytes:
+            raise OSError(f"read {count} bytes of the upload at {offset}, expected {array.nbytes}")
+        return array

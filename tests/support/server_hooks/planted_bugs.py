@@ -62,11 +62,11 @@ def plant_repeated_step():
     unanswered = record_unanswered_publications()
 
     @wrap_attribute(RoundJob, "store_model")
-    async def store_model(store, job, base, row_ids, outcome, *arguments):
+    async def store_model(store, job, base, step, *arguments):
         if unanswered:
             unanswered.clear()
-            outcome = replace(outcome, steps=tuple(2 * step for step in outcome.steps))
-        return await store(job, base, row_ids, outcome, *arguments)
+            step = replace(step, step_sizes=tuple(2 * size for size in step.step_sizes))
+        return await store(job, base, step, *arguments)
 
 
 def plant_unfenced_coordinator():

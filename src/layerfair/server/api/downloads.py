@@ -1,6 +1,7 @@
 """Serve the model, such that no member is given an older version after a newer one."""
 
 import asyncio
+import hashlib
 import time
 from dataclasses import dataclass
 
@@ -8,6 +9,7 @@ from aiohttp import web
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore
+from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, encode_flags
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Published,
@@ -75,8 +77,13 @@ class _Representation:
         return sum(file.reference.size for file in self.files)
 
 
-def _select_representation(request: web.Request, offer: Offer) -> _Representation:
-    return _Representation((offer.model,), offer.model.digest)
+def _select_representation(offer: Offer, held_digest: str) -> _Representation:
+    """Choose the steps since the model that the member holds, or else the whole model."""
+    files = offer.find_steps(held_digest)
+    if files is None:
+        return _Representation((offer.model,), offer.model.digest)
+    chain_hash = hashlib.sha256("".join(file.digest for file in files).encode()).hexdigest()
+    return _Representation(files, f"{offer.model.digest}-{chain_hash[:32]}", STEP_MEDIA_TYPE)
 
 
 @routes.get("/v1/model")
@@ -85,18 +92,24 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
     await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
+    held_digest = request.query.get("held_digest", "")
 
     def is_requested(offer: Offer) -> bool:
-        return satisfies_if_match(request, _select_representation(request, offer).entity_tag)
+        return satisfies_if_match(request, _select_representation(offer, held_digest).entity_tag)
 
     while True:
         offer = await select_version(node.metadata, request[CALLER], is_requested)
         if offer.version <= after_version:
             return web.Response(status=204)
-        body, cache = _select_representation(request, offer), node.scratch.models
+        body, cache = _select_representation(offer, held_digest), node.scratch.models
         if missing := [file for file in body.files if not cache.contains(file.reference)]:
             # Rebuilding takes a while, so the choice is made again afterwards.
-            await cache.ensure_cached(node.network, missing[0])
+            try:
+                await cache.ensure_cached(node.network, missing[0])
+            except UnavailableError:
+                if missing[0] == offer.model:
+                    raise
+                held_digest = ""  # The whole model makes an unreadable step unnecessary.
         elif (
             request.method == "HEAD"
             or offer.transaction is None
@@ -137,7 +150,8 @@ def _build_headers(offer: Offer, body: _Representation) -> dict[str, str]:
 async def _send_representation(
     request: web.Request, offer: Offer, body: _Representation, byte_range: range | None
 ) -> web.StreamResponse:
-    headers = _build_headers(offer, body)
+    headers, schema = _build_headers(offer, body), request.app[NODE].schema
+    headers[QUANTIZED_HEADER] = encode_flags([schema.is_quantized(t) for t in schema.tensors])
     if byte_range:
         headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{body.size}"
     response = web.StreamResponse(status=206 if byte_range else 200, headers=headers)

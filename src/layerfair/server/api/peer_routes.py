@@ -11,10 +11,9 @@ from aiohttp.typedefs import Handler
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.compute import messages
-from layerfair.compute.assignment import get_vector_layout
+from layerfair.compute.assembly import read_payloads
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
-from layerfair.compute.tasks import read_direction_chunks
 from layerfair.deployment_identity import list_identity_paths
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerError
@@ -81,7 +80,7 @@ def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Applicati
 
 def create_peer_application(node: Node) -> web.Application:
     """Bulk data, served by every HTTP worker."""
-    store, layout = node.network.local, get_vector_layout(node.schema, node.table.server_count)
+    store = node.network.local
 
     async def append_records(request: web.Request) -> web.Response:
         write = decode_json(ShardWrite, request.query["write"].encode())
@@ -94,8 +93,8 @@ def create_peer_application(node: Node) -> web.Application:
     async def list_shards(query: network.ShardQuery) -> Buffer:
         return encode_json(await asyncio.to_thread(network.answer_query, store, query))
 
-    async def read_direction(request: messages.DirectionRequest) -> Buffer:
-        return await asyncio.to_thread(read_direction_chunks, node.scratch, layout, request)
+    async def send_payloads(request: messages.PayloadsRequest) -> Buffer:
+        return await asyncio.to_thread(read_payloads, node.scratch, request)
 
     return _create_application(
         node,
@@ -103,7 +102,7 @@ def create_peer_application(node: Node) -> web.Application:
             web.post(network.APPEND_PATH, append_records),
             create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
-            create_route(messages.DIRECTION_PATH, messages.DirectionRequest, read_direction),
+            create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
         ],
     )
 
@@ -121,6 +120,7 @@ def create_control_application(
             create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
             create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
             create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
+            create_route(messages.VERIFY_PATH, messages.VerifyRequest, grams.verify_steps),
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ],

@@ -1,0 +1,157 @@
+"""Load one tile of many rows in their stored encodings, and decode it a few columns at a time."""
+
+import itertools
+import os
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair.compute.row_objects import get_row_encoding
+from layerfair.compute.tile_fetching import fetch_tiles
+from layerfair.compute.worker import Worker
+from layerfair.storage.codec import Buffer, compute_checksum, unwrap_record
+from layerfair.storage.layout import CODEC_HEADER_BYTES, RECORD_PREFIX_BYTES
+from layerfair.storage.reader import ObjectReader, open_reader
+from layerfair.tensors.quantization import Encoding, decode_values, get_encoded_size
+from layerfair.tensors.tiles import Piece
+
+_FETCH_BATCH_BYTES = 512 * 1024
+_EMPTY_CODEC_HEADER = bytes(CODEC_HEADER_BYTES)
+
+
+class TileLoader:
+    """Reads the tiles in `tile_indexes`. Fetched tiles are kept on disk if there is room."""
+
+    def __init__(self, worker: Worker, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
+        self._worker = worker
+        self._row_ids = row_ids
+        self._tile_indexes = tile_indexes
+        self._encodings = [get_row_encoding(row_id) for row_id in row_ids]
+        self._rows_by_encoding: dict[Encoding, list[int]] = defaultdict(list)
+        for row, encoding in enumerate(self._encodings):
+            self._rows_by_encoding[encoding or "float32"].append(row)
+        self._tiles: dict[Encoding, NDArray[np.uint8]] = {}
+        self._records: dict[int, memoryview] = {}
+        for encoding, rows in self._rows_by_encoding.items():
+            record_size = RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[encoding]
+            records = np.empty((len(rows), record_size), np.uint8)
+            self._tiles[encoding] = records[:, RECORD_PREFIX_BYTES:]
+            self._records.update(zip(rows, (record.data for record in records), strict=True))
+        self._descriptors: dict[tuple[int, int | None], int | None] = {}
+        self._reader: ObjectReader | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        for descriptor in self._descriptors.values():
+            if descriptor is not None:
+                os.close(descriptor)
+
+    async def load_tile(self, tile_index: int) -> None:
+        """Load and verify this tile of every row."""
+        if absent_rows := [r for r in self._records if not self._try_read_local(tile_index, r)]:
+            await self._fetch_rows(tile_index, absent_rows)
+
+    def iterate_blocks(self, piece: Piece, column_count: int) -> Iterator[NDArray[np.float32]]:
+        """Yield a piece of the loaded tile as [rows, columns]. `column_count` is whole blocks."""
+        for start in range(0, piece.size, column_count):
+            count = min(column_count, piece.size - start)
+            parts = [self._decode_columns(piece, name, start, count) for name in self._tiles]
+            if len(parts) == 1:
+                yield parts[0]
+                continue
+            block = np.empty((len(self._row_ids), count), np.float32)
+            for rows, part in zip(self._rows_by_encoding.values(), parts, strict=True):
+                block[rows] = part
+            yield block
+
+    def _decode_columns(
+        self, piece: Piece, row_encoding: Encoding, start: int, count: int
+    ) -> NDArray[np.float32]:
+        encoding = piece.get_encoding(row_encoding)
+        offset = piece.offsets[row_encoding] + get_encoded_size(start, encoding)
+        content = self._tiles[row_encoding][:, offset : offset + get_encoded_size(count, encoding)]
+        return decode_values(content, encoding, count)
+
+    def _get_descriptor(self, row: int, shard_index: int | None) -> int | None:
+        """Open a shard of the row, or with `shard_index` None its file of fetched tiles."""
+        if (row, shard_index) not in self._descriptors:
+            self._descriptors[row, shard_index] = None
+            object_id = self._row_ids[row]
+            path = (
+                self._worker.scratch.decoded / object_id
+                if shard_index is None
+                else self._worker.network.local.get_path(object_id, shard_index)
+            )
+            if shard_index is None or self._encodings[row]:  # Shards of format 1 hold no tiles.
+                with suppress(OSError):
+                    self._descriptors[row, shard_index] = os.open(path, os.O_RDONLY)
+        return self._descriptors[row, shard_index]
+
+    def _try_read_local(self, tile_index: int, row: int) -> bool:
+        """Return whether the row's record was read and verified. Mark a corrupt shard."""
+        record, object_id = self._records[row], self._row_ids[row]
+        shard_index, stripe_index, record_index = self._worker.layout.locate_chunk(tile_index)
+        for source, index in ((shard_index, record_index), (None, tile_index)):
+            if (descriptor := self._get_descriptor(row, source)) is None:
+                continue
+            with suppress(OSError):
+                os.preadv(descriptor, [record], index * len(record))
+                if unwrap_record(object_id, shard_index, stripe_index, record):
+                    return True
+            if source is not None:
+                self._worker.network.local.mark_damaged(object_id, shard_index)
+        return False
+
+    async def _fetch_rows(self, tile_index: int, rows: Sequence[int]) -> None:
+        """Fetch the tile and, to save round trips, the later ones that these rows will lack."""
+        worker, network = self._worker, self._worker.network
+        reader = self._reader = self._reader or await open_reader(network, self._row_ids)
+        later_tiles = [index for index in self._tile_indexes if index > tile_index]
+        tile_bytes = sum(len(self._records[row]) for row in rows)
+        # The margin leaves the uploads' reserve untouched.
+        required_bytes = 2 * worker.reserved_bytes + (len(later_tiles) + 1) * tile_bytes
+        has_room = network.local.get_free_bytes() > required_bytes
+        stripes = itertools.groupby(
+            [tile_index, *(later_tiles if has_room else ())],
+            lambda index: index // worker.layout.data_count,
+        )
+        pending = list(itertools.product(rows, [list(indexes) for _, indexes in stripes]))
+        batch_length = max(1, _FETCH_BATCH_BYTES * len(rows) // tile_bytes)
+
+        async def fetch_pending() -> None:
+            while batch := pending[-batch_length:]:
+                del pending[-batch_length:]
+                results = await fetch_tiles(
+                    worker, reader, [(self._row_ids[row], indexes) for row, indexes in batch]
+                )
+                for (row, indexes), tiles in zip(batch, results, strict=True):
+                    if indexes[0] == tile_index:
+                        self._records[row][RECORD_PREFIX_BYTES:] = tiles[0]
+                    if has_room:
+                        with suppress(OSError):
+                            self._save_tiles(row, indexes, tiles)
+
+        # Two batches at a time, so that one is transferred while the other is decoded.
+        await gather_or_cancel(fetch_pending() for _ in range(2))
+
+    def _save_tiles(self, row: int, indexes: Sequence[int], tiles: Sequence[Buffer]) -> None:
+        """Write records into a sparse file. A hole fails its checksum, and so reads as absent."""
+        object_id = self._row_ids[row]
+        descriptor = os.open(
+            self._worker.scratch.decoded / object_id, os.O_RDWR | os.O_CREAT, 0o600
+        )
+        if (previous := self._descriptors.get((row, None))) is not None:
+            os.close(previous)
+        self._descriptors[row, None] = descriptor
+        for index, tile in zip(indexes, tiles, strict=True):
+            shard_index, stripe_index, _ = self._worker.layout.locate_chunk(index)
+            parts = [_EMPTY_CODEC_HEADER, tile]
+            checksum = compute_checksum(object_id, shard_index, stripe_index, *parts)
+            os.pwritev(descriptor, [checksum, *parts], index * len(self._records[row]))

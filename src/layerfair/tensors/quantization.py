@@ -1,0 +1,124 @@
+"""Block quantization: 64 consecutive values of one tensor share a bfloat16 scale.
+
+A value is its integer code times its block's scale. That product is exact in float32 for codes of
+up to 16 bits, so every machine decodes the same bits. See docs/encodings.md.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.protocol.encodings import BIT_COUNTS as BIT_COUNTS
+from layerfair.protocol.encodings import Encoding as Encoding
+
+BLOCK_SIZE = 64
+SCALE_BYTES = 2
+# Smaller tensors are a negligible share of any model whose size matters.
+MIN_QUANTIZED_SIZE = 1024
+# bfloat16 bits of 2^-126. A subnormal scale would decode differently under flush-to-zero.
+_MIN_NORMAL_SCALE = 0x0080
+
+
+def count_blocks(value_count: int) -> int:
+    return -(-value_count // BLOCK_SIZE)
+
+
+def get_encoded_size(value_count: int, encoding: Encoding) -> int:
+    """Return the bytes that `value_count` consecutive values take in an update."""
+    if encoding == "float32":
+        return 4 * value_count
+    return count_blocks(value_count) * (SCALE_BYTES + BLOCK_SIZE * BIT_COUNTS[encoding] // 8)
+
+
+def expand_scales(scales: NDArray[np.uint16]) -> NDArray[np.float32]:
+    """Convert bfloat16 bit patterns to float32."""
+    return np.left_shift(scales, 16, dtype=np.uint32).view(np.float32)
+
+
+def quantize_values(
+    values: NDArray[np.float32], bit_count: int
+) -> tuple[NDArray[np.signedinteger[Any]], NDArray[np.uint16]]:
+    """Round a finite vector to the nearest codes. Return codes [blocks, 64] and scales [blocks]."""
+    if padding := -len(values) % BLOCK_SIZE:
+        values = np.concatenate([values, np.zeros(padding, np.float32)])
+    max_code = np.float32(2 ** (bit_count - 1) - 1)
+    # The bit patterns of magnitudes are ordered like the magnitudes, and reduce faster.
+    magnitudes = values.view(np.int32) & 0x7FFFFFFF
+    maxima = np.maximum.reduceat(magnitudes, np.arange(0, len(values), BLOCK_SIZE))
+    # Rounding the scale up keeps every code within `max_code`.
+    unrounded = (maxima.view(np.float32) / max_code).view(np.uint32)
+    scales = ((unrounded + 0xFFFF) >> 16).astype(np.uint16)
+    scales[scales < _MIN_NORMAL_SCALE] = 0
+    divisors = np.where(scales, expand_scales(scales), np.float32(np.inf))
+    codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
+    return np.rint(codes, out=codes).astype(get_code_dtype(bit_count)), scales
+
+
+def get_code_dtype(bit_count: int) -> np.dtype[np.signedinteger[Any]]:
+    return np.dtype("i1" if bit_count <= 8 else "<i2")
+
+
+def dequantize_values(
+    codes: NDArray[np.signedinteger[Any]], scales: NDArray[np.uint16], value_count: int
+) -> NDArray[np.float32]:
+    """Decode codes [..., blocks, 64] with scales [..., blocks] to values [..., value_count]."""
+    return _multiply_blocks(codes, expand_scales(scales))[..., :value_count]
+
+
+def round_values(values: NDArray[np.float32], bit_count: int) -> NDArray[np.float32]:
+    """Return the values that a vector decodes to after quantization to `bit_count` bits."""
+    if bit_count == BIT_COUNTS["float32"] or not len(values):
+        return values
+    return dequantize_values(*quantize_values(values, bit_count), len(values))
+
+
+def _multiply_blocks(codes: NDArray[Any], scales: NDArray[np.float32]) -> NDArray[np.float32]:
+    values = codes.astype(np.float32, "C").reshape(-1, BLOCK_SIZE)
+    values *= scales.reshape(-1, 1)
+    return values.reshape(*codes.shape[:-2], codes.shape[-2] * BLOCK_SIZE)
+
+
+def encode_values(values: NDArray[np.float32], encoding: Encoding) -> NDArray[np.uint8]:
+    """Return a finite vector's bytes in an update: for each block, its scale and then its codes."""
+    if encoding == "float32":
+        return values.view(np.uint8)
+    codes, scales = quantize_values(values, BIT_COUNTS[encoding])
+    packed = codes.view(np.uint8)
+    if encoding == "int4":
+        # The product's high byte has the first code of a pair in its high nibble.
+        packed = ((codes.view("<u2") & 0x0F0F) * np.uint16(0x1001) >> 8).astype(np.uint8)
+    return np.hstack([scales.view(np.uint8).reshape(-1, SCALE_BYTES), packed]).reshape(-1)
+
+
+def _read_scales(content: NDArray[np.uint8], encoding: Encoding) -> NDArray[np.float32]:
+    """Return the scales of the blocks along the last axis of `content`."""
+    stride = get_encoded_size(BLOCK_SIZE, encoding) // SCALE_BYTES
+    return expand_scales(content.view("<u2")[..., ::stride])
+
+
+def estimate_magnitudes(content: NDArray[np.uint8], encoding: Encoding) -> NDArray[np.float64]:
+    """Return each block's largest value before rounding, less 1% for the rounding of its scale."""
+    max_code = 2 ** (BIT_COUNTS[encoding] - 1) - 1
+    with np.errstate(invalid="ignore"):
+        return _read_scales(content, encoding).astype(np.float64) * float(0.99 * max_code)
+
+
+def decode_values(
+    content: NDArray[np.uint8], encoding: Encoding, value_count: int
+) -> NDArray[np.float32]:
+    """Invert `encode_values` along the last axis."""
+    if encoding == "float32":
+        return np.require(content.view(np.float32), requirements=["ALIGNED"])
+    scales = _read_scales(content, encoding)
+    if encoding == "int4":
+        # Moves each nibble to the top of a byte of its own, which is then 16 times the code.
+        pairs = content.astype("<u2")
+        pairs *= 0x1001
+        pairs &= 0xF0F0
+        codes = pairs.view(np.int8)
+        codes >>= 4
+    else:
+        codes = content.view(np.int8)
+    codes = codes.reshape(*scales.shape, -1)[..., -BLOCK_SIZE:]
+    return _multiply_blocks(codes, scales)[..., :value_count]

@@ -1,0 +1,132 @@
+"""The step file, which turns the bytes of one model version into those of the next.
+
+It is a prefix, a table of records, and the records' payloads. See docs/encodings.md.
+"""
+
+import struct
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from layerfair.tensors.deltas import apply_step
+from layerfair.tensors.quantization import (
+    BIT_COUNTS,
+    BLOCK_SIZE,
+    count_blocks,
+    dequantize_values,
+    get_code_dtype,
+    quantize_values,
+)
+from layerfair.tensors.schema import DTYPE_BY_CODE, TensorSpec
+
+_MAGIC = b"LFSTEP02"
+_PREFIX = struct.Struct("<8sQQ")  # Magic, record count, file size.
+_RECORD = struct.Struct("<QI4s?BdQI")
+# Codes have no repetitions but runs of zeros, so short matches would only cost time and bytes.
+_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
+_EXACT_BIT_COUNT = BIT_COUNTS["float32"]
+
+
+class StepFileError(ValueError):
+    """The bytes are not a step file for this model."""
+
+
+class StepRecord(NamedTuple):
+    """The change of `value_count` consecutive values at byte `model_offset` of the model file."""
+
+    model_offset: int
+    value_count: int
+    dtype_code: str
+    is_variance: bool
+    bit_count: int
+    step_size: float
+    payload_offset: int
+    payload_size: int
+
+    @property
+    def model_stop(self) -> int:
+        return self.model_offset + self.value_count * DTYPE_BY_CODE[self.dtype_code].itemsize
+
+
+class PayloadEncoder:
+    """Encodes one record's direction from consecutive parts that begin at block boundaries."""
+
+    def __init__(self, bit_count: int) -> None:
+        self._bit_count = bit_count
+        self._scales: list[bytes] = []
+        self._codes: list[bytes] = []
+
+    def append_values(self, values: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return the values that this part decodes to."""
+        if self._bit_count == _EXACT_BIT_COUNT:
+            self._codes.append(values.tobytes())
+            return values
+        codes, scales = quantize_values(values, self._bit_count)
+        self._scales.append(scales.tobytes())
+        self._codes.append(codes.tobytes())
+        return dequantize_values(codes, scales, len(values))
+
+    def build_payload(self) -> bytes:
+        compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
+        return b"".join([*self._scales, compressor.compress(b"".join(self._codes))])
+
+
+def decode_payload(record: StepRecord, payload: bytes | memoryview) -> NDArray[np.float32]:
+    """Return the record's direction."""
+
+    def decompress(offset: int, size: int) -> bytes:
+        if zstandard.frame_content_size(payload[offset:]) != size:
+            raise StepFileError(f"the payload of {record} does not hold {size} bytes")
+        return zstandard.decompress(payload[offset:])
+
+    if record.bit_count == _EXACT_BIT_COUNT:
+        return np.frombuffer(decompress(0, 4 * record.value_count), "<f4")
+    scales = np.frombuffer(payload, "<u2", count_blocks(record.value_count))
+    dtype = get_code_dtype(record.bit_count)
+    content = decompress(scales.nbytes, len(scales) * BLOCK_SIZE * dtype.itemsize)
+    codes = np.frombuffer(content, dtype).reshape(-1, BLOCK_SIZE)
+    return dequantize_values(codes, scales, record.value_count)
+
+
+def apply_record(
+    record: StepRecord, direction: NDArray[np.float32], base: NDArray[np.uint8]
+) -> NDArray[np.uint8]:
+    """Return the next version's bytes of the record's range, given the previous version's."""
+    tensor = TensorSpec("", record.dtype_code, (record.value_count,), 0, 0, record.is_variance)
+    return apply_step(tensor, base.view(tensor.dtype), direction, record.step_size).view(np.uint8)
+
+
+def get_table_size(record_count: int) -> int:
+    """Return the offset of the first payload."""
+    return _PREFIX.size + record_count * _RECORD.size
+
+
+def encode_table(records: Sequence[StepRecord], file_size: int) -> bytes:
+    rows = (_RECORD.pack(*r[:2], r.dtype_code.encode().ljust(4), *r[3:]) for r in records)
+    return _PREFIX.pack(_MAGIC, len(records), file_size) + b"".join(rows)
+
+
+def iterate_records(content: memoryview) -> Iterator[tuple[StepRecord, NDArray[np.float32]]]:
+    """Yield the records of concatenated step files in order, each with its direction."""
+    while len(content):
+        magic, record_count, file_size = _PREFIX.unpack_from(content)
+        if magic != _MAGIC or not get_table_size(record_count) <= file_size <= len(content):
+            raise StepFileError(f"expected {_MAGIC!r}, received {bytes(content[: _PREFIX.size])!r}")
+        for row in _RECORD.iter_unpack(content[_PREFIX.size : get_table_size(record_count)]):
+            record = StepRecord._make((*row[:2], row[2].decode().rstrip(), *row[3:]))
+            payload = content[record.payload_offset :][: record.payload_size]
+            yield record, decode_payload(record, payload)
+        content = content[file_size:]
+
+
+def apply_step_files(content: memoryview, model: NDArray[np.uint8]) -> None:
+    """Apply concatenated step files to a model file's bytes in place, or raise StepFileError."""
+    try:
+        for record, direction in iterate_records(content):
+            target = model[record.model_offset : record.model_stop]
+            target[:] = apply_record(record, direction, target)
+    except (ValueError, KeyError, struct.error, zstandard.ZstdError) as error:
+        raise StepFileError(f"cannot apply the step file: {error!r}") from error

@@ -1,0 +1,210 @@
+"""Quantized uploads and step downloads through real servers."""
+
+import hashlib
+import json
+from collections import Counter
+
+import ml_dtypes
+import numpy as np
+import pytest
+import safetensors.numpy
+from support.cluster import restart_server, start_cluster
+from support.commands import run_command
+from support.members import EVALUATION
+from support.raw_api import RawApi, connect_members
+
+from layerfair import Client
+from layerfair.client.delta_file import create_delta_file
+from layerfair.client.held_model import HeldModel
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
+from layerfair.tensors.model_file import write_model
+from layerfair.tensors.quantization import round_values
+
+FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0, "step_encoding": "int8"}
+
+
+def create_weights():
+    generator = np.random.default_rng(0)
+    dtypes = (np.float64, np.float32, np.float16, ml_dtypes.bfloat16)
+    weights = {
+        f"{np.dtype(dtype).name}.weight": generator.standard_normal((101, 199)).astype(dtype)
+        for dtype in dtypes
+    }
+    return weights | {
+        "tied.weight": weights["float32.weight"].copy(),
+        "float32.bias": np.zeros(7, np.float32),
+        "norm.running_var": np.ones(2000, np.float32),
+        "norm.count": np.array(3, np.int64),
+        "norm.mask": np.ones(5, np.bool_),
+    }
+
+
+def train_weights(model, seed):
+    trained = {}
+    for name, array in model.published_weights.items():
+        noise = np.random.default_rng([seed, array.size]).standard_t(4, array.shape)
+        change = 0 if name in model.frozen_names else 2 if array.dtype.kind == "i" else 0.01 * noise
+        trained[name] = np.asarray(array.astype(np.float64) + change)
+    return trained
+
+
+class Member:
+    """A client that counts the bytes of its completed transfers."""
+
+    def __init__(self, cluster, number, upload_dtype="int4"):
+        kit = cluster.member_kits[f"member-{number:03}"]
+        self.byte_counts, self.raw = Counter(), RawApi(kit)
+        self.client = Client(kit, on_progress=self.count_bytes, upload_dtype=upload_dtype)
+
+    def count_bytes(self, progress):
+        if progress.transferred_bytes == progress.total_bytes:
+            self.byte_counts[progress.direction] += progress.total_bytes
+
+    def fetch_model(self, after_version=None):
+        """Return the model, and the downloaded fraction of the size of a whole download."""
+        self.byte_counts["download"] = 0
+        model = self.client.fetch_model(after_version, timeout=60)
+        whole = self.raw.fetch_model()
+        assert hashlib.sha256(whole.content).hexdigest() == model.digest
+        for name, array in whole.weights.items():
+            assert model.published_weights[name].tobytes() == array.tobytes()
+        self.client.submit_evaluation(model, EVALUATION)
+        return model, self.byte_counts["download"] / len(whole.content)
+
+    def complete_round(self):
+        model = self.client.fetch_model()
+        self.client.submit_update(model, train_weights(model, model.version), EVALUATION)
+        return self.fetch_model(model.version)
+
+
+def test_models_built_from_steps_equal_whole_downloads(tmp_path):
+    with start_cluster(tmp_path, create_weights(), 3, **FAST_ROUNDS) as cluster:
+        active, absent, long_absent = (Member(cluster, number) for number in (1, 2, 3))
+        assert absent.fetch_model()[1] == long_absent.fetch_model()[1] == 1
+        assert absent.fetch_model()[1] == 0
+        fractions = [active.complete_round()[1] for _ in range(2)]
+        assert 0 < max(fractions) < 0.3
+        for server in cluster.servers:
+            restart_server(server)
+        model, fraction = absent.fetch_model()
+        assert fraction == pytest.approx(sum(fractions))
+        assert model.weights["tied.weight"].tobytes() == model.weights["float32.weight"].tobytes()
+        assert model.weights["norm.count"] == 7
+
+        with HeldModel(active.client.transport.state_directory).path.open("r+b") as file:
+            file.seek(50_000)
+            file.write(b"corrupt!")
+        assert active.fetch_model()[1] == 1
+        for _ in range(9):
+            model, _ = active.complete_round()
+        assert long_absent.fetch_model()[1] == 1
+
+        run_command(cluster.admin_kit, "model", "rollback", 1)
+        assert active.fetch_model(model.version)[1] == 1
+        assert active.complete_round()[1] < 0.3
+        run_command(cluster.admin_kit, "cluster", "set", "step_encoding=float32")
+        model, fraction = active.complete_round()
+        assert fraction > 0.3
+        assert active.raw.wait_for_report(model.version)["step_encoding"] == "float32"
+
+
+def test_step_download_resumes_until_the_member_is_given_a_newer_version(tmp_path):
+    with start_cluster(tmp_path, create_weights(), **FAST_ROUNDS) as cluster:
+        active, slow = Member(cluster, 1), connect_members(cluster)[1]
+        path = f"/v1/model?held_digest={slow.fetch_model().digest}"
+        for _ in range(2):
+            model, _ = active.complete_round()
+        steps = slow.request("GET", path)
+        assert steps.headers["Layerfair-Digest"] == model.digest != steps.headers["ETag"].strip('"')
+        active.complete_round()
+        for offset in (100, len(steps.body) - 100):
+            headers = {"Range": f"bytes={offset}-", "If-Match": steps.headers["ETag"]}
+            assert slow.request("GET", path, b"", headers).body == steps.body[offset:]
+        assert slow.request("GET", path).headers["Layerfair-Version"] == "3"
+        assert slow.request("GET", path, b"", headers).problem == (412, "model_superseded")
+
+
+@pytest.mark.parametrize("killed_count", [0, 2])
+def test_one_round_mixes_encodings_and_conflicts_with_no_update(tmp_path, killed_count):
+    weights = {"a.weight": np.zeros(90_001, np.float32), "b.weight": np.zeros(1024, np.float32)}
+    bit_counts = {"int4": 4, "int8": 8, "float32": 32}
+    generator, decoded = np.random.default_rng(0), []
+    shared = {name: generator.standard_t(3, array.size) for name, array in weights.items()}
+    with start_cluster(tmp_path, weights, 5, min_updates=3, **FAST_ROUNDS) as cluster:
+        for number, (dtype, sign) in enumerate(zip(bit_counts, (1, 1, -1), strict=True), 1):
+            for server in cluster.servers[1 : 1 + killed_count] if number == 3 else ():
+                server.kill()
+            member = Member(cluster, number, upload_dtype=dtype)
+            delta = {
+                name: (sign * values + generator.standard_normal(values.size)).astype(np.float32)
+                for name, values in shared.items()
+            }
+            member.client.submit_update(member.client.fetch_model(), delta, EVALUATION)
+            assert 0 < 8 * member.byte_counts["upload"] / 91_025 - bit_counts[dtype] < 0.3
+            decoded.append({name: round_values(v, bit_counts[dtype]) for name, v in delta.items()})
+        model, _ = member.fetch_model(0)
+        report = RawApi(cluster.admin_kit).wait_for_report(1)
+    assert [update["encoding"] for update in report["updates"]] == list(bit_counts)
+    assert report["step_bytes"] == member.byte_counts["download"]
+    for layer in report["layers"]:
+        (name,) = layer["tensor_names"]
+        rows = np.array([*(delta[name] for delta in decoded), model.weights[name]], np.float64)
+        rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+        min_cosine = (rows[:-1] @ rows[-1]).min()
+        assert -1e-6 <= min_cosine == pytest.approx(layer["min_cosine"], abs=1e-6)
+        assert layer["conflict_count"] == 1
+        assert layer["step_bit_count"] <= 8
+
+
+def test_frozen_tensors_never_travel_and_tied_ones_travel_once(tmp_path):
+    embedding = np.random.default_rng(0).standard_normal(300_001, np.float32)
+    weights = {"base.weight": np.ones(2_000_000, np.float32), "a.bias": np.zeros(3, np.float32)}
+    weights |= {"input.weight": embedding, "output.weight": embedding}
+    write_model(weights, tmp_path / "model", {"layerfair.frozen": json.dumps(["base.weight"])})
+    rounds = RoundSettings(**FAST_ROUNDS)
+    with LocalCluster.create(
+        tmp_path, tmp_path / "model", 1, ["member-001"], rounds=rounds, cpu_count=2
+    ) as cluster:
+        member = Member(cluster, 1)
+        model, _ = member.complete_round()
+    assert member.byte_counts["upload"] < 0.54 * embedding.size
+    assert member.byte_counts["download"] < 1.04 * embedding.size
+    assert (model.weights["base.weight"] == 1).all()
+    assert (model.weights["input.weight"] != embedding).any()
+    assert (model.weights["input.weight"] == model.weights["output.weight"]).all()
+
+
+def test_malformed_compact_updates_are_refused_with_the_cause(tmp_path):
+    weights = {"a.weight": np.zeros(2000, np.float32), "b.running_mean": np.zeros(2000, np.float32)}
+    with start_cluster(tmp_path, weights, round_seconds=1e6) as cluster:
+        member = Member(cluster, 1)
+        trained = {name: np.full(2000, 1e15 - 1e8, np.float32) for name in weights}
+        file = create_delta_file(member.client.fetch_model(), trained, "int4")
+        valid, model = (
+            safetensors.numpy.load(b"".join(file.iterate_blocks())),
+            member.raw.fetch_model(),
+        )
+
+        def set_scale(bits):
+            blocks = valid["a.weight"].copy()
+            blocks.view("<u2")[-1, 0] = bits
+            return {"a.weight": blocks}
+
+        for tensors, metadata, cause in [
+            (set_scale(0x7FC0), {}, "'a.weight' changes by nan"),
+            (set_scale(0xFF80), {}, "'a.weight' changes by -inf"),
+            (set_scale(0x5800), {}, "at most 1e+15"),
+            ({"a.weight": valid["a.weight"][1:]}, {}, "expected shape (32, 34)"),
+            ({"a.weight": valid["a.weight"].astype(np.float32)}, {}, "expected U8"),
+            ({"b.running_mean": valid["a.weight"]}, {}, "expected shape (2000,)"),
+            ({}, {"layerfair.encoding": "int8"}, "expected shape (32, 66)"),
+            ({}, {"layerfair.encoding": "int3"}, "received 'int3'"),
+            ({}, {"layerfair.aliases": '{"a.weight": "other"}'}, "layerfair.aliases"),
+            ({}, {"layerfair.aliases": "[]"}, "layerfair.aliases"),
+        ]:
+            content = safetensors.numpy.save(valid | tensors, file.header.metadata | metadata)
+            response = member.raw.put_update("malformed", model, content)
+            assert response.problem == (422, "invalid_update")
+            assert cause in response.json["detail"]
+        assert member.raw.put_update("valid", model, b"".join(file.iterate_blocks())).status == 200
