@@ -90,7 +90,7 @@ def test_report_as_table_json_and_csv(cluster):
     with Client(cluster.member_kits["member-002"]) as client:
         publish_next_version(client)
         report = wait_until(lambda: client.get_report(1))
-    assert read_json(cluster.admin_kit, "report") == report
+    assert read_json(cluster.member_kits["member-002"], "report") == report
     lines = run_command(cluster.admin_kit, "report", 1).splitlines()
     assert lines[-3].split()[:2] == ["member-002", "80.0%"]
     text = run_command(cluster.admin_kit, "report", "--csv").removeprefix("\ufeff")

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from layerfair.archive.index import ArchiveIndex
@@ -88,6 +89,16 @@ class Ledger:
         rows += await asyncio.gather(*(self._get_recent_summary(n, member_id) for n in recent))
         no_results: OwnResults = {} if member_id is None else describe_own_results(None)
         return [(summary, own or no_results) for summary, own in rows]
+
+    async def find_summaries(self, versions: Sequence[int]) -> list[Summary]:
+        """Return the summaries of those of the ascending `versions` that have a report."""
+        committed_version = await self.get_committed_version()
+        runs: list[range] = []
+        for version in versions:
+            if 1 <= version <= committed_version:
+                start = runs.pop().start if runs and runs[-1].stop == version else version
+                runs.append(range(start, version + 1))
+        return [summary for run in runs for summary, _ in await self.list_summaries(run)]
 
     async def _get_recent_summary(
         self, number: int, member_id: str | None

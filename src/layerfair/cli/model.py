@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from layerfair.cli.output import format_size, format_time, print_json, print_table
+from layerfair.cli.output import format_size, print_json
 from layerfair.cli.session_options import (
     READ_TIMEOUT_SECONDS,
     WRITE_TIMEOUT_SECONDS,
@@ -15,6 +15,7 @@ from layerfair.cli.session_options import (
     Timeout,
     connect,
 )
+from layerfair.cli.version_table import print_versions
 from layerfair.errors import ConfigurationError, LayerfairError
 
 app = typer.Typer(no_args_is_help=True, help="List, export, pin and roll back model versions.")
@@ -33,23 +34,16 @@ def list_versions(
         versions = session.get("/v1/admin/versions")["versions"]
     if as_json:
         print_json(versions)
-        return
-    rows = (
-        [
-            one["version"],
-            format_time(one["published_at"]),
-            format_size(one["size_bytes"]),
-            one["digest"][:12],
-            "yes" if one["is_pinned"] else "",
-        ]
-        for one in versions
-    )
-    print_table([">Version", "Published", ">Size", "SHA-256", "Pinned"], rows)
+    else:
+        print_versions(versions)
 
 
 @app.command("export")
 def export_model(
     version: Annotated[int | None, typer.Argument(min=0, show_default="the latest")] = None,
+    is_best: Annotated[
+        bool, typer.Option("--best", help="Export the version that serves the worst 10% best.")
+    ] = False,
     output_path: Annotated[
         Path | None,
         typer.Option("--output", "-o", dir_okay=False, show_default="model-VERSION.safetensors"),
@@ -61,6 +55,8 @@ def export_model(
     """Save a version as a safetensors file, verified against its digest."""
     from layerfair.admin.downloads import download_file
 
+    if is_best and version is not None:
+        raise ConfigurationError(f"--best and the version {version} exclude each other")
     if output_path and output_path.suffix in _OTHER_FORMAT_SUFFIXES:
         raise ConfigurationError(
             f"--output is {output_path}, but an export is a safetensors file; name it "
@@ -68,6 +64,10 @@ def export_model(
         )
     with connect(kit, timeout) as session:
         retained = {one["version"]: one for one in session.get("/v1/admin/versions")["versions"]}
+        if is_best:
+            version = next((number for number in retained if retained[number]["is_best"]), None)
+            if version is None:
+                raise ConfigurationError("--best needs a committed version that has been evaluated")
         version = max(retained) if version is None else version
         if version not in retained:
             raise ConfigurationError(

@@ -23,6 +23,7 @@ from layerfair.metadata import Transaction
 from layerfair.protocol.kit import validate_member_id
 from layerfair.rounds import keys
 from layerfair.rounds.member_settings import get_encoded_settings
+from layerfair.rounds.ranking import find_best_version
 from layerfair.rounds.records import (
     Member,
     Published,
@@ -181,6 +182,14 @@ async def rotate_administrator_credential(request: web.Request) -> web.Response:
 @routes.get("/v1/admin/versions")
 async def list_versions(request: web.Request) -> web.Response:
     snapshot = await request.app[NODE].metadata.read(keys.build_range(keys.VERSIONS))
+    records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
+    summaries = await request.app[NODE].ledger.find_summaries([item.version for item in records])
+    best_version = find_best_version(summaries)
+    no_scores: dict[str, object] = {"evaluation_count": None, "headline": None, "metrics": {}}
+    scores = {
+        summary["version"]: {name: value for name, value in summary.items() if name in no_scores}
+        for summary in summaries
+    }
     versions = [
         {
             "version": retained.version,
@@ -188,8 +197,10 @@ async def list_versions(request: web.Request) -> web.Response:
             "size_bytes": retained.model.reference.size,
             "published_at": retained.published_at,
             "is_pinned": retained.is_pinned,
+            "is_best": retained.version == best_version,
+            **scores.get(retained.version, no_scores),
         }
-        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)
+        for retained in records
     ]
     return web.json_response({"versions": versions})
 

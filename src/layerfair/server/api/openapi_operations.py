@@ -155,7 +155,8 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "GET /v1/report-summaries", "listReportSummaries", "any credential",
-        "List the scalar fields of reports", {200: _as_list("summaries", "Summary")}, [],
+        "List the summaries of reports", {200: _as_list("summaries", "ListedSummary")},
+        [],
         [
             Parameter("query", "first_round", COUNT, "By default, the latest rounds are listed."),
             Parameter("query", "limit", COUNT | {"maximum": MAX_SUMMARY_COUNT}, "Round count."),

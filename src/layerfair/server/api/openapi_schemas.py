@@ -77,7 +77,6 @@ SCHEMAS: dict[str, Schema] = {
     "MemberSettings": create_map(_SCALAR) | {"propertyNames": {"pattern": NAME_PATTERN}},
     "MemberSettingsPatch": create_map(allow_null(_SCALAR)),
     **_generate_schemas(Problem, Receipt, Status, Report, ListedSummary),
-    "Summary": refer_to("ListedSummary"),
     "Settings": create_object(_SETTINGS),
     "SettingsPatch": create_object({}, **{k: allow_null(one) for k, one in _SETTINGS.items()}),
     "SettingsState": create_object(
@@ -101,6 +100,10 @@ SCHEMAS: dict[str, Schema] = {
             "size_bytes": COUNT,
             "published_at": TIME,
             "is_pinned": BOOLEAN,
+            "is_best": BOOLEAN,
+            "evaluation_count": allow_null(COUNT),
+            "headline": allow_null(refer_to("Headline")),
+            "metrics": create_map(refer_to("Metric")),
         }
     ),
     "AuditEntry": create_object(
@@ -115,7 +118,7 @@ SCHEMAS: dict[str, Schema] = {
     ),
     "BackupManifest": create_object(
         {
-            "format_version": {"const": 1},
+            "format_version": {"enum": [1, 2]},
             "created_at": TIME,
             "published_version": COUNT,
             "ca_certificate": STRING,

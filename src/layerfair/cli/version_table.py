@@ -1,0 +1,47 @@
+"""The text form of the list of retained versions."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import typer
+
+from layerfair.cli.output import (
+    format_percentage,
+    format_score,
+    format_size,
+    format_time,
+    print_table,
+)
+
+
+def _list_score_cells(version: dict[str, Any], metric_names: Sequence[str]) -> list[str | None]:
+    cells: list[str | None] = [None] * 3
+    if version["headline"]:
+        figures = version["headline"]["all_members"]
+        cells = [format_percentage(figures[name]) for name in ("worst_decile", "mean")]
+        cells.append(f"{figures['gap_points']:z.1f}")
+    means = {name: metric["all_members"]["mean"] for name, metric in version["metrics"].items()}
+    return [*cells, *(format_score(means.get(name)) for name in metric_names)]
+
+
+def print_versions(versions: Sequence[dict[str, Any]]) -> None:
+    metric_names = sorted({name for version in versions for name in version["metrics"]})
+    headers = [">Version", "Published", ">Size", "SHA-256", "Pinned", "Best", ">Evaluated"]
+    headers += [">Worst 10%", ">Mean", ">Gap", *(f">Mean {name}" for name in metric_names)]
+    rows = (
+        [
+            version["version"],
+            format_time(version["published_at"]),
+            format_size(version["size_bytes"]),
+            version["digest"][:12],
+            "yes" if version["is_pinned"] else "",
+            "yes" if version["is_best"] else "",
+            version["evaluation_count"],
+            *_list_score_cells(version, metric_names),
+        ]
+        for version in versions
+    )
+    print_table(headers, rows)
+    if names := {version["headline"]["metric"] for version in versions if version["headline"]}:
+        score_name = " or ".join(sorted(names)).replace("_", " ")
+        typer.echo(f"Percentages are {score_name}. All scores include absent members.")

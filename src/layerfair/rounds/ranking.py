@@ -1,0 +1,68 @@
+"""Choose the alliance's best version from the summaries of its reports."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from layerfair.protocol.report import Summary
+
+# Scores from few members say little, and the first rounds have no last known scores to add.
+_MIN_RELATIVE_MEMBER_COUNT = 0.5
+_MAX_FAILED_SHARE = 0.1
+# A rating by a later metric outranks every rating by an earlier one.
+_METRIC_ORDER = ("loss", "accuracy", "balanced_accuracy")
+
+
+class _Rating(NamedTuple):
+    """Higher values are better. Only ratings with the same `metric` are comparable."""
+
+    metric: str
+    worst_decile: float
+    mean: float
+    member_count: int
+
+
+def _rate_version(summary: Summary) -> _Rating | None:
+    """Rate by the headline, or without accuracies by the loss. Return None without either."""
+    if (headline := summary["headline"]) and headline["evaluated"]:
+        scores, count = headline["all_members"], headline["evaluated"]["member_count"]
+        return _Rating(headline["metric"], scores["worst_decile"], scores["mean"], count)
+    if (loss := summary["loss_summary"]) and loss["evaluated"]:
+        losses, count = loss["all_members"], loss["evaluated"]["member_count"]
+        return _Rating("loss", -losses["highest_decile"], -losses["mean"], count)
+    return None
+
+
+def _drop_discarded(summaries: Sequence[Summary]) -> list[Summary]:
+    """Return the versions from which the latest descends, newest first."""
+    kept: list[Summary] = []
+    for summary in reversed(summaries):
+        restored_version = kept[-1]["restored_version"] if kept else None
+        if restored_version is None or summary["version"] <= restored_version:
+            kept.append(summary)
+    return kept
+
+
+def find_best_version(summaries: Sequence[Summary]) -> int | None:
+    """Return the version that serves the worst 10% best, or None if no version has scores.
+
+    `summaries` is in ascending order. Ties go to the higher mean, and then to the newer version.
+    """
+    rated = [
+        (summary, rating)
+        for summary in _drop_discarded(summaries)
+        if (rating := _rate_version(summary))
+    ]
+    if not rated:
+        return None
+    min_count = _MIN_RELATIVE_MEMBER_COUNT * max(rating.member_count for _, rating in rated)
+    return max(
+        (
+            rating.member_count >= min_count,
+            summary["failed_evaluation_count"] <= _MAX_FAILED_SHARE * summary["evaluation_count"],
+            _METRIC_ORDER.index(rating.metric),
+            rating.worst_decile,
+            rating.mean,
+            summary["version"],
+        )
+        for summary, rating in rated
+    )[-1]
