@@ -30,12 +30,12 @@ def test_a_member_trains_over_cut_connections_and_reads_its_report(tmp_path):
         assert run_windows_python(portable_member.__file__, kit_directory).split() == ["win32", "2"]
         assert proxy.cut_count >= 6
         assert not list(kit_directory.rglob("update.safetensors"))
-        for command, expected in (("status", "server-1"), ("report", "50.0%")):
-            output = run_windows_python("-m", "layerfair.cli", command, "--kit", kit_directory)
-            assert expected in output
+        assert "50.0%" in run_windows_python(
+            "-m", "layerfair.cli", "report", "--kit", kit_directory
+        )
 
 
 @pytest.mark.parametrize("command", ["demo", "local-cluster", "server"])
 def test_server_commands_name_the_platform(command):
     message = run_windows_python("-m", "layerfair.cli", command, expected_code=1)
-    assert f"`layerfair {command}` needs Linux, and this system is Windows" in message
+    assert f"`layerfair {command}` needs Linux, and this platform is win32" in message

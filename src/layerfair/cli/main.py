@@ -1,6 +1,5 @@
 """The `layerfair` command."""
 
-import platform
 import sys
 from typing import Annotated
 
@@ -63,10 +62,10 @@ def accept_global_options(
     ] = False,
 ) -> None:
     """Fair, fault-tolerant federated training."""
-    if context.invoked_subcommand in _LINUX_COMMANDS and (system := platform.system()) != "Linux":
+    if context.invoked_subcommand in _LINUX_COMMANDS and sys.platform != "linux":
         raise LayerfairError(
-            f"`layerfair {context.invoked_subcommand}` needs Linux, and this system is {system}. "
-            "Members can train here with a kit from their operator."
+            f"`layerfair {context.invoked_subcommand}` needs Linux, and this platform is "
+            f"{sys.platform}. Members can train here with a kit from their operator."
         )
 
 
