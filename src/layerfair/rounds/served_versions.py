@@ -7,6 +7,7 @@ from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.members import Caller, create_authentication_error
 from layerfair.rounds.records import (
     Published,
@@ -28,6 +29,8 @@ class Offer:
     steps: tuple[StoredStep, ...] = ()
     """Consecutive recent steps, which may also lead past this version."""
     transaction: Transaction | None = None
+    encoded_settings: str | None = None
+    """The current settings for members."""
 
     def find_steps(self, held_digest: str) -> tuple[StoredModel, ...] | None:
         """Return the fewest step files that turn the model `held_digest` into this version."""
@@ -44,24 +47,26 @@ async def select_version(
 ) -> Offer:
     """Offer the latest version or, to resume its download, the last one that the member got."""
     served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
-    snapshot = await metadata.read(keys.PUBLISHED, served_key, caller.credential_key)
+    snapshot = await metadata.read(
+        keys.PUBLISHED, keys.MEMBER_SETTINGS, served_key, caller.credential_key
+    )
     if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
         raise create_authentication_error()
     published = get_record(snapshot, keys.PUBLISHED, Published)
     served_version = find_record(snapshot, served_key, int)
-    transaction = None
+    transaction, settings = None, get_encoded_settings(snapshot)
     if served_version != published.version:
         puts = {served_key: encode_json(published.version)}
         transaction = Transaction(get_revisions(snapshot, served_key), puts)
     if is_requested(
-        latest := Offer(published.version, published.model, published.steps, transaction)
+        latest := Offer(published.version, published.model, published.steps, transaction, settings)
     ):
         return latest
     if served_version is not None:
         key = keys.build_key(keys.VERSIONS, served_version)
         retained = find_record(await metadata.read(key), key, RetainedVersion)
         if retained and is_requested(
-            offer := Offer(served_version, retained.model, published.steps)
+            offer := Offer(served_version, retained.model, published.steps, None, settings)
         ):
             return offer
     raise RequestError(

@@ -144,7 +144,7 @@ def _build_headers(offer: Offer, body: _Representation) -> dict[str, str]:
         "ETag": f'"{body.entity_tag}"',
         "Accept-Ranges": "bytes",
         "Cache-Control": "no-store",
-    }
+    } | ({"Layerfair-Settings": offer.encoded_settings} if offer.encoded_settings else {})
 
 
 async def _send_representation(
