@@ -58,7 +58,7 @@ def test_rolling_restart_under_load_loses_nothing(tmp_path):
             is_done.set()
         receipts = [receipt for member in members for receipt in member.result()]
         assert {receipt.state for receipt in receipts} == {"committed"}
-        with Client(cluster.member_kits["member-001"]) as client:
+        with Client(cluster.admin_kit) as client:
             listed = [
                 (update["update_id"], number)
                 for number in range(1, max(receipt.round_number for receipt in receipts) + 1)

@@ -7,7 +7,12 @@ from support.cluster import create_small_weights, start_cluster
 from support.raw_api import assert_no_unexpected_errors, connect_members
 
 MEMBER_COUNT = 4
-SETTINGS = {"round_seconds": 0.01, "evaluation_timeout": 0, "member_count": MEMBER_COUNT}
+SETTINGS = {
+    "round_seconds": 0.01,
+    "evaluation_timeout": 0,
+    "member_count": MEMBER_COUNT,
+    "report_visibility": "named",
+}
 
 
 def create_mixed_weights():

@@ -62,7 +62,9 @@ def test_request_rate_is_limited_per_member(tmp_path):
 
 def test_superseding_updates_are_limited_in_each_round(tmp_path):
     limits = Limits(member_requests_per_second=1e6)
-    with start_cluster(tmp_path, limits=limits, round_seconds=0.01, min_updates=2) as cluster:
+    with start_cluster(
+        tmp_path, limits=limits, round_seconds=0.01, min_updates=2, report_visibility="named"
+    ) as cluster:
         noisy, quiet, _ = connect_members(cluster)
         model = noisy.fetch_model()
         for index in range(MAX_UPDATES_PER_ROUND):

@@ -223,7 +223,9 @@ def test_tensor_order_and_dtype_do_not_change_an_update(member, model):
 
 
 def test_refusal_leaves_no_trace_and_the_round_goes_on(tmp_path):
-    with start_cluster(tmp_path, round_seconds=0.01, min_updates=2) as cluster:
+    with start_cluster(
+        tmp_path, round_seconds=0.01, min_updates=2, report_visibility="named"
+    ) as cluster:
         first, second, third = connect_members(cluster)
         model = first.fetch_model()
         invalid = model.create_delta() | {"fc2.bias": np.full(4, np.nan, np.float32)}

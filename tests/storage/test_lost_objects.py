@@ -23,7 +23,9 @@ def corrupt_shards(cluster, kind):
 
 @pytest.mark.parametrize("server_count", [1, 3])
 def test_training_continues_without_rows_that_no_server_can_read(tmp_path, server_count):
-    with start_cluster(tmp_path, None, server_count, 4, min_updates=2) as cluster:
+    with start_cluster(
+        tmp_path, None, server_count, 4, min_updates=2, report_visibility="named"
+    ) as cluster:
         clients = [Client(kit) for kit in cluster.member_kits.values()]
         for client in clients[:2]:
             submit_update(client)
