@@ -56,6 +56,7 @@ class ServerPool:
         # Keyed by process ID too, because a forked child must not use its parent's TLS sessions.
         self._idle: dict[tuple[int, str], list[tuple[float, Connection]]] = defaultdict(list)
         self._is_closed = False
+        self.probe_headers: dict[str, str] = {}
         self.set_urls(urls)
 
     def set_urls(self, urls: Sequence[str]) -> None:
@@ -104,7 +105,7 @@ class ServerPool:
 
         try:
             with self.open_connection(probe.url, PROBE_TIMEOUT_SECONDS) as connection:
-                connection.send_request("GET", "/readyz", {}, (), check_stall)
+                connection.send_request("GET", "/readyz", self.probe_headers, (), check_stall)
                 response, body = connection.response, connection.read_body()
             if response.status >= 500:
                 raise parse_problem(response.status, body, "")

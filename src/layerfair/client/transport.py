@@ -66,6 +66,8 @@ class Transport:
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
         urls = state["server_urls"] if is_same_kit else self.kit.server_urls
         self.pool = ServerPool(urls, context, self.kit.member_index)
+        # Servers close a connection that has presented no credential after one response.
+        self.pool.probe_headers = {"Authorization": f"Bearer {self.kit.credential}"}
         self.failure_count = 0
 
     def execute(

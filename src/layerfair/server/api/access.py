@@ -12,22 +12,27 @@ from layerfair.tls.acceptor import is_authenticated, mark_authenticated
 
 CALLER = web.RequestKey("caller", Caller)
 LIMITER = web.AppKey("limiter", MemberLimiter)
+# Lets a member keep the connection of its readiness probes, which must not read metadata.
+_accepted_hashes: set[str] = set()
 
 
 @web.middleware
 async def control_access(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Everything needs a credential unless its route is named "public-*"."""
     route, limiter = request.match_info.route, request.app[LIMITER]
-    if (route.name or "").startswith("public-"):
-        return await handler(request)
     scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
+    credential_hash = hash_credential(credential.strip())
+    if (route.name or "").startswith("public-"):
+        if credential_hash in _accepted_hashes:
+            mark_authenticated(request.transport)
+        return await handler(request)
     if scheme.lower() != "bearer":
         raise RequestError(
             "unauthenticated", "expected the header Authorization: Bearer CREDENTIAL"
         )
-    credential_hash = hash_credential(credential.strip())
     with limiter.admit_request(credential_hash):
         caller = await authenticate(request.app[NODE].metadata, credential_hash)
+        _accepted_hashes.add(credential_hash)
         mark_authenticated(request.transport)
         request[CALLER] = caller
         path = route.resource.canonical if route.resource else ""
