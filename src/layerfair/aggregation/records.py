@@ -219,6 +219,8 @@ class LayerReport:
     conflict_count: int = 0
     # Bits per quantized value of the applied direction, or 32 if it is exact.
     step_bit_count: int = 32
+    # The cosine that every live update was given before quantization, if the layer needed one.
+    rounding_margin: float = 0.0
 
 
 @dataclass(frozen=True)

@@ -121,7 +121,12 @@ def verify_steps(
         min_cosine = float(cosines[is_constraint].min(initial=1.0))
         # Plain averaging conflicts before rounding too, and promises nothing.
         if min_cosine >= _MIN_MEASURED_COSINE or report.min_cosine < MIN_COSINE:
-            report = replace(report, min_cosine=min_cosine, step_bit_count=step.bit_count)
+            report = replace(
+                report,
+                min_cosine=min_cosine,
+                step_bit_count=step.bit_count,
+                rounding_margin=step.margin,
+            )
             step = replace(step, solution=replace(step.solution, report=report), is_verified=True)
         else:
             step = _plan_retry(step, compute_cosines(gram, norms), norms, is_constraint, cosines)
@@ -155,20 +160,26 @@ def _plan_retry(
     bit_counts = [step.bit_count, *(n for n in _FALLBACK_BIT_COUNTS if n > step.bit_count)]
     for bit_count in bit_counts if failure_count < _MAX_FAILURE_COUNT else ():
         scaled_margin = margin * 2.0 ** (step.bit_count - bit_count)
-        unit_coefficients = np.array(step.solution.coefficients) * norms
-        multipliers = _solve_margin(cosines, is_constraint, unit_coefficients, scaled_margin)
-        if multipliers is not None:
-            correction = tuple((multipliers * invert_norms(norms)).tolist())
+        correction = solve_correction(step.solution, cosines, norms, is_constraint, scaled_margin)
+        if correction is not None:
             return LayerStep(
                 step.solution, bit_count, False, correction, scaled_margin, failure_count
             )
     return LayerStep(step.solution, EXACT_BIT_COUNT, True, failure_count=failure_count)
 
 
-def _solve_margin(
-    cosines: FloatArray, is_constraint: BoolArray, coefficients: FloatArray, margin: float
-) -> FloatArray | None:
-    """Return the shortest sum of unit rows that gives every constraint the cosine `margin`."""
+def solve_correction(
+    solution: LayerSolution,
+    cosines: FloatArray,
+    norms: FloatArray,
+    is_constraint: BoolArray,
+    margin: float,
+) -> tuple[float, ...] | None:
+    """Return the coefficients of the shortest change that gives each constraint cosine `margin`.
+
+    Returns None if that change is too long.
+    """
+    coefficients = np.array(solution.coefficients) * norms
     length = compute_length(cosines, coefficients)
     # In units of `margin * length`, in which the solver's tolerance is negligible.
     max_correction = _MAX_CORRECTION / margin
@@ -179,9 +190,8 @@ def _solve_margin(
         ridge=_RIDGE,
         objective_floor=-(max_correction**2) / 2,
     )
-    solution = solve_box_qp(problem, np.zeros_like(coefficients))
+    result = solve_box_qp(problem, np.zeros_like(coefficients))
     # The ridge makes constraints that admit no margin look feasible, with large multipliers.
-    is_feasible = solution.is_optimal and _RIDGE * solution.values.max() < 0.1
-    return (
-        solution.values * margin * length if is_feasible and not solution.is_below_floor else None
-    )
+    if not result.is_optimal or result.is_below_floor or _RIDGE * result.values.max() > 0.1:
+        return None
+    return tuple((result.values * margin * length * invert_norms(norms)).tolist())
