@@ -66,7 +66,7 @@ def check_stalled_disk(page, testbed):
     disk = testbed.disks[testbed.servers[2]]
     disk.freeze()
     try:
-        expect(page.locator("#server-rows tr").last).to_contain_text("a write to the disk takes")
+        expect(page.locator("#server-rows tr").last).to_contain_text("writes to the disk take")
     finally:
         disk.unfreeze()
 

@@ -52,7 +52,7 @@ class Election:
             self.resign()
         if (revision := get_revision(snapshot, keys.HEARTBEAT)) != self._heartbeat_revision:
             self._heartbeat_revision, self._heartbeat_seen_at = revision, time.monotonic()
-        if not self.table.has_majority() or self._has_better_candidate():
+        if not self.table.has_majority() or self.table.list_successors(self.server_index):
             return
         if self._task:
             renewal = Transaction({keys.TERM: self._term_revision}, {keys.HEARTBEAT: b""})
@@ -72,15 +72,9 @@ class Election:
             self._task.cancel()
             self._task = None
 
-    def _has_better_candidate(self) -> bool:
-        """Return whether this server's disk is failing, and that of a ready server is not."""
-        healths = map(self.table.get_health, self.table.list_up())
-        return self.table.get_health(self.server_index).has_problem("disk_failing") and any(
-            health.is_ready and not health.has_problem("disk_failing") for health in healths
-        )
-
     def _is_lease_expired(self, holder: int | None) -> bool:
         if holder is None or holder == self.server_index:
             return True
-        lease_seconds = _LEASE_SECONDS if self.table.is_up(holder) else _LEASE_SECONDS_WHEN_DOWN
+        is_eligible = self.table.is_up(holder) and not self.table.list_successors(holder)
+        lease_seconds = _LEASE_SECONDS if is_eligible else _LEASE_SECONDS_WHEN_DOWN
         return time.monotonic() - self._heartbeat_seen_at > lease_seconds

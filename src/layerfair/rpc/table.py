@@ -30,7 +30,7 @@ class ServerHealth:
     metadata_bytes: int = 0
     problems: tuple[ServerProblem, ...] = ()
     disk_latency_seconds: float = 0.0
-    """The shorter duration of the last two synced probe writes."""
+    """The median duration of the latest synced probe writes."""
     worker_restart_count: int = 0
     excluded_indexes: tuple[int, ...] = ()
     """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
@@ -64,6 +64,8 @@ class PeerTable:
     def set_health(self, server_index: int, health: ServerHealth) -> None:
         self._write_health(server_index, health)
         self._rows[server_index].is_up = True
+        if health.has_problem("disk_failing"):
+            self.mark_slow(server_index)
 
     def get_health(self, server_index: int) -> ServerHealth:
         row = self._rows[server_index]
@@ -111,6 +113,17 @@ class PeerTable:
 
     def has_majority(self) -> bool:
         return len(self.list_up()) >= self.majority_count
+
+    def list_successors(self, server_index: int) -> list[int]:
+        """Return the servers that should lead instead of one whose disk is failing, if it is."""
+        if not self.get_health(server_index).has_problem("disk_failing"):
+            return []
+        healths = {index: self.get_health(index) for index in self.list_up()}
+        return [
+            index
+            for index, health in healths.items()
+            if health.is_ready and not health.has_problem("disk_failing")
+        ]
 
     def select_servers(self, excluded: frozenset[int] = frozenset()) -> list[int]:
         """Return the servers that are up, without the slow ones if a majority remains."""

@@ -4,6 +4,8 @@ import asyncio
 import errno
 import logging
 import os
+import statistics
+import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
@@ -21,6 +23,11 @@ from layerfair.storage.maintenance import ShardMaintainer
 logger = logging.getLogger(__name__)
 
 _MAX_DISK_PROBE_SECONDS = 10.0
+_DISK_PROBE_WRITE_COUNT = 3
+_DISK_PROBE_SPACING_SECONDS = 0.1
+_MIN_SLOW_DISK_SECONDS = 0.5
+# When every disk is slow the cluster is loaded, and omitting a server would add load.
+_SLOW_DISK_FACTOR = 4
 _DISK_PROBE_CONTENT = bytes(512)
 _DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
@@ -34,6 +41,7 @@ class HealthMonitor:
     maintainer: ShardMaintainer
     workers: Mapping[ProblemCode, Sequence[SupervisedWorker]]
     _details: dict[ProblemCode, str] = field(default_factory=dict)
+    _disk_latency_seconds: float = 0.0
     _free_disk_bytes: int = 0
     _metadata_bytes: int = 0
     _is_metadata_responding: bool = False
@@ -42,15 +50,17 @@ class HealthMonitor:
     _disk_executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1))
 
     async def probe_disk(self) -> None:
-        probe = asyncio.wrap_future(self._disk_executor.submit(self._write_disk_probe))
+        probe = asyncio.wrap_future(self._disk_executor.submit(self._measure_disk_latency))
         if not (await asyncio.wait([probe], timeout=_MAX_DISK_PROBE_SECONDS))[0]:
             duration = format_duration(_MAX_DISK_PROBE_SECONDS)
-            self._set_problem("disk_failing", f"a write to the disk takes more than {duration}")
+            self._set_problem("disk_failing", f"writes to the disk take more than {duration}")
             await asyncio.gather(probe, return_exceptions=True)
             return
         is_full, failure = False, None
         try:
-            await probe
+            self._disk_latency_seconds = await probe
+            if self._is_disk_slow():
+                failure = "writes to the disk take far longer than on the other servers"
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
             failure = None if is_full else f"a write to the disk failed: {error.strerror}"
@@ -88,6 +98,7 @@ class HealthMonitor:
             missing_shard_count=len(self.maintainer.missing or ()),
             free_disk_bytes=self._free_disk_bytes,
             metadata_bytes=self._metadata_bytes,
+            disk_latency_seconds=self._disk_latency_seconds,
             problems=tuple(
                 ServerProblem(code=code, detail=detail) for code, detail in self._details.items()
             ),
@@ -111,6 +122,27 @@ class HealthMonitor:
         if self._is_metadata_responding:
             return "etcd confirms no reads, because it has no leader or is catching up"
         return "etcd does not respond"
+
+    def _is_disk_slow(self) -> bool:
+        table, own_index = self.node.table, self.node.config.server_index
+        latencies = [
+            table.get_health(index).disk_latency_seconds
+            for index in table.list_up()
+            if index != own_index
+        ]
+        return bool(latencies) and self._disk_latency_seconds > max(
+            _MIN_SLOW_DISK_SECONDS, _SLOW_DISK_FACTOR * statistics.median_low(latencies)
+        )
+
+    def _measure_disk_latency(self) -> float:
+        """Return the median duration of a few synced writes, in seconds."""
+        durations = []
+        for _ in range(_DISK_PROBE_WRITE_COUNT):
+            started_at = time.monotonic()
+            self._write_disk_probe()
+            durations.append(time.monotonic() - started_at)
+            time.sleep(_DISK_PROBE_SPACING_SECONDS)
+        return statistics.median(durations)
 
     def _write_disk_probe(self) -> None:
         self._free_disk_bytes = self.node.network.local.get_free_bytes()

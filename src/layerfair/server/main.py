@@ -11,6 +11,7 @@ from functools import partial
 import uvloop
 
 from layerfair._support.channel import Channel
+from layerfair._support.concurrency import repeat_forever
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
 from layerfair.archive.index import prepare_index
@@ -26,6 +27,7 @@ from layerfair.server.identity_checks import wait_for_confirmation
 from layerfair.server.node import open_node
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
+from layerfair.supervisor.leadership import transfer_leadership
 from layerfair.supervisor.service import supervise_metadata
 from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import reload_certificates
@@ -38,6 +40,7 @@ _MAX_COMPUTE_WORKERS = 32
 _MIN_WORKER_VALUES = 16384
 # No request handler computes nearly this long without returning to the event loop.
 _MAX_HANDLER_CPU_SECONDS = 30.0
+_LEADERSHIP_CHECK_SECONDS = 0.5
 _LOCK_WAIT_SECONDS = 3.0
 _LOCK_POLL_SECONDS = 0.1
 
@@ -107,12 +110,18 @@ async def _serve(config: ServerConfig) -> None:
         await wait_for_confirmation(config, table)
         await supervise_metadata(config)
 
+    async def leave_etcd_leadership() -> None:
+        """Every transaction waits for the leader's disk."""
+        if successor_indexes := table.list_successors(config.server_index):
+            await transfer_leadership(config, successor_indexes)
+
     tasks = [
         asyncio.create_task(coroutine)
         for coroutine in (
             run_supervisor(),
             reload_certificates(config),
             run_control_plane(),
+            repeat_forever(leave_etcd_leadership, _LEADERSHIP_CHECK_SECONDS),
             *(worker.run() for worker in (*http_workers, *pool.workers)),
         )
     ]
