@@ -21,6 +21,8 @@ crashing goroutine's stack is in bbolt.
 ## Versions
 
 etcd parses its flags before it handles `--version`, so appending that flag checks the real command.
+That call has no timeout. One would also expire while the server is paused, and `subprocess` implements
+it with `time.sleep`, which failed with EINVAL under the campaign's libfaketime.
 
 The first comparison with the cluster's version stopped healthy servers: a new cluster reports 3.0
 until its leader has asked every member. That value now means "unknown".

@@ -29,7 +29,6 @@ from layerfair.supervisor.etcd_versions import EtcdVersion, check_supported_vers
 from layerfair.tls.revocation import extend_revocation_list
 
 STOP_TIMEOUT_SECONDS = 2.0
-VERSION_TIMEOUT_SECONDS = 120.0
 POLL_INTERVAL_SECONDS = 0.05
 _PR_SET_PDEATHSIG = 1
 
@@ -150,11 +149,10 @@ def _query_version(config: ServerConfig, command: list[str]) -> EtcdVersion:
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             env=_build_environment(config),
-            timeout=VERSION_TIMEOUT_SECONDS,
             errors="replace",
             check=False,
         ).stdout
-    except (OSError, subprocess.TimeoutExpired) as error:
+    except OSError as error:
         raise ConfigurationError(f"cannot run etcd_executable {command[0]}: {error}") from error
     if version := parse_version(output.partition("etcd Version: ")[2]):
         return version
