@@ -7,7 +7,7 @@ import numpy as np
 from layerfair.aggregation.geometry import compute_length, invert_norms
 from layerfair.aggregation.policies import history, step_size
 from layerfair.aggregation.policies.norms import get_median_norm, record_norms
-from layerfair.aggregation.policies.outliers import detect_outliers
+from layerfair.aggregation.policies.outliers import detect_outliers, update_suspects
 from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
 from layerfair.aggregation.rows import summarize_rows
@@ -30,7 +30,9 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     settings, state = plan.settings, plan.state
     if not plan.rows:
         return Assessment(
-            typical_agreement=state.typical_agreement, update_norms=state.update_norms
+            typical_agreement=state.typical_agreement,
+            update_norms=state.update_norms,
+            suspects=state.suspects,
         )
     rows = summarize_rows(plan, summary)
     update_norms = record_norms(plan, rows.norms)
@@ -38,7 +40,8 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     if settings.strategy == "average":
         ones = (1.0,) * len(plan.rows)
         return Assessment(ones, ones, (0.0,) * len(ones), ones, update_norms=update_norms)
-    is_outlier, has_suspected_veto = detect_outliers(plan, rows)
+    suspects = update_suspects(plan, rows)
+    is_outlier, has_suspected_veto = detect_outliers(plan, rows, suspects)
     is_live = rows.is_update & ~is_outlier
     retention, typical_agreement = history.estimate_drift(state, rows.get_agreements(is_live))
     fades = np.zeros(len(plan.rows))
@@ -85,6 +88,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         history_retention=retention,
         typical_agreement=typical_agreement,
         has_suspected_veto=has_suspected_veto,
+        suspects=suspects,
         update_norms=update_norms,
         typical_norm=median_norm,
         step=step,

@@ -166,7 +166,13 @@ def _solve_trainable(
     report = replace(
         report, status="fallback" if is_fallback else "solved", history_share=history_share
     )
-    return _build_solution(problem, norms, coefficients, report)
+    suspect_products = {
+        update.member_id: float(norms[index] * (cosines[index] @ coefficients))
+        for index, update in enumerate(plan.updates)
+        if update.member_id in assessment.suspects
+    }
+    solution = _build_solution(problem, norms, coefficients, report)
+    return replace(solution, suspect_products=suspect_products)
 
 
 def _build_solution(

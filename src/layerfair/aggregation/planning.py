@@ -9,6 +9,7 @@ from layerfair.aggregation.policies.history import (
     advance_history,
     select_stored_members,
 )
+from layerfair.aggregation.policies.outliers import record_alignments
 from layerfair.aggregation.policies.priorities import clamp_loss, record_losses
 from layerfair.aggregation.policies.regression import (
     discard_versions,
@@ -110,6 +111,7 @@ def finish_round(
         history=advance_history(plan, assessment),
         typical_agreement=assessment.typical_agreement,
         has_suspected_veto=assessment.has_suspected_veto,
+        suspects=record_alignments(assessment.suspects, solutions),
     )
     return RoundOutcome(
         # A step above 1 would take a buffer outside the convex hull of the members' values.
@@ -155,6 +157,7 @@ def _remove_members(state: AggregatorState, removed_ids: set[str]) -> Aggregator
         history=filter_members(state.history),
         guard_reports=filter_members(state.guard_reports),
         update_norms=filter_members(state.update_norms),
+        suspects=filter_members(state.suspects),
     )
 
 

@@ -4,10 +4,13 @@ import numpy as np
 
 from layerfair.aggregation.records import FloatArray
 
+# At most 5% of the members may be treated as dishonest.
+MEMBERS_PER_OUTLIER = 20
+
 
 def compute_outlier_limit(known_count: int) -> int:
     """Return the number of members that may be dishonest: max(1, 5% of `known_count`)."""
-    return max(1, known_count // 20)
+    return max(1, known_count // MEMBERS_PER_OUTLIER)
 
 
 def get_ranked_value(values: FloatArray, skipped_count: int) -> float:

@@ -107,6 +107,20 @@ class StoredUpdate:
 
 
 @dataclass(frozen=True)
+class Suspect:
+    """A member whose updates oppose the others'. `score` rises when they contradict its losses."""
+
+    score: int = 0
+    # The lowest loss that it has sent with an update since it became a suspect.
+    lowest_loss: float | None = None
+    # The base version of its latest update, or None if that update was late or not opposed.
+    version: int | None = None
+    # That update's norm, and its cosine with the direction of the same round.
+    norm: float = 0.0
+    alignment: float = 0.0
+
+
+@dataclass(frozen=True)
 class AggregatorState:
     """The scalar state after `version` was computed. The default is the state at version 0."""
 
@@ -133,6 +147,7 @@ class AggregatorState:
     update_norms: dict[str, float] = field(default_factory=dict)
     # By buffer layer, the typical update norm in the last round that enough members attended.
     buffer_norms: dict[str, float] = field(default_factory=dict)
+    suspects: dict[str, Suspect] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         if self.format_version == 1:
@@ -197,6 +212,7 @@ class Assessment:
     history_retention: float = 1.0
     typical_agreement: float | None = None
     has_suspected_veto: bool = False
+    suspects: dict[str, Suspect] = field(default_factory=dict)
     # The next value of `AggregatorState.update_norms`, and the norm that bounds the step.
     update_norms: dict[str, float] = field(default_factory=dict)
     typical_norm: float = 0.0
@@ -231,6 +247,8 @@ class LayerSolution:
     report: LayerReport | None
     # Norm of the direction over all layers of `report`.
     length: float = 0.0
+    # By live suspect, the inner product of its update and that direction.
+    suspect_products: dict[str, float] = field(default_factory=dict)
     # For a buffer layer: its entry of `AggregatorState.buffer_norms`, and who sent extreme values.
     buffer_norms: dict[str, float] = field(default_factory=dict)
     outlier_member_ids: tuple[str, ...] = ()

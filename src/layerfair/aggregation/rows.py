@@ -9,7 +9,7 @@ from layerfair.aggregation.ranks import compute_outlier_limit, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss, RoundPlan
 
 _DIRECTION_LOSS = MemberLoss(1.0, 1.0, 0)
-_INFLATED_LOSS_RATIO = 5.0
+INFLATED_LOSS_RATIO = 5.0
 
 
 @dataclass(frozen=True)
@@ -62,7 +62,7 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     outlier_limit = compute_outlier_limit(len(state.losses))
     # A member that training left behind is about as badly off as members were at their start, or
     # has more than `outlier_limit` peers.
-    max_plausible_loss = _INFLATED_LOSS_RATIO * max(
+    max_plausible_loss = INFLATED_LOSS_RATIO * max(
         float(np.median([loss.first for loss in known_losses])),
         get_ranked_value(np.array([loss.smoothed for loss in known_losses]), outlier_limit),
     )

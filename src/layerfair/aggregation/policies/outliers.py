@@ -1,39 +1,101 @@
 """Outlier policy: the few live updates whose constraints may be relaxed.
 
 Opposing the majority is never sufficient, because an honest minority does that too. An outlier
-also claims an implausible loss or norm, or cancels the other updates exactly. Measurements:
-journal/priorities-and-outliers.md.
+also contradicts itself over several rounds, claims an implausible loss or norm, or cancels the
+other updates exactly. Measurements: journal/outliers.md.
 """
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
 
-from layerfair.aggregation.geometry import compute_length
-from layerfair.aggregation.ranks import get_ranked_value
-from layerfair.aggregation.records import BoolArray, FloatArray, RoundPlan
-from layerfair.aggregation.rows import RowSummary
+from layerfair.aggregation.geometry import compute_length, invert_norms
+from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
+from layerfair.aggregation.records import BoolArray, FloatArray, LayerSolution, RoundPlan, Suspect
+from layerfair.aggregation.rows import INFLATED_LOSS_RATIO, RowSummary
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
-_OPPOSED_COSINE = -0.5
-_LOSS_JUMP_RATIO = 5.0
-# Relative to the largest norm that more than the outlier limit of members reach.
-_INFLATED_NORM_RATIO = 4.0
-# A large update is plausible from a member whose loss is at least this multiple of the median.
-_HIGH_LOSS_RATIO = 1.5
-_VETO_PROGRESS = 0.02
-# Below this cosine between two updates from the same weights, local training is stochastic.
-_DETERMINISTIC_AGREEMENT = 0.99
-_MAX_VETO_ITERATIONS = 12
+# Below this cosine with the others' mean, an update opposes them. Noisy negations miss -0.5.
+_OPPOSED_COSINE = -0.3
+# A smaller change of a cosine, or relative change of a loss, is rounding or a converged model.
+_MIN_CHANGE = 0.005
+# Contradictory less other rounds that make an outlier: twice the most that honest members reached.
+_OUTLIER_SCORE = 10
+# Honest members' local step counts, and so their norms, differ up to 100-fold.
+_INFLATED_NORM_RATIO = 100.0
+# Training is blocked when the constraints leave less than this fraction of the mean update.
+_BLOCKED_PROGRESS = 0.02
+# Above this cosine, two updates are copies. Stochastic training does not reach it.
 _DUPLICATE_COSINE = 0.99
-_OPPOSITE_COSINE = -0.9999
-_MIN_PAIR_ROW_COUNT = 20
+# Smaller eigenvalues of a cosine matrix are float32 rounding errors.
 _MIN_EIGENVALUE = 1e-4
-_RIDGE = 1e-6
 
 
-def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, bool]:
+def update_suspects(plan: RoundPlan, rows: RowSummary) -> dict[str, Suspect]:
+    """Return the members that oppose the others or have a positive score after this round."""
+    version, suspects = plan.state.version, dict(plan.state.suspects)
+    is_opposed = _detect_opposition(rows.cosines, rows.is_update)
+    alignments = rows.cosines @ rows.is_direction
+    has_step = rows.norms[rows.is_direction].any()
+    for index, update in enumerate(plan.updates):
+        previous = suspects.pop(update.member_id, Suspect())
+        loss = update.loss if update.sample_count else None
+        # A late update was not computed at either end of a single step.
+        is_observed = is_opposed[index] and update.base_version == version
+        score = previous.score - (not is_opposed[index])
+        if is_observed and previous.version == version - 1 and has_step:
+            score += _score_step(previous, float(alignments[index]), loss)
+        if is_observed or score > 0:
+            losses = [value for value in (previous.lowest_loss, loss) if value is not None]
+            suspects[update.member_id] = Suspect(
+                score=min(max(score, 0), 2 * _OUTLIER_SCORE),
+                lowest_loss=min(losses, default=None),
+                version=version if is_observed else None,
+                norm=float(rows.norms[index]),
+            )
+    return suspects
+
+
+def _score_step(suspect: Suspect, alignment: float, loss: float | None) -> int:
+    """Return the change of score, given the member's alignment and loss after the last step.
+
+    An honest update points downhill. So it favours a step less after that step than before, and
+    the loss does not reach a new minimum along a step that the updates at its two ends oppose.
+    """
+    lowest = suspect.lowest_loss
+    loss_change = (loss - lowest) / abs(lowest) if loss is not None and lowest else 0.0
+    opposes_step = suspect.alignment + alignment < 0
+    is_concave = alignment > suspect.alignment + _MIN_CHANGE
+    if opposes_step and loss_change < -_MIN_CHANGE:
+        return 1
+    if suspect.score >= _OUTLIER_SCORE:
+        # Without its constraint, an honest member's loss rises. That clears it.
+        return -1 if loss_change > _MIN_CHANGE else 0
+    return 1 if is_concave else -1
+
+
+def record_alignments(
+    suspects: Mapping[str, Suspect], solutions: Sequence[LayerSolution]
+) -> dict[str, Suspect]:
+    """Return `suspects` with the cosine between each one's update and the round's direction."""
+    distinct = {solution.report: solution for solution in solutions if solution.report}.values()
+    length = math.hypot(*(solution.length for solution in distinct))
+    recorded = {}
+    for member_id, suspect in suspects.items():
+        product = math.fsum(item.suspect_products.get(member_id, 0.0) for item in distinct)
+        scale = suspect.norm * length
+        recorded[member_id] = replace(suspect, alignment=product / scale if scale else 0.0)
+    return recorded
+
+
+def detect_outliers(
+    plan: RoundPlan, rows: RowSummary, suspects: Mapping[str, Suspect]
+) -> tuple[BoolArray, bool]:
     """Return a flag per row, and the next value of `AggregatorState.has_suspected_veto`.
 
-    Suspects that number more than max(1, 5% of the known members), absent ones included, or at
+    Candidates that number more than max(1, 5% of the known members), absent ones included, or at
     least a third of the live members, are a minority to protect and none is flagged.
     """
     live_count = len(plan.updates)
@@ -42,65 +104,76 @@ def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, bool]
     max_count = min(rows.outlier_limit, (live_count - 1) // 3)
     # An outlier's update is not stored, so these members are new or were outliers last time.
     is_unproven = np.array([row.member_id not in plan.state.history for row in plan.rows])
-    is_suspect = _detect_inflated_opponents(rows, is_unproven)
-    is_outlier = is_suspect & rows.is_update
-    if is_outlier.sum() > max_count or is_suspect.sum() > rows.outlier_limit:
+    contradicting_ids = {key for key, item in suspects.items() if item.score >= _OUTLIER_SCORE}
+    is_candidate = _detect_inflated_opponents(rows, is_unproven)
+    is_candidate |= rows.is_update & [row.member_id in contradicting_ids for row in plan.rows]
+    is_outlier = is_candidate & rows.is_update
+    if is_outlier.sum() > max_count or is_candidate.sum() > rows.outlier_limit:
         is_outlier[:] = False
     indices = np.flatnonzero(rows.is_update & ~is_outlier & (rows.norms > 0))
-    remaining_count = max_count - int(is_outlier.sum())
-    veto_indices = indices[_detect_vetoes(rows.cosines[np.ix_(indices, indices)], remaining_count)]
+    is_blocking = _detect_blocking_updates(
+        rows.cosines[np.ix_(indices, indices)], max_count - int(is_outlier.sum())
+    )
     # Deterministic updates also cancel exactly at a Pareto-stationary model. Stochastic ones cancel
     # in two consecutive rounds only if one was computed from the others.
-    agreements = rows.get_agreements(rows.is_update & plan.state.has_suspected_veto)
-    is_stochastic = len(agreements) and np.median(agreements) < _DETERMINISTIC_AGREEMENT
-    if not (is_stochastic or is_unproven[veto_indices].all()):
+    similarities = rows.get_agreements(rows.is_update & plan.state.has_suspected_veto)
+    is_stochastic = len(similarities) and np.median(similarities) < _DUPLICATE_COSINE
+    if not (is_stochastic or is_unproven[indices[is_blocking]].all()):
         return is_outlier, True
-    is_outlier[veto_indices] = True
+    is_outlier[indices[is_blocking]] = True
     return is_outlier, False
+
+
+def _detect_opposition(cosines: FloatArray, is_reference: BoolArray) -> BoolArray:
+    """Flag the rows that oppose the sum of the other unit rows in `is_reference`."""
+    own_products = is_reference * cosines.diagonal()
+    products = cosines @ is_reference
+    squared_lengths = products @ is_reference - 2 * is_reference * products + own_products
+    inverse_lengths = invert_norms(np.sqrt(squared_lengths * (squared_lengths > _MIN_EIGENVALUE)))
+    return np.asarray((products - own_products) * inverse_lengths < _OPPOSED_COSINE)
 
 
 def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> BoolArray:
     """Flag the members with an implausible loss or norm that oppose the others or the last step."""
     is_member = rows.is_update | rows.is_absent
     # A high loss that has not jumped since an accepted update is a fact about the member's data.
-    has_jumped = [loss.latest > _LOSS_JUMP_RATIO * loss.lowest for loss in rows.losses]
+    has_jumped = [loss.latest > INFLATED_LOSS_RATIO * loss.lowest for loss in rows.losses]
     is_unexplained = rows.is_absent | is_unproven | has_jumped
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
-    is_large = rows.norms > _INFLATED_NORM_RATIO * typical_norm
-    losses = np.array([max(loss.latest, loss.smoothed) for loss in rows.losses])
-    has_high_loss = losses > _HIGH_LOSS_RATIO * np.median(losses[rows.is_update])
-    is_inflated = ((rows.loss_inflation > 1) & is_unexplained) | (is_large & ~has_high_loss)
+    is_inflated = (rows.loss_inflation > 1) & is_unexplained
+    is_inflated |= rows.norms > _INFLATED_NORM_RATIO * typical_norm
 
-    mean = rows.norms * (rows.is_update & ~is_inflated & ~is_large)
-    is_opposed = rows.cosines @ mean < _OPPOSED_COSINE * compute_length(rows.cosines, mean)
+    is_opposed = _detect_opposition(rows.cosines, rows.is_update & ~is_inflated)
     alignments = rows.cosines @ rows.is_direction
     # After an overshoot, most updates oppose the last step.
-    if np.median(alignments[rows.is_update]) > _OPPOSED_COSINE / 2:
+    if np.median(alignments[rows.is_update]) > _OPPOSED_COSINE:
         is_opposed |= alignments < _OPPOSED_COSINE
     return np.asarray(is_member & is_inflated & is_opposed)
 
 
-def _detect_vetoes(cosines: FloatArray, max_count: int) -> BoolArray:
+def _detect_blocking_updates(cosines: FloatArray, max_count: int) -> BoolArray:
     """Flag at most `max_count` rows that, alone or in collusion, block all progress.
 
     Progress is the fraction of the mean unit update that the constraints leave. The other rows
-    must be linearly independent: more rows than dimensions block each other without any veto.
+    must be linearly independent: more rows than dimensions block each other in any case.
     """
     is_kept = np.ones(len(cosines), np.bool_)
-    for _ in range(_MAX_VETO_ITERATIONS):
+    # Each iteration solves a whole-model problem, so their number grows slowly with the rows.
+    for _ in range(2 * len(cosines).bit_length()):
         if not is_kept.any() or (~is_kept).sum() > max_count:
             break
         target = is_kept / is_kept.sum()
         products = cosines @ target
-        problem = BoxProblem(cosines, products, np.where(is_kept, np.inf, 0.0), _RIDGE)
+        bounds = np.where(is_kept, np.inf, 0.0)
+        problem = BoxProblem(cosines, products, bounds, _MIN_EIGENVALUE * _BLOCKED_PROGRESS)
         multipliers = solve_box_qp(problem, np.zeros_like(target)).values
         length = compute_length(cosines, target)
         progress = compute_length(cosines, target + multipliers) / length if length else 0.0
         # Exactly opposite updates leave no rounding margin, so the solver may verify no direction.
-        is_paired = is_kept & (cosines[is_kept].min(axis=0) < _OPPOSITE_COSINE)
-        if len(cosines) >= _MIN_PAIR_ROW_COUNT and is_paired.any():
+        is_paired = is_kept & (cosines[is_kept].min(axis=0) < _MIN_EIGENVALUE - 1)
+        if len(cosines) >= MEMBERS_PER_OUTLIER and is_paired.any():
             multipliers *= is_paired
-        elif progress >= _VETO_PROGRESS and (
+        elif progress >= _BLOCKED_PROGRESS and (
             is_kept.all() or _is_independent(cosines[np.ix_(is_kept, is_kept)])
         ):
             return ~is_kept

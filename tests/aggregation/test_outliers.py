@@ -1,0 +1,102 @@
+"""Members that negate their updates, and honest members that look like them, in real training."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from layerfair import FairAggregator, MemberUpdate
+
+MEMBER_COUNT, FEATURE_COUNT, ROW_COUNT = 40, 30, 300
+
+
+@dataclass
+class Member:
+    """Trains a logistic regression with one gradient step per `ROW_COUNT` rows."""
+
+    features: np.ndarray
+    labels: np.ndarray
+    sign: int = 1
+    loss_scale: float = 1.0
+
+    def create_update(self, member_id, base):
+        weights = base.copy()
+        for start in range(ROW_COUNT, len(self.labels), ROW_COUNT):
+            rows = slice(start, start + ROW_COUNT)
+            errors = expit(self.features[rows] @ weights) - self.labels[rows]
+            weights -= 0.1 * errors @ self.features[rows] / ROW_COUNT
+        loss = self.loss_scale * np.logaddexp(0, -self.compute_margins(base)).mean()
+        return MemberUpdate(member_id, {"weight": self.sign * (weights - base)}, loss, ROW_COUNT)
+
+    def compute_margins(self, weights):
+        return self.features[:ROW_COUNT] @ weights * (2 * self.labels[:ROW_COUNT] - 1)
+
+
+class Alliance:
+    """Member 0 is the one under test. The last eight have their own labelling function."""
+
+    def __init__(self, row_scale=1):
+        generator = np.random.default_rng(0)
+        majority, offset = generator.normal(size=(2, FEATURE_COUNT))
+        self.members = []
+        for index in range(MEMBER_COUNT):
+            row_count = ROW_COUNT * (1 + (row_scale if index == 0 else 1))
+            features = generator.normal(size=(row_count, FEATURE_COUNT))
+            scores = features @ (majority + offset * (index >= MEMBER_COUNT - 8))
+            self.members.append(Member(features, scores > generator.normal(size=row_count)))
+        self.aggregator = FairAggregator({"weight": np.zeros(FEATURE_COUNT, np.float32)})
+
+    def run_rounds(self, round_count):
+        """Return each round's outliers."""
+        outlier_ids = []
+        for _ in range(round_count):
+            base = self.aggregator.weights["weight"]
+            updates = [item.create_update(str(i), base) for i, item in enumerate(self.members)]
+            outlier_ids.append(self.aggregator.aggregate(updates).outlier_member_ids)
+        return outlier_ids
+
+    def compute_accuracy_of_others(self):
+        weights = self.aggregator.weights["weight"]
+        return np.mean([member.compute_margins(weights) > 0 for member in self.members[1:]])
+
+
+@pytest.mark.parametrize("row_scale", [1, 16])
+@pytest.mark.parametrize("loss_scale", [1, 3])
+def test_negating_member_is_named_and_costs_the_others_little(row_scale, loss_scale):
+    honest, attacked = Alliance(row_scale), Alliance(row_scale)
+    attacked.members[0].sign, attacked.members[0].loss_scale = -1, loss_scale
+    assert set(honest.run_rounds(60)) == {()}
+    assert set(attacked.run_rounds(60)) == {(), ("0",)}
+    assert attacked.compute_accuracy_of_others() > honest.compute_accuracy_of_others() - 0.02
+
+
+@pytest.mark.parametrize("row_scale", [1, 16])
+@pytest.mark.parametrize("loss_noise", [0, 0.1])
+def test_honest_member_with_opposite_labels_is_never_named(row_scale, loss_noise):
+    alliance, generator = Alliance(row_scale), np.random.default_rng(1)
+    alliance.members[0].labels = ~alliance.members[0].labels
+    for _ in range(150):
+        alliance.members[0].loss_scale = generator.lognormal(0, loss_noise)
+        assert alliance.run_rounds(1) == [()]
+
+
+def test_member_that_stops_negating_is_cleared():
+    alliance = Alliance()
+    alliance.members[0].sign = -1
+    assert alliance.run_rounds(25)[-1] == ("0",)
+    alliance.members[0].sign = 1
+    assert alliance.run_rounds(15)[-1] == ()
+
+
+def test_evidence_survives_a_restart_and_ends_with_the_membership(tmp_path):
+    alliance, uninterrupted = Alliance(), Alliance()
+    alliance.members[0].sign = uninterrupted.members[0].sign = -1
+    alliance.run_rounds(7)
+    alliance.aggregator.save(tmp_path / "aggregator")
+    alliance.aggregator = FairAggregator.load(tmp_path / "aggregator")
+    expected = uninterrupted.run_rounds(20)[7:]
+    assert alliance.run_rounds(13) == expected
+    assert expected[-1] == ("0",)
+    alliance.aggregator.aggregate([], removed_member_ids=["0"])
+    assert "0" not in alliance.aggregator.state.suspects
