@@ -169,7 +169,6 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.request("POST", f"/v1/admin/rounds/{closed}/reject")
     unchanged = {"credential_hash": hash_credential(admin.kit.credential)}
     admin.send_json("PUT", "/v1/admin/credential", unchanged)
-    assert covered_routes == ROUTES
 
     refusals = [
         (member.put_update("first", model), "update_id_conflict"),
@@ -181,3 +180,5 @@ def test_responses_of_every_route_match_the_description(cluster):
         (admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}"), "not_found"),
     ]
     assert [response.json["code"] for response, _ in refusals] == [code for _, code in refusals]
+    assert admin.request("PUT", "/v1/admin/model?request_id=d", model.content).status == 200
+    assert covered_routes == ROUTES

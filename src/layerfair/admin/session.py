@@ -21,9 +21,15 @@ class Session:
 
     def apply(self, method: str, path: str, body: Any = None) -> Any:
         """Send an action. All attempts share one request ID, so it is applied at most once."""
-        query = {"request_id": uuid.uuid4().hex}
-        try:
+        with self.start_action() as request_id:
+            query = {"request_id": request_id}
             return self.transport.request_json(method, path, body=body, query=query)
+
+    @contextmanager
+    def start_action(self) -> Iterator[str]:
+        """Yield a new request ID, and report a timeout in the block as an unknown outcome."""
+        try:
+            yield uuid.uuid4().hex
         except RequestTimeoutError as error:
             raise UnavailableError(
                 f"{describe_outage(error)}\nThe change may or may not have been applied; "

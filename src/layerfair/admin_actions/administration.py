@@ -13,6 +13,7 @@ from layerfair.rounds.records import (
     LiveSettings,
     OpenRound,
     Published,
+    Replacement,
     RetainedVersion,
     find_record,
     get_overrides,
@@ -106,20 +107,40 @@ def reject_round(number: int) -> Action:
     return Action("round.reject", number, [*guards, admissions], plan_change)
 
 
+def refuse_during_replacement(snapshot: Snapshot) -> None:
+    if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):
+        raise RequestError(
+            "conflict",
+            f"version {replacement.version} is about to replace the model; wait until it is "
+            "published",
+        )
+
+
 def request_rollback(version: int) -> Action:
     """Make the open round close at once and republish the weights of `version`.
 
     This compares the version's key, and retention compares the rollback key, so whichever of the
     two comes second is planned again.
     """
-    guards = (keys.build_key(keys.VERSIONS, version), keys.ROLLBACK, keys.OPEN_ROUND)
+    guards = (
+        keys.build_key(keys.VERSIONS, version),
+        keys.ROLLBACK,
+        keys.REPLACEMENT,
+        keys.OPEN_ROUND,
+    )
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         get_retained_version(snapshot, version)
-        details = {
-            "version": version,
-            "new_version": get_record(snapshot, keys.OPEN_ROUND, OpenRound).number,
-        }
+        refuse_during_replacement(snapshot)
+        open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+        if version < open_round.schema_version:
+            raise RequestError(
+                "conflict",
+                f"version {version} belongs to a model that version {open_round.schema_version} "
+                f"replaced. To return to it, run `layerfair model export {version}`, then "
+                "`layerfair model replace` with that file",
+            )
+        details = {"version": version, "new_version": open_round.number}
         puts = {keys.ROLLBACK: encode_json(version)}
         return Change(Transaction(get_revisions(snapshot, *guards), puts), details)
 

@@ -102,6 +102,14 @@ async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) 
             return
 
 
+async def read_request_entry(metadata: MetadataStore, request_id: str) -> AuditEntry:
+    """Return the audit entry of an applied request."""
+    request_key = keys.build_key(keys.AUDIT_REQUESTS, request_id)
+    applied = get_record(await metadata.read(request_key), request_key, _AppliedRequest)
+    entry_key = keys.build_key(keys.AUDIT_ENTRIES, applied.entry_number)
+    return get_record(await metadata.read(entry_key), entry_key, AuditEntry)
+
+
 async def list_audit_entries(
     metadata: MetadataStore, first_number: int | None, limit: int
 ) -> list[AuditEntry]:

@@ -43,6 +43,9 @@ async def start_backup(
     await apply_action(metadata, audit_only, origin)
     hold_revision = await metadata.commit(Transaction(puts={hold_key: encode_hold(ALL_REVISIONS)}))
     snapshot = await metadata.read(Range("", is_prefix=True))
+    if snapshot.get(keys.REPLACEMENT):
+        await end_backup(metadata, origin.request_id)
+        raise UnavailableError("the model is being replaced")
     guards = get_revisions(snapshot, hold_key)
     narrowing = Transaction(guards, {hold_key: encode_hold(snapshot.revision)})
     if guards[hold_key] != hold_revision or not await metadata.commit(narrowing):

@@ -1,11 +1,14 @@
 """`layerfair model`."""
 
 import os
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from layerfair._support.text import format_count
+from layerfair.cli import provisioning_options as options
 from layerfair.cli.output import format_size, print_json
 from layerfair.cli.session_options import (
     READ_TIMEOUT_SECONDS,
@@ -18,8 +21,12 @@ from layerfair.cli.session_options import (
 from layerfair.cli.version_table import print_versions
 from layerfair.errors import ConfigurationError, LayerfairError
 
-app = typer.Typer(no_args_is_help=True, help="List, export, pin and roll back model versions.")
+app = typer.Typer(
+    no_args_is_help=True, help="List, export, pin and roll back versions, or replace the model."
+)
 
+_POLL_SECONDS = 0.1
+_PROGRESS_SECONDS = 5.0
 _OTHER_FORMAT_SUFFIXES = (".pt", ".pth", ".ckpt", ".npz", ".h5", ".keras", ".onnx")
 
 Version = Annotated[int, typer.Argument(min=0)]
@@ -109,6 +116,46 @@ def unpin_version(
     with connect(kit, timeout) as session:
         session.apply("DELETE", f"/v1/admin/versions/{version}/pin")
     typer.echo(f"Version {version} is not pinned.")
+
+
+@app.command("replace")
+def replace_model(
+    path: Annotated[
+        Path, typer.Argument(metavar="FILE", help="The new weights, as for `layerfair init`.")
+    ],
+    layers: options.Layers = None,
+    buffers: options.Buffers = None,
+    frozen: options.Frozen = None,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Publish a model with other tensors as the next version, rejecting updates for the old one.
+
+    Members keep their kits. A tensor that keeps its name keeps its layer, and stays a buffer or
+    frozen, unless the option or the file says otherwise.
+    """
+    from layerfair.admin.model_upload import upload_model
+
+    patterns = {"layers": options.parse_layers(layers), "buffers": buffers, "frozen": frozen}
+    with connect(kit, timeout) as session:
+        result = upload_model(session, path, patterns)
+        version = result["new_version"]
+        typer.echo(
+            f"Stored {path} for version {version}: "
+            f"{format_count(result['tensor_count'], 'tensor')} "
+            f"({result['frozen_tensor_count']} frozen), "
+            f"{format_count(result['trainable_layer_count'], 'trainable layer')}."
+        )
+        printed_at = time.monotonic()
+        while (status := session.get("/v1/status"))["published_version"] < version:
+            time.sleep(_POLL_SECONDS)
+            if time.monotonic() - printed_at > _PROGRESS_SECONDS:
+                typer.echo(f"Waiting: {status['waiting_reason']}.")
+                printed_at = time.monotonic()
+    typer.echo(
+        f"Version {version} is published (SHA-256 {result['digest']}). "
+        "Members need the new model definition, and keep their kits."
+    )
 
 
 @app.command("rollback")

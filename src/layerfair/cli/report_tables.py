@@ -63,6 +63,8 @@ def _list_events(report: Report) -> list[str]:
         lines.append(f"{format_count(count, 'evaluation')} used local tensors")
     if report["outlier_member_ids"]:
         lines.append(f"Outliers: {', '.join(report['outlier_member_ids'])}")
+    if report["is_replacement"]:
+        return [*lines, "An administrator replaced the model"]
     if report["restore_reason"]:
         return [*lines, f"Restored: {report['restore_reason']}"]
     return lines + [

@@ -7,7 +7,7 @@ version from this loop, however often it restarts.
 import logging
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -22,7 +22,7 @@ from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.problems import ErrorCode
@@ -31,6 +31,7 @@ from layerfair.tensors.deltas import DivergedUpdateError
 
 logger = logging.getLogger("layerfair.client")
 
+_STATUS_TIMEOUT_SECONDS = 10.0
 # These refuse the update itself. Other codes refuse the request, which a proxy may have altered.
 _FINAL_REFUSAL_CODES: set[ErrorCode] = {
     "body_too_large",
@@ -157,8 +158,10 @@ class _MemberLoop:
         update_count, last_round_number = 0, 0
         while update_count != round_count or version < last_round_number:
             # Without after_version, once=True fails during an outage instead of waiting.
-            base = self._load_model(self.client.fetch_model(None if once else version))
+            base = self.client.fetch_model(None if once else version)
             version = base.version
+            with self._explain_replacement(version):
+                base = self._load_model(base)
             evaluation = self._evaluate(base)
             if update_count == round_count:
                 continue
@@ -177,6 +180,24 @@ class _MemberLoop:
     def _outbox_path(self) -> Path:
         return self.client.transport.state_directory / "update.safetensors"
 
+    @contextmanager
+    def _explain_replacement(self, version: int) -> Iterator[None]:
+        """Add a note to an exception of the member's model, if its definition may be outdated."""
+        try:
+            yield
+        except Exception as error:
+            with suppress(LayerfairError):
+                status = self.client.get_status(_STATUS_TIMEOUT_SECONDS)
+                if (
+                    first_version := status.get("replacement_version")
+                ) and first_version <= version:
+                    error.add_note(
+                        f"An administrator replaced the model in version {first_version}. If this "
+                        "program defines an earlier model, get the current definition from the "
+                        "operator and start it again. The kit stays valid."
+                    )
+            raise
+
     def _load_model(self, model: Model) -> Model:
         self.settings.clear()
         self.settings.update({**self.default_settings, **model.settings})
@@ -184,7 +205,9 @@ class _MemberLoop:
 
     def _evaluate(self, model: Model) -> Evaluation:
         """Submit the evaluation before training, because the round's commit waits for it."""
-        evaluation = validate_evaluation(self.local_model.evaluate_weights())
+        with self._explain_replacement(model.version):
+            evaluation = self.local_model.evaluate_weights()
+        evaluation = validate_evaluation(evaluation)
         with suppress(EvaluationWindowClosedError):
             self.client.submit_evaluation(model, evaluation)
         self.reporter.print_message(f"version {model.version}: {_describe_evaluation(evaluation)}")

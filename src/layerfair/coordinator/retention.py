@@ -12,6 +12,7 @@ from layerfair.rounds.records import (
     Checkpoint,
     OpenRound,
     Published,
+    Replacement,
     RetainedVersion,
     Update,
     find_record,
@@ -62,6 +63,7 @@ async def release_objects(term: Term) -> None:
     snapshot = await term.metadata.read(
         keys.PUBLISHED,
         keys.ARCHIVE,
+        keys.REPLACEMENT,
         keys.build_range(keys.VERSIONS),
         keys.build_range(keys.ADMISSIONS),
         keys.build_range(keys.HOLDS),
@@ -96,6 +98,8 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
         *(one.model.reference for one in list_records(snapshot, keys.VERSIONS, RetainedVersion)),
         *(update.reference for update in list_records(snapshot, keys.ADMISSIONS, Update)),
     ]
+    if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):
+        references.append(replacement.model.reference)
     return list(dict.fromkeys(filter(None, references)))
 
 

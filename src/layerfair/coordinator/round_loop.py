@@ -13,6 +13,7 @@ from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
+from layerfair.coordinator.replacement import publish_replacement
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
 from layerfair.coordinator.term import Term
 from layerfair.errors import LayerfairError
@@ -87,6 +88,8 @@ class Coordinator:
         while True:
             self.exclusions.readmit_expired()
             state, basis = await read_round_state(term.metadata, term.config.rounds)
+            if term.schema_version != state.open_round.schema_version <= state.published.version:
+                return  # This server is about to load the new schema.
             open_seconds = self._open_age.measure_age(state.open_round.opened_at)
             published_seconds = self._published_age.measure_age(state.published.published_at)
             match decide_action(state, open_seconds, published_seconds).action:
@@ -96,6 +99,8 @@ class Coordinator:
                 case "commit":
                     details = await term.metadata.read(*transitions.list_commit_ranges(state))
                     await term.commit(transitions.commit_round(state, basis, details, time.time()))
+                case "publish" if state.replacement_version == state.published.version + 1:
+                    await publish_replacement(term, basis)
                 case "publish":
                     await self._publish_round(state, basis)
                 case "wait":
@@ -107,7 +112,7 @@ class Coordinator:
         self, state: RoundState, basis: Snapshot, open_seconds: float, published_seconds: float
     ) -> None:
         """Return when a timer expires, or when a key changes that the next transition awaits."""
-        prefixes, settings = [keys.SETTINGS, keys.ROLLBACK], state.settings
+        prefixes, settings = [keys.SETTINGS, keys.ROLLBACK, keys.REPLACEMENT], state.settings
         timers = [_MAX_WAIT_SECONDS, settings.round_seconds - open_seconds]
         if open_seconds >= settings.round_seconds:
             prefixes.append(keys.ADMISSIONS)

@@ -29,6 +29,7 @@ class Term:
     network: ShardNetwork
     control: PeerClient
     revision: int
+    schema_version: int = 0
     is_publishing: bool = False
     loss_counts: Counter[str] = field(default_factory=Counter)
     """By object ID, the attempts to publish the closed round that found the object lost."""

@@ -99,6 +99,7 @@ class Summary(TypedDict):
     stored_update_bytes: Count | None
     restored_version: Count | None
     restore_reason: str | None
+    is_replacement: bool
     opened_at: Timestamp
     closed_at: Timestamp
     published_at: Timestamp

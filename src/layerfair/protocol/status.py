@@ -62,6 +62,8 @@ class Status(_Document):
     published_version: int
     digest: str
     """The SHA-256 of the published version's safetensors file."""
+    replacement_version: int | None = None
+    """The latest version, published or pending, with which an administrator replaced the model."""
     committed_version: int
     open_round: int
     update_count: int

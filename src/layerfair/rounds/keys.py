@@ -13,6 +13,7 @@ COMMITTED = "committed"  # The last committed version
 SETTINGS = "settings"  # The administrator's overrides of the configured round settings
 MEMBER_SETTINGS = "member-settings"  # A JSON object that members receive with each download
 ROLLBACK = "rollback"  # The version whose weights the next round restores
+REPLACEMENT = "replacement"  # Replacement, until it is published
 ARCHIVE = "archive"  # Archive
 INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions time out together.
 AUDIT_COUNT = "audit-count"  # The number of the last audit entry

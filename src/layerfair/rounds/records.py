@@ -38,6 +38,16 @@ class OpenRound:
     opened_at: float
     restoring_version: int | None = None
     """The version whose weights the previous round restores, which must not expire."""
+    schema_version: int = 0
+    """The first version of the model that this round trains. It refuses older base versions."""
+
+
+@dataclass(frozen=True)
+class Replacement:
+    """Round `version` publishes `model`, and rejects its updates."""
+
+    version: int
+    model: StoredModel
 
 
 @dataclass(frozen=True)
@@ -160,6 +170,7 @@ class Publication:
     restored_version: int | None
     restore_reason: str | None
     timings: dict[str, float]
+    is_replacement: bool = False
     step_encoding: StepEncoding = "float32"
     step_bytes: int | None = None
     stored_update_bytes: int | None = None

@@ -114,6 +114,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "stored_update_bytes": publication.stored_update_bytes,
         "restored_version": publication.restored_version,
         "restore_reason": publication.restore_reason,
+        "is_replacement": publication.is_replacement,
         "opened_at": record.opened_at,
         "closed_at": record.closed_at,
         "published_at": publication.published_at,

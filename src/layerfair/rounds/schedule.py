@@ -19,6 +19,8 @@ class RoundState:
     """Of the published version."""
     have_participants_evaluated: bool
     rollback_version: int | None
+    replacement_version: int | None = None
+    """The unpublished round that replaces the model."""
 
     @property
     def has_closed_round(self) -> bool:
@@ -46,7 +48,15 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
         remaining = settings.evaluation_timeout - published_seconds
         if state.has_pending_rollback:  # Members may be unable to evaluate a broken version.
             return Decision("commit", f"round {version} is being committed before a rollback")
-        if not state.evaluation_count:
+        if state.replacement_version and not state.evaluation_count:
+            # The replacement may correct a model that no member can load.
+            if remaining <= 0:
+                return Decision("commit", f"round {version} is being committed")
+            evaluation_wait = (
+                f"version {state.replacement_version} replaces the model in "
+                f"{format_duration(remaining)}, or once version {version} is evaluated"
+            )
+        elif not state.evaluation_count:
             evaluation_wait = f"round {version} cannot commit: no member has evaluated its model"
         elif state.have_participants_evaluated or remaining <= 0:
             return Decision("commit", f"round {version} is being committed")
@@ -64,6 +74,8 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
         return Decision(
             "close", f"round {number} closes to restore version {state.rollback_version}"
         )
+    if state.replacement_version:
+        return Decision("close", f"round {number} closes to replace the model")
     if settings.paused:
         return Decision("wait", f"round {number} stays open: an administrator paused training")
     if (remaining := settings.round_seconds - open_seconds) > 0:

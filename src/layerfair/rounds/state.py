@@ -6,6 +6,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.records import (
     OpenRound,
     Published,
+    Replacement,
     RoundRecord,
     find_record,
     get_record,
@@ -33,6 +34,7 @@ async def read_round_state(
         and evaluation_count >= published.participant_count
         and await _have_participants_evaluated(metadata, published.version)
     )
+    replacement = find_record(guard_snapshot, keys.REPLACEMENT, Replacement)
     state = RoundState(
         settings=get_settings(guard_snapshot, configured),
         open_round=open_round,
@@ -42,6 +44,7 @@ async def read_round_state(
         evaluation_count=evaluation_count,
         have_participants_evaluated=have_participants_evaluated,
         rollback_version=find_record(guard_snapshot, keys.ROLLBACK, int),
+        replacement_version=replacement.version if replacement else None,
     )
     return state, guard_snapshot
 

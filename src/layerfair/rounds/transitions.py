@@ -28,7 +28,14 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.schedule import RoundState
 
-STATE_KEYS = (keys.OPEN_ROUND, keys.PUBLISHED, keys.COMMITTED, keys.SETTINGS, keys.ROLLBACK)
+STATE_KEYS = (
+    keys.OPEN_ROUND,
+    keys.PUBLISHED,
+    keys.COMMITTED,
+    keys.SETTINGS,
+    keys.ROLLBACK,
+    keys.REPLACEMENT,
+)
 
 
 def list_close_ranges(state: RoundState) -> list[Range]:
@@ -65,11 +72,13 @@ def close_round(
     """
     number = state.open_round.number
     record = freeze_inputs(state, details, now)
+    schema_version = state.replacement_version or state.open_round.schema_version
+    next_round = OpenRound(number + 1, now, state.rollback_version, schema_version)
     return Transaction(
         get_revisions(guard_snapshot, *STATE_KEYS),
         puts={
             build_key(keys.ROUNDS, number): encode_json(record),
-            keys.OPEN_ROUND: encode_json(OpenRound(number + 1, now, state.rollback_version)),
+            keys.OPEN_ROUND: encode_json(next_round),
         },
         deletes=[keys.ROLLBACK],
     )

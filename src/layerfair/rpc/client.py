@@ -39,11 +39,12 @@ class PeerClient:
         config: ServerConfig,
         table: PeerTable,
         port_name: Literal["peer_port", "control_port"],
+        schema_version: int | None = None,
     ) -> None:
         self.table = table
         self._config = config
         self._port_name = port_name
-        self._handshake = Handshake(config)
+        self._handshake = Handshake(config, schema_version)
         tls = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls, limit=0, keepalive_timeout=60),

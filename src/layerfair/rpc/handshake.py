@@ -13,22 +13,34 @@ IDENTITY_PATH = "/identity"
 # The body of a response with this status names the difference between the two servers.
 MISMATCH_STATUS = 421
 _IDENTITY_HEADER = "Layerfair-Deployment"
+_SCHEMA_HEADER = "Layerfair-Schema-Version"
 _RECIPIENT_HEADER = "Layerfair-Recipient"
 
 
 class Handshake:
-    def __init__(self, config: ServerConfig) -> None:
+    """Only the stages of a round have a `schema_version`. Other requests suit every schema."""
+
+    def __init__(self, config: ServerConfig, schema_version: int | None) -> None:
+        self._schema_version = "" if schema_version is None else str(schema_version)
         self._server_name = config.address.name
         self._identity = build_identity(config)
         self.response_headers = {_IDENTITY_HEADER: encode_json(self._identity).decode()}
 
     def build_request_headers(self, recipient_name: str) -> dict[str, str]:
-        return self.response_headers | {_RECIPIENT_HEADER: recipient_name}
+        return self.response_headers | {
+            _RECIPIENT_HEADER: recipient_name,
+            _SCHEMA_HEADER: self._schema_version,
+        }
 
     def describe_mismatch(self, headers: Mapping[str, str], peer_name: str) -> str:
         """Return why a peer's request or response is refused, or an empty string."""
         if (recipient := headers.get(_RECIPIENT_HEADER, self._server_name)) != self._server_name:
             return f"the address that {peer_name} has for {recipient} reaches {self._server_name}"
+        if (version := headers.get(_SCHEMA_HEADER)) and version != self._schema_version:
+            return (
+                f"the schema is that of version {version} for {peer_name}, "
+                f"but of version {self._schema_version} for {self._server_name}"
+            )
         if (encoded := headers.get(_IDENTITY_HEADER)) == self.response_headers[_IDENTITY_HEADER]:
             return ""
         try:

@@ -21,6 +21,7 @@ from layerfair.rounds.records import (
     get_revisions,
     get_settings,
 )
+from layerfair.rounds.schemas import describe_replacement
 from layerfair.storage.catalog import Intent
 from layerfair.storage.layout import ObjectReference
 
@@ -54,7 +55,10 @@ def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
     if snapshot.get(submission.credential_key) is None:
         raise create_authentication_error()
     version = submission.base.version
-    staleness = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number - 1 - version
+    open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+    if version < open_round.schema_version:
+        raise RequestError("stale_update", describe_replacement(open_round.schema_version))
+    staleness = open_round.number - 1 - version
     max_staleness = get_settings(snapshot, submission.configured_settings).max_staleness
     if staleness > max_staleness:
         raise RequestError(

@@ -41,7 +41,7 @@ _READ_BUFFER_BYTES = 2 << 20
 class ControlPlane:
     def __init__(self, node: Node, pool: WorkerPool, http_workers: list[SupervisedWorker]) -> None:
         self._node = node
-        self._control = PeerClient(node.config, node.table, "control_port")
+        self._control = PeerClient(node.config, node.table, "control_port", node.schema_version)
         self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
         self._models = ModelService(node.schema, node.network, node.scratch, pool)
         self._election = Election(
@@ -61,10 +61,10 @@ class ControlPlane:
         self._identity = IdentityMonitor(node)
         self._coordinator: Coordinator | None = None
 
-    async def start_listening(self) -> None:
+    async def start_listening(self) -> asyncio.Task[None]:
         config = self._node.config
         heartbeat = create_heartbeat_route(self._node.table, config.server_index)
-        await start_listener(
+        return await start_listener(
             create_control_application(self._node, self._grams, self._models, heartbeat),
             config.listen_host,
             config.address.control_port,
@@ -119,7 +119,13 @@ class ControlPlane:
     async def _coordinate(self, term_revision: int) -> None:
         node = self._node
         term = Term(
-            node.config, node.schema, node.metadata, node.network, self._control, term_revision
+            node.config,
+            node.schema,
+            node.metadata,
+            node.network,
+            self._control,
+            term_revision,
+            node.schema_version,
         )
         coordinator = self._coordinator = Coordinator(term)
         try:

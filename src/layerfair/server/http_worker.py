@@ -15,6 +15,7 @@ from layerfair.server import dashboard
 from layerfair.server.api import (
     admin,
     admin_backups,
+    admin_model,
     downloads,
     metrics,
     openapi,
@@ -37,7 +38,17 @@ from layerfair.tls.contexts import (
     reload_certificates,
 )
 
-API_MODULES = (downloads, updates, reports, status, admin, admin_backups, metrics, openapi)
+API_MODULES = (
+    downloads,
+    updates,
+    reports,
+    status,
+    admin,
+    admin_backups,
+    admin_model,
+    metrics,
+    openapi,
+)
 _INGEST_SLOT_COUNT = 2
 _MIN_SLOT_BYTES = 4 << 20
 _MAX_SLOT_COUNT = 64
@@ -70,11 +81,15 @@ def create_api_application(node: Node) -> web.Application:
 
 
 async def serve_http(
-    config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Channel
+    config: ServerConfig,
+    schema: ModelSchema,
+    schema_version: int,
+    table: PeerTable,
+    parent: Channel,
 ) -> None:
     """Send `parent` None once listening, or the ConfigurationError that prevents it."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREAD_COUNT))
-    node, address = open_node(config, schema, table), config.address
+    node, address = open_node(config, schema, schema_version, table), config.address
     try:
         await start_listener(
             create_peer_application(node),

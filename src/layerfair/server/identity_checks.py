@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from dataclasses import dataclass
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.files import replace_file
@@ -18,6 +19,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_revision
+from layerfair.rounds.schemas import read_schema
 from layerfair.rpc import PeerClient, PeerError, PeerTable
 from layerfair.rpc.handshake import IDENTITY_PATH
 from layerfair.server.node import Node
@@ -92,6 +94,14 @@ def _check_metadata(config: ServerConfig, snapshot: Snapshot) -> DeploymentIdent
     return check_stored_identity(config, entry.value, _METADATA_SOURCE) if entry else None
 
 
+@dataclass
+class ModelReplacedError(Exception):
+    """The server must start its workers again, with this schema."""
+
+    schema: ModelSchema
+    schema_version: int
+
+
 class IdentityMonitor:
     """Compares a running server with the identity in the metadata."""
 
@@ -99,22 +109,26 @@ class IdentityMonitor:
         self._node = node
         self.metadata_checked = asyncio.Event()
         self.stored_identity: DeploymentIdentity | None = None
+        self._checked_revision: int | None = None
 
     async def run(self) -> None:
-        """Keep the local copy of the identity current. Raise ConfigurationError on a mismatch."""
-        config, metadata = self._node.config, self._node.metadata
-        checked_revision = None
+        """Raise ConfigurationError on a mismatch, and ModelReplacedError on a new schema."""
         while True:
             try:
-                snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED)
-            except UnavailableError:
+                await self._check_next_change()
+            except (UnavailableError, OSError):
                 await asyncio.sleep(_RETRY_SECONDS)
-                continue
-            if (revision := get_revision(snapshot, keys.DEPLOYMENT)) != checked_revision:
-                if identity := _check_metadata(config, snapshot):
-                    path = config.data_directory / IDENTITY_FILE_NAME
-                    with suppress(OSError):  # A server with a full disk still answers reads.
-                        await asyncio.to_thread(replace_file, path, encode_json(identity))
-                self.stored_identity, checked_revision = identity, revision
-                self.metadata_checked.set()
-            await metadata.wait_for_change(keys.DEPLOYMENT, snapshot.revision, _WATCH_SECONDS)
+
+    async def _check_next_change(self) -> None:
+        config, metadata = self._node.config, self._node.metadata
+        snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED)
+        if (revision := get_revision(snapshot, keys.DEPLOYMENT)) != self._checked_revision:
+            if identity := _check_metadata(config, snapshot):
+                if (version := identity.schema_version) != self._node.schema_version:
+                    raise ModelReplacedError(await read_schema(metadata, version), version)
+                path = config.data_directory / IDENTITY_FILE_NAME
+                with suppress(OSError):  # A server with a full disk still answers reads.
+                    await asyncio.to_thread(replace_file, path, encode_json(identity))
+            self.stored_identity, self._checked_revision = identity, revision
+            self.metadata_checked.set()
+        await metadata.wait_for_change(keys.DEPLOYMENT, snapshot.revision, _WATCH_SECONDS)

@@ -17,6 +17,7 @@ from layerfair.tls.acceptor import Acceptor
 _BACKLOG = 4096
 # Longer than the clients' own limit, so that they never reuse a connection as it is closed.
 _KEEPALIVE_SECONDS = 120
+_SHUTDOWN_SECONDS = 0.01
 _accept_tasks: list[asyncio.Task[None]] = []
 
 
@@ -28,13 +29,17 @@ async def start_listener(
     is_shared: bool = False,
     receive_buffer_bytes: int | None = None,
     **handler_options: Any,
-) -> None:
-    """With `is_shared`, the kernel spreads connections over all processes that listen."""
+) -> asyncio.Task[None]:
+    """Return the listener's task. Cancelling it closes the port and every connection.
+
+    With `is_shared`, the kernel spreads connections over all processes that listen.
+    """
     runner = web.AppRunner(
         application,
         access_log=None,
         keepalive_timeout=_KEEPALIVE_SECONDS,
         auto_decompress=False,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
         **handler_options,
     )
     await runner.setup()
@@ -48,4 +53,12 @@ async def start_listener(
     listener.listen(_BACKLOG)
     assert runner.server is not None  # For the type checker: `setup` has created it.
     acceptor = Acceptor(tls, runner.server)
-    _accept_tasks.append(asyncio.create_task(acceptor.accept_connections(listener)))
+
+    async def serve_connections() -> None:
+        try:
+            await acceptor.accept_connections(listener)
+        finally:
+            await runner.cleanup()
+
+    _accept_tasks.append(asyncio.create_task(serve_connections()))
+    return _accept_tasks[-1]

@@ -5,6 +5,7 @@ import fcntl
 import logging
 import os
 import signal
+from collections.abc import Awaitable
 from contextlib import suppress
 from functools import partial
 
@@ -20,10 +21,10 @@ from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.processes import initialize_process
 from layerfair.processes.supervision import SupervisedWorker
-from layerfair.rpc import PeerTable
+from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.control import ControlPlane
 from layerfair.server.http_worker import serve_http
-from layerfair.server.identity_checks import wait_for_confirmation
+from layerfair.server.identity_checks import ModelReplacedError, wait_for_confirmation
 from layerfair.server.node import open_node
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
@@ -78,33 +79,9 @@ async def _serve(config: ServerConfig) -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         loop.add_signal_handler(signal_number, main_task.cancel)
     await _lock_data_directory(config)
-    schema = decode_json(ModelSchema, config.schema_path.read_bytes())
     table = PeerTable(len(config.servers))
-    Scratch(config.data_directory).reset()
     ShardStore(config.data_directory, table.server_count).prepare()
     prepare_index(config.data_directory)
-
-    http_count, compute_count = _choose_worker_counts(config, schema)
-    node, pool = open_node(config, schema, table), WorkerPool(config, schema, table, compute_count)
-    started = [asyncio.Event() for _ in range(http_count)]
-    http_workers = [
-        SupervisedWorker(
-            f"HTTP worker {number}",
-            config,
-            partial(serve_http, config, schema, table),
-            partial(_wait_until_listening, event),
-            _MAX_HANDLER_CPU_SECONDS,
-        )
-        for number, event in enumerate(started, 1)
-    ]
-    control = ControlPlane(node, pool, http_workers)
-    # This port is not shared, so it also stops a second server from sharing the workers' ports.
-    await control.start_listening()
-
-    async def run_control_plane() -> None:
-        await asyncio.gather(*(event.wait() for event in started))
-        logger.info("listening at %s", config.address.url)
-        await control.run()
 
     async def run_supervisor() -> None:
         await wait_for_confirmation(config, table)
@@ -115,16 +92,66 @@ async def _serve(config: ServerConfig) -> None:
         if successor_indexes := table.list_successors(config.server_index):
             await transfer_leadership(config, successor_indexes)
 
-    tasks = [
-        asyncio.create_task(coroutine)
-        for coroutine in (
-            run_supervisor(),
-            reload_certificates(config),
-            run_control_plane(),
-            repeat_forever(leave_etcd_leadership, _LEADERSHIP_CHECK_SECONDS),
-            *(worker.run() for worker in (*http_workers, *pool.workers)),
+    await _run_until_failure(
+        _serve_each_schema(config, table),
+        run_supervisor(),
+        reload_certificates(config),
+        repeat_forever(leave_etcd_leadership, _LEADERSHIP_CHECK_SECONDS),
+    )
+
+
+async def _serve_each_schema(config: ServerConfig, table: PeerTable) -> None:
+    """Start with the provisioned schema, and start again whenever the metadata has another."""
+    schema, schema_version = decode_json(ModelSchema, config.schema_path.read_bytes()), 0
+    while True:
+        try:
+            await _serve_schema(config, schema, schema_version, table)
+        except ModelReplacedError as replaced:
+            schema, schema_version = replaced.schema, replaced.schema_version
+        logger.info("restarting the workers with the schema of version %d", schema_version)
+        table.set_health(config.server_index, ServerHealth())
+
+
+async def _serve_schema(
+    config: ServerConfig, schema: ModelSchema, schema_version: int, table: PeerTable
+) -> None:
+    """Run the workers and the control plane, for all of which the schema is constant."""
+    Scratch(config.data_directory).reset()
+    http_count, compute_count = _choose_worker_counts(config, schema)
+    node = open_node(config, schema, schema_version, table)
+    pool = WorkerPool(config, schema, table, compute_count)
+    started = [asyncio.Event() for _ in range(http_count)]
+    http_workers = [
+        SupervisedWorker(
+            f"HTTP worker {number}",
+            config,
+            partial(serve_http, config, schema, schema_version, table),
+            partial(_wait_until_listening, event),
+            _MAX_HANDLER_CPU_SECONDS,
         )
+        for number, event in enumerate(started, 1)
     ]
+    control = ControlPlane(node, pool, http_workers)
+    # This port is not shared, so it also stops a second server from sharing the workers' ports.
+    listener = await control.start_listening()
+
+    async def run_control_plane() -> None:
+        await asyncio.gather(*(event.wait() for event in started))
+        logger.info("listening at %s", config.address.url)
+        await control.run()
+
+    workers = (worker.run() for worker in (*http_workers, *pool.workers))
+    try:
+        await _run_until_failure(listener, run_control_plane(), *workers)
+    finally:
+        await control.close()
+        await node.network.peers.close()
+        await node.metadata.close()
+
+
+async def _run_until_failure(*awaitables: Awaitable[None]) -> None:
+    """Raise the first failure, after the other tasks have been cancelled and have finished."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
         for task in done:
@@ -134,9 +161,6 @@ async def _serve(config: ServerConfig) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        await control.close()
-        await node.network.peers.close()
-        await node.metadata.close()
 
 
 async def _wait_until_listening(started: asyncio.Event, worker: Channel) -> None:

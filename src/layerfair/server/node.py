@@ -9,6 +9,7 @@ from layerfair.archive.lookup import Ledger
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.metadata import MetadataStore
+from layerfair.rounds.schemas import find_schema_version, read_schema
 from layerfair.rpc import PeerTable
 from layerfair.storage.large_values import LargeValueStore
 from layerfair.storage.network import ShardNetwork, open_shard_network
@@ -27,17 +28,29 @@ class Node:
     ledger: Ledger
     scratch: Scratch
     reserved_bytes: int
+    schema_version: int
+    """The first version with `schema`. After a replacement, the server opens a new Node."""
+
+    async def read_schema(self, version: int) -> ModelSchema:
+        """Return the schema of any published version."""
+        schema_version = await find_schema_version(self.metadata, version)
+        if schema_version == self.schema_version:
+            return self.schema
+        return await read_schema(self.metadata, schema_version)
 
 
 NODE = web.AppKey("node", Node)
 
 
-def open_node(config: ServerConfig, schema: ModelSchema, table: PeerTable) -> Node:
+def open_node(
+    config: ServerConfig, schema: ModelSchema, schema_version: int, table: PeerTable
+) -> Node:
     network = open_shard_network(config, table)
     metadata = LargeValueStore(open_metadata_store(config), network)
     return Node(
         config=config,
         schema=schema,
+        schema_version=schema_version,
         table=table,
         metadata=metadata,
         network=network,

@@ -80,7 +80,7 @@ def write_model(
             file.write(np.ascontiguousarray(weights[name]).reshape(-1).view(np.uint8).data)
 
 
-def _map_checkpoint(path: Path) -> tuple[Weights, dict[str, str]]:
+def map_checkpoint(path: Path) -> tuple[Weights, dict[str, str]]:
     """Return the tensors and metadata of a model file, or of all shards in an index file."""
     if path.suffix != ".json":
         if index_path := find_shard_index(path):
@@ -128,15 +128,27 @@ def import_model(
 ) -> ModelSchema:
     """Validate a user's model file, write it in the published layout and return its schema."""
     try:
-        weights, metadata = _map_checkpoint(source_path)
-        schema = build_schema(
-            weights,
-            layers,
-            [*buffers, *(_parse_metadata(metadata, BUFFERS_METADATA_KEY, list[str]) or ())],
-            _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]]),
-            [*frozen, *(_parse_metadata(metadata, FROZEN_METADATA_KEY, list[str]) or ())],
-        )
+        weights, metadata = map_checkpoint(source_path)
+        return import_weights(weights, metadata, destination_path, layers, buffers, frozen)
     except (OSError, ValueError) as error:
         raise InvalidModelError(f"cannot use model file {source_path}: {error}") from error
+
+
+def import_weights(
+    weights: Weights,
+    metadata: Mapping[str, str],
+    destination_path: Path,
+    layers: Mapping[str, Sequence[str]] | None,
+    buffers: Sequence[str],
+    frozen: Sequence[str],
+) -> ModelSchema:
+    """Like `import_model`, for the tensors and metadata of a file. Raises ValueError."""
+    schema = build_schema(
+        weights,
+        layers,
+        [*buffers, *(_parse_metadata(metadata, BUFFERS_METADATA_KEY, list[str]) or ())],
+        _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]]),
+        [*frozen, *(_parse_metadata(metadata, FROZEN_METADATA_KEY, list[str]) or ())],
+    )
     write_model(weights, destination_path, get_model_header(schema).metadata)
     return schema

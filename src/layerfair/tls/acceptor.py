@@ -8,7 +8,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import NoReturn, cast
 
 logger = logging.getLogger(__name__)
@@ -86,7 +86,8 @@ class Acceptor:
     async def accept_connections(self, listener: socket.socket) -> NoReturn:
         """Run until cancelled, then close `listener`."""
         listener.setblocking(False)
-        with listener:
+        with listener, ExitStack() as stack:
+            stack.callback(self._cancel_handshakes)
             while True:
                 await self._evict_connections()
                 try:
@@ -98,6 +99,10 @@ class Acceptor:
                 task = asyncio.create_task(self._authenticate_connection(connection))
                 self._accept_times[task] = time.monotonic()
                 task.add_done_callback(self._accept_times.pop)
+
+    def _cancel_handshakes(self) -> None:
+        for task in self._accept_times:
+            task.cancel()
 
     async def _evict_connections(self) -> None:
         """Make room for one more connection. New ones wait in the kernel's backlog meanwhile."""

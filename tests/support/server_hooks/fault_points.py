@@ -28,6 +28,7 @@ CONTROL_DIRECTORY = Path(os.environ["LAYERFAIR_TEST_CONTROL"])
 # The first entry that matches a key of the transaction names it.
 STEP_BY_PUT_PREFIX = {
     "deployment": "store_identity",
+    "replacement": "request_replacement",
     "published": "publish",
     "committed": "commit",
     "open-round": "close",

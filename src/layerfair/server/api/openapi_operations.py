@@ -218,7 +218,8 @@ _ADMINISTRATOR_OPERATIONS = (
     Operation(
         "GET /v1/admin/versions/{version}/model", "exportModel", "administrator",
         "Download a retained version", {200: _BINARY, 206: _BINARY},
-        ["not_found", "invalid_range"], [_OFFSET], response_headers=_MODEL_HEADERS,
+        ["not_found", "invalid_range", "conflict"], [_OFFSET, _REQUEST_ID],
+        response_headers=_MODEL_HEADERS,
     ),
     Operation(
         "PUT /v1/admin/versions/{version}/pin", "pinVersion", "administrator",
@@ -239,6 +240,24 @@ _ADMINISTRATOR_OPERATIONS = (
         "POST /v1/admin/rounds/{closed_round}/reject", "rejectRound", "administrator",
         "Reject a closed round's updates, so that it publishes unchanged weights",
         _NO_CONTENT, ["conflict"], [_REQUEST_ID],
+    ),
+    Operation(
+        "PUT /v1/admin/model", "replaceModel", "administrator",
+        "Close the open round and publish a safetensors file with any tensors as its version",
+        {200: _as_json(create_object({
+            "new_version": COUNT, "digest": STRING, "tensor_count": COUNT,
+            "frozen_tensor_count": COUNT, "trainable_layer_count": COUNT,
+        }))},
+        ["conflict", "length_required", "request_timeout", "insufficient_storage"],
+        [
+            Parameter("query", "request_id", TOKEN, _REQUEST_ID.description, True),
+            Parameter(
+                "header", "Layerfair-Model-Options", STRING,
+                "A JSON object with any of `layers` (patterns by layer name), `buffers` and "
+                "`frozen` (lists of patterns).",
+            ),
+        ],
+        _BINARY,
     ),
     Operation(
         "GET /v1/admin/audit", "listAuditEntries", "administrator", "Read the audit log",

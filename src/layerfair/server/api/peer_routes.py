@@ -59,7 +59,7 @@ def create_route(
 
 
 def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Application:
-    handshake = Handshake(node.config)
+    handshake = Handshake(node.config, node.schema_version)
 
     @web.middleware
     async def verify_peer(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -81,7 +81,8 @@ class ReportCache:
 
 
 async def _load_report(node: Node, number: int, revision: int | None) -> _CachedReport:
-    tensor_names = {layer.name: layer.tensor_names for layer in node.schema.layers}
+    schema = await node.read_schema(number)
+    tensor_names = {layer.name: layer.tensor_names for layer in schema.layers}
     return _CachedReport(build_report(await node.ledger.get_round(number), tensor_names, revision))
 
 

@@ -122,6 +122,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         update_count=state.update_count,
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
+        replacement_version=state.replacement_version or state.open_round.schema_version or None,
         is_accepting_updates=not storage_reasons,
         failed_attempt_count=failed_attempt_count,
         member_id=member_id,

@@ -1,12 +1,15 @@
 """The routes that members write to: updates, their receipts, and evaluations."""
 
 import asyncio
+from dataclasses import replace
 
 from aiohttp import web
 
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
+from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
+from layerfair.rounds.records import OpenRound, get_record
 from layerfair.server.admission import Submission, check_admissible, match_duplicate
 from layerfair.server.api.access import CALLER, get_member_id
 from layerfair.server.api.parsing import (
@@ -50,10 +53,7 @@ def _parse_extent(request: web.Request) -> tuple[int, int]:
     offset = parse_integer("Layerfair-Upload-Offset", text)
     if request.content_length is None:
         raise RequestError("length_required", "an upload needs a Content-Length header")
-    size, limit = offset + request.content_length, get_max_file_size(request.app[NODE].schema)
-    if size > limit:
-        raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
-    return offset, size
+    return offset, offset + request.content_length
 
 
 @routes.put(_UPDATE_PATH)
@@ -70,6 +70,12 @@ async def put_update(request: web.Request) -> web.Response:
     fate = await node.ledger.find_fate(member_id, submission.update_id, snapshot)
     if fate is None:
         check_admissible(snapshot, submission)
+    schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
+    if not node.schema_version == schema_version <= submission.base.version:
+        node = replace(node, schema=await node.read_schema(submission.base.version))
+    if size > (limit := get_max_file_size(node.schema)):
+        raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
+    if fate is None:
         await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
         if node.network.local.get_free_bytes() < node.reserved_bytes + size:
             raise RequestError(

@@ -1,0 +1,88 @@
+"""The administrator's request to publish another model, with its own schema."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+from layerfair._support.serialization import encode_json
+from layerfair.admin_actions.administration import refuse_during_replacement
+from layerfair.admin_actions.audit import Action, Change
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import OpenRound, Replacement, get_record, get_revisions
+from layerfair.storage.catalog import Intent
+from layerfair.storage.model_cache import StoredModel
+from layerfair.tensors import ModelSchema
+from layerfair.tensors.model_file import (
+    BUFFERS_METADATA_KEY,
+    FROZEN_METADATA_KEY,
+    import_weights,
+    map_weights,
+)
+
+
+@dataclass(frozen=True)
+class ModelOptions:
+    """The patterns of `layerfair init`. With None, tensors keep that property of the old model."""
+
+    layers: dict[str, list[str]] | None = None
+    buffers: list[str] | None = None
+    frozen: list[str] | None = None
+
+
+def import_replacement(
+    source_path: Path, destination_path: Path, options: ModelOptions, previous: ModelSchema
+) -> ModelSchema:
+    """Validate the uploaded file, write it in the published layout and return its schema."""
+    weights, header = map_weights(source_path)
+    layers: dict[str, list[str]] = {}
+    buffer_names, frozen_names = [], []
+    for tensor in (tensor for tensor in previous.tensors if tensor.name in weights):
+        if tensor.is_frozen:
+            frozen_names.append(tensor.name)
+        elif (layer := previous.layers[tensor.layer_index]).is_buffer:
+            buffer_names.append(tensor.name)
+        else:
+            layers.setdefault(layer.name, []).append(tensor.name)
+    inherited_metadata = {
+        BUFFERS_METADATA_KEY: json.dumps(buffer_names if options.buffers is None else []),
+        FROZEN_METADATA_KEY: json.dumps(frozen_names if options.frozen is None else []),
+    }
+    return import_weights(
+        weights,
+        inherited_metadata | header.metadata,
+        destination_path,
+        layers if options.layers is None else options.layers,
+        options.buffers or (),
+        options.frozen or (),
+    )
+
+
+def request_replacement(
+    arguments: object, model: StoredModel, schema: ModelSchema, intent: Intent
+) -> Action:
+    """Make the open round close at once and publish `model`, which `intent` has made durable."""
+    guards = (keys.REPLACEMENT, keys.ROLLBACK, keys.OPEN_ROUND)
+
+    def plan_change(snapshot: Snapshot) -> Change:
+        refuse_during_replacement(snapshot)
+        if snapshot.get(keys.ROLLBACK):
+            raise UnavailableError("the open round is closing for a rollback")
+        if not snapshot.get(intent.keys[0]):
+            raise UnavailableError("storing the model took too long and was aborted")
+        version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+        puts = {
+            keys.REPLACEMENT: encode_json(Replacement(version, model)),
+            keys.build_key(keys.SCHEMAS, version): encode_json(schema),
+        }
+        details = {
+            "new_version": version,
+            "digest": model.digest,
+            "tensor_count": len(schema.tensors),
+            "frozen_tensor_count": sum(tensor.is_frozen for tensor in schema.tensors),
+            "trainable_layer_count": sum(not layer.is_buffer for layer in schema.layers),
+        }
+        return Change(intent.extend(Transaction(get_revisions(snapshot, *guards), puts)), details)
+
+    return Action("model.replace", arguments, [*guards, *intent.keys], plan_change)

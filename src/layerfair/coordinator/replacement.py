@@ -1,0 +1,75 @@
+"""Publish the model that an administrator uploaded, in place of a closed round's result."""
+
+import logging
+import time
+from dataclasses import replace
+
+from layerfair._support.serialization import encode_json
+from layerfair.aggregation import AggregatorState
+from layerfair.coordinator.term import Term
+from layerfair.deployment_identity import DeploymentIdentity
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Checkpoint,
+    Publication,
+    Published,
+    Replacement,
+    RoundRecord,
+    Update,
+    get_record,
+    get_revision,
+    list_records,
+)
+from layerfair.rounds.schemas import describe_replacement
+from layerfair.rounds.transitions import publish_round
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import create_reference
+from layerfair.storage.writer import create_memory_source, write_object
+
+logger = logging.getLogger(__name__)
+
+
+async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
+    """In one transaction, publish the model, reject the round's updates and change the identity.
+
+    The aggregator starts again, because its history and losses describe the old model.
+    """
+    replacement = get_record(guard_snapshot, keys.REPLACEMENT, Replacement)
+    version = replacement.version
+    round_key = keys.build_key(keys.ROUNDS, version)
+    rejections_key = keys.build_key(keys.REJECTIONS, version)
+    admissions = keys.build_range(keys.ADMISSIONS, version)
+    snapshot = await term.metadata.read(round_key, rejections_key, admissions, keys.DEPLOYMENT)
+    updates = tuple(list_records(snapshot, admissions.key, Update))
+    identity = get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
+    content = encode_json(Checkpoint(AggregatorState(version=version, last_good_version=version)))
+    checkpoint = create_reference("checkpoint", len(content))
+    async with declare_intent(term.metadata, checkpoint) as intent:
+        await write_object(term.network, checkpoint, create_memory_source(content))
+        published = Published(version, replacement.model, time.time(), checkpoint=checkpoint)
+        publication = Publication(
+            digest=replacement.model.digest,
+            published_at=published.published_at,
+            updates=updates,
+            rejections={update.member_id: describe_replacement(version) for update in updates},
+            layers=(),
+            step_size=0.0,
+            outlier_member_ids=(),
+            restored_version=None,
+            restore_reason=None,
+            timings={},
+            is_replacement=True,
+        )
+        record = get_record(snapshot, round_key, RoundRecord)
+        transaction = publish_round(
+            guard_snapshot, record, publication, published, get_revision(snapshot, rejections_key)
+        )
+        puts = {keys.DEPLOYMENT: encode_json(replace(identity, schema_version=version))}
+        transaction = replace(
+            transaction,
+            puts={**transaction.puts, **puts},
+            deletes=[*transaction.deletes, keys.REPLACEMENT],
+        )
+        if await intent.commit(term.metadata, term.fence(transaction)):
+            logger.info("published version %d, which replaces the model", version)

@@ -1,0 +1,84 @@
+"""The administrator's route that replaces the model."""
+
+import asyncio
+import tempfile
+from dataclasses import asdict
+from pathlib import Path
+
+import numpy as np
+from aiohttp import web
+
+from layerfair._support.serialization import decode_json
+from layerfair.admin_actions.audit import Origin, apply_action, read_request_entry
+from layerfair.admin_actions.model_replacement import (
+    ModelOptions,
+    import_replacement,
+    request_replacement,
+)
+from layerfair.backup.manifest import compute_file_digest
+from layerfair.errors import RequestError
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, get_record
+from layerfair.server.api.admin import parse_token
+from layerfair.server.node import NODE, Node
+from layerfair.server.spool import Spool
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import create_reference
+from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.writer import create_memory_source, write_object
+
+_OPTIONS_HEADER = "Layerfair-Model-Options"
+routes = web.RouteTableDef()
+
+
+@routes.put("/v1/admin/model")
+async def replace_model(request: web.Request) -> web.Response:
+    node = request.app[NODE]
+    origin = Origin(parse_token("request_id", request.query.get("request_id", "")), request.remote)
+    try:
+        options = decode_json(ModelOptions, request.headers.get(_OPTIONS_HEADER, "{}").encode())
+    except ValueError:
+        raise RequestError(
+            "invalid_request",
+            f"{_OPTIONS_HEADER} must be a JSON object with any of layers, buffers and frozen",
+        ) from None
+    with tempfile.TemporaryDirectory(dir=node.scratch.root) as directory:
+        upload_path = Path(directory, "upload")
+        await _receive_file(request, upload_path)
+        await _store_model(node, upload_path, options, origin)
+    return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
+
+
+async def _receive_file(request: web.Request, path: Path) -> None:
+    node, size = request.app[NODE], request.content_length
+    if size is None:
+        raise RequestError("length_required", "an upload needs a Content-Length header")
+    # The upload, its copy in the published layout, and this server's shard.
+    if node.network.local.get_free_bytes() < node.reserved_bytes + 3 * size:
+        raise RequestError(
+            "insufficient_storage", f"{node.config.address.name} lacks disk space for the model"
+        )
+    with path.open("wb") as file:
+        spool = Spool(file.fileno(), request.content, 0, size, node.reserved_bytes)
+        await spool.receive_until(size)
+
+
+async def _store_model(
+    node: Node, upload_path: Path, options: ModelOptions, origin: Origin
+) -> None:
+    published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
+    previous, path = await node.read_schema(published.version), upload_path.with_name("model")
+    try:
+        schema = await asyncio.to_thread(import_replacement, upload_path, path, options, previous)
+    except ValueError as error:
+        raise RequestError("invalid_request", f"cannot use the model file: {error}") from None
+    upload_digest, digest = await asyncio.gather(
+        *(asyncio.to_thread(compute_file_digest, file) for file in (upload_path, path))
+    )
+    content = np.memmap(path, np.uint8, mode="r").data
+    model = StoredModel(create_reference("model", len(content)), digest)
+    async with declare_intent(node.metadata, model.reference) as intent:
+        source = create_memory_source(content)
+        await write_object(node.network, model.reference, source, node.reserved_bytes)
+        action = request_replacement([upload_digest, asdict(options)], model, schema, intent)
+        await apply_action(node.metadata, action, origin)
