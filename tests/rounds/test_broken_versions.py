@@ -51,6 +51,14 @@ def test_guard_restores_a_version_that_fails_for_everyone_without_any_update(cli
     assert clients[0].get_report(restored.version)["restored_version"] == good.version
 
 
+def test_guard_restores_a_version_with_huge_losses_once_updates_are_overdue(clients):
+    good = train_version(clients, clients[0].fetch_model())
+    broken = train_version(clients, good)
+    for client in clients:
+        client.submit_evaluation(broken, Evaluation(1e38, 0.5, 100))
+    assert clients[0].fetch_model(broken.version, TIMEOUT_SECONDS).digest == good.digest
+
+
 def test_one_failing_member_neither_closes_a_round_nor_restores(clients):
     model = train_version(clients, train_version(clients, clients[0].fetch_model()))
     for client, evaluation in zip(clients, (FAILED_EVALUATION, *[EVALUATION] * 2), strict=True):

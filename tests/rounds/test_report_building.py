@@ -1,4 +1,5 @@
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -17,6 +18,7 @@ from layerfair.rounds.records import (
     StoredEvaluation,
 )
 from layerfair.rounds.reports import build_report
+from layerfair.rounds.scores import MAX_SUMMARIZED_METRIC_COUNT
 
 
 def create_round(accuracies, committed_count, number=5):
@@ -66,6 +68,23 @@ def test_each_revision_scores_exactly_its_evaluations(accuracies, data):
 def test_confusion_matrix_gives_balanced_accuracy_recall_and_precision(matrix, expected):
     stored = _reduce_evaluation(BoundEvaluation("a", 1, "", Evaluation(1, 0.5, 100, matrix)))
     assert (stored.balanced_accuracy, stored.recall, stored.precision) == pytest.approx(expected)
+
+
+def test_member_without_a_confusion_matrix_stays_in_the_headline():
+    committed = create_round([0.4, 0.99], 2)
+    first, second = committed.evaluations
+    evaluations = (first, replace(second, balanced_accuracy=0.7))
+    headline = build_report(replace(committed, evaluations=evaluations), {})["headline"]
+    assert headline["metric"] == "balanced_accuracy"
+    assert headline["all_members"]["mean"] == pytest.approx(0.55)
+
+
+def test_summary_keeps_the_most_common_metric_names():
+    committed = create_round([0.5] * 100, 100)
+    evaluations = [replace(e, metrics={e.member_id: 1, "z": 2}) for e in committed.evaluations]
+    metrics = build_report(replace(committed, evaluations=evaluations), {})["metrics"]
+    assert len(metrics) == MAX_SUMMARIZED_METRIC_COUNT
+    assert metrics["z"]["all_members"]["member_count"] == 100
 
 
 def test_concatenated_frames_decode_from_any_round():

@@ -110,8 +110,9 @@ class Ledger:
             return self.index.list_summaries(range(number, number + 1), member_id)[0]
         summary = self._summaries.get(number)
         if summary is None or summary["evaluation_count"] != evaluation_count:
-            async with self._summary_lock:  # Other tasks get to run between two rounds.
-                summary = self._summaries[number] = summarize_round(await self.get_round(number))
+            async with self._summary_lock:  # One round at a time is decoded and held in memory.
+                summary = await asyncio.to_thread(summarize_round, await self.get_round(number))
+            self._summaries[number] = summary
         return summary, describe_own_results(evaluation) if evaluation else None
 
     async def _wait_for_index(self, watermark: int) -> None:

@@ -5,7 +5,7 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from operator import attrgetter
 
 from layerfair.aggregation import compute_confidence_interval, summarize_accuracies
@@ -72,13 +72,13 @@ class ScoreTable:
 
     rows: dict[str, MemberScores]
 
+    @cached_property
+    def _evaluations(self) -> list[StoredEvaluation]:
+        return [scores for scores in self.rows.values() if isinstance(scores, StoredEvaluation)]
+
     def list_values(self, get_value: _Getter, *, includes_absent: bool) -> list[float]:
-        return [
-            value
-            for scores in self.rows.values()
-            if (includes_absent or isinstance(scores, StoredEvaluation))
-            and (value := get_value(scores)) is not None
-        ]
+        values = map(get_value, self.rows.values() if includes_absent else self._evaluations)
+        return [value for value in values if value is not None]
 
     def summarize_metric(self, get_value: _Getter) -> Metric | None:
         if not (values := self.list_values(get_value, includes_absent=True)):
