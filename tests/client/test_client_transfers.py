@@ -161,7 +161,7 @@ def test_a_silently_dropped_connection_is_replaced(client, proxy):
     assert proxy.connection_count > 1
 
 
-def test_https_proxy_and_no_proxy(cluster, monkeypatch):
+def test_https_proxy_and_no_proxy(cluster, monkeypatch, tmp_path):
     kit_directory = cluster.member_kits["member-001"]
     authorization = "Basic " + base64.b64encode(b"user:p@ss").decode()
     with ConnectProxy([cluster.servers[0].url], authorization) as proxy:
@@ -169,7 +169,7 @@ def test_https_proxy_and_no_proxy(cluster, monkeypatch):
         for name in ("https_proxy", "no_proxy", "NO_PROXY"):
             monkeypatch.delenv(name, raising=False)
         monkeypatch.setenv("HTTPS_PROXY", f"http://user:p%40ss@{address}")
-        with Client(kit_directory) as client:
+        with Client(kit_directory, state_directory=tmp_path) as client:
             publish_next_version(client)
         assert min(proxy.uploaded_bytes, proxy.downloaded_bytes) > MODEL_BYTES
 

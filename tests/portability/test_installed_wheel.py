@@ -14,7 +14,9 @@ from layerfair.client import Transport
 
 
 def test_a_member_and_the_operator_use_three_servers(tmp_path):
-    with start_cluster(tmp_path, create_large_weights(1_500_000), 3, round_seconds=0.1) as cluster:
+    with start_cluster(
+        tmp_path, create_large_weights(1_500_000), 3, round_seconds=0.1, step_encoding="int8"
+    ) as cluster:
         command = [sys.executable, portable_member.__file__, cluster.member_kits["member-001"]]
         assert subprocess.check_output(command, text=True).split() == ["linux", "2"]
         assert read_json(cluster.admin_kit, "report", 1)["update_count"] == 1

@@ -23,7 +23,9 @@ def run_windows_python(*arguments, expected_code=0):
 
 def test_a_member_trains_over_cut_connections_and_reads_its_report(tmp_path):
     with (
-        start_cluster(tmp_path, create_large_weights(1_500_000), round_seconds=0.1) as cluster,
+        start_cluster(
+            tmp_path, create_large_weights(1_500_000), round_seconds=0.1, step_encoding="int8"
+        ) as cluster,
         TcpProxy(cluster.servers[0].url, cut_after_bytes=1_000_000) as proxy,
     ):
         kit_directory = copy_kit(cluster.member_kits["member-001"], tmp_path / "a kit", [proxy.url])

@@ -22,7 +22,9 @@ class ShrinkingModel(LocalModel):
 
 if __name__ == "__main__":
     kit_directory = sys.argv[1]
-    for _ in iterate_versions(kit_directory, ShrinkingModel(), round_count=2, keep_best_of=2):
+    for _ in iterate_versions(
+        kit_directory, ShrinkingModel(), round_count=2, keep_best_of=2, upload_dtype="int4"
+    ):
         # The first loop holds the lock, so a second one trains nothing.
         assert not list(iterate_versions(kit_directory, ShrinkingModel(), once=True))
 
