@@ -2,8 +2,8 @@
 
     python benchmarks/privacy.py
 
-Every member runs DP-SGD. For one seed, all strategies draw the same batches and the same noise.
-An epsilon of inf takes the same clipped steps without noise.
+Every member runs DP-SGD on the "wages" task, which is scored by AUC. For one seed, all strategies
+draw the same batches and the same noise. An epsilon of inf takes clipped steps without noise.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import numpy as np
 import torch
 from fairness_support.federation import TorchFederation, compute_losses
 from fairness_support.figures import format_estimate, get_finals, print_table
+from fairness_support.models import Perceptron
 from fairness_support.tasks import REAL_TASKS
 from opacus import GradSampleModule
 from opacus.accountants.utils import get_noise_multiplier
@@ -84,16 +85,17 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--task", choices=["flights", "bookings"], default="flights")
     parser.add_argument("--epsilons", nargs="+", type=float, default=[8, 3])
     parser.add_argument("--strategies", nargs="+", default=["fedavg", "fair"])
-    parser.add_argument("--seeds", nargs="+", type=int, default=[10, 11, 12])
-    parser.add_argument("--rounds", type=int, default=45)
-    parser.add_argument("--learning-rate", type=float, default=1.0)
+    parser.add_argument("--seeds", nargs="+", type=int, default=[10, 11, 12, 13, 14])
+    parser.add_argument("--rounds", type=int, default=30)
+    # The best of 3, 6, 12 and 24 for fedavg at epsilon 8, on seeds 0 and 1.
+    parser.add_argument("--learning-rate", type=float, default=12.0)
     parser.add_argument("--processes", type=int, default=3)
     arguments = parser.parse_args()
     task = replace(
-        REAL_TASKS[arguments.task],
+        REAL_TASKS["wages"],
+        model=Perceptron((32,)),  # The task's own model has BatchNorm.
         round_count=arguments.rounds,
         learning_rate=arguments.learning_rate,
     )
