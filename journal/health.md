@@ -46,3 +46,15 @@ The first disk probe had only an absolute limit of 10 s, so that saturated disks
 With two of five disks freezing for 3 s, the coordinator's among them, no stage reached its hedge
 time, every round took 18 s, and the campaign reported a stall. A disk is now also compared with the
 other servers' median, and its server gives up the coordinator's lease.
+
+| Change, cumulative; one run of five faults each | Longest wait for a version |
+|---|---|
+| One probe write a second, flagged above 1 s | At least 19.9 s: freezes of 1 s went undetected |
+| The median of three writes, flagged above 0.5 s; etcd's leadership moves too | 17.1 s |
+| The lease ends after 1 s; reads and writes avoid the server | 13.4 s |
+
+## A blocked peer port
+
+With one server's peer port blocked, all the others wait in the assemble stage, so the stage's hedge
+never starts. The fetches now have their own. Excluding the source only at its second timeout left
+18.7 s without a version, so the first one excludes it.

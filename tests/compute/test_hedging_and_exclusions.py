@@ -7,7 +7,7 @@ import pytest
 
 from layerfair.compute.driver import StageError
 from layerfair.compute.exclusions import Exclusions
-from layerfair.compute.messages import SOURCE_FAILED_STATUS
+from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, gather_with_hedge
 from layerfair.rpc.hedging import call_with_duplicate
@@ -76,8 +76,8 @@ def create_failure(server_index):
     return StageError("/stage", {server_index: PeerError(server_index, "failed")})
 
 
-def create_fetch_failure(server_index, source_index):
-    error = PeerError(server_index, "refused", SOURCE_FAILED_STATUS, f"{source_index} timeout")
+def create_fetch_failure(server_index, source_index, status=SOURCE_FAILED_STATUS):
+    error = PeerError(server_index, "refused", status, f"{source_index} timeout")
     return StageError("/stage", {server_index: error})
 
 
@@ -97,6 +97,11 @@ def test_timeout_excludes_a_server_at_once(exclusions):
 def test_source_of_failed_fetches_is_excluded(exclusions, reporter_indexes):
     for index in reporter_indexes:
         exclusions.record_failure(create_fetch_failure(index, source_index=2))
+    assert exclusions.list_excluded() == [2]
+
+
+def test_source_that_times_out_is_excluded_at_once(exclusions):
+    exclusions.record_failure(create_fetch_failure(0, 2, SOURCE_TIMEOUT_STATUS))
     assert exclusions.list_excluded() == [2]
 
 

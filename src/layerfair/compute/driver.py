@@ -36,20 +36,23 @@ _pending_releases: set[object] = set()
 class StageError(UnavailableError):
     def __init__(self, path: str, errors: dict[int, Exception]) -> None:
         super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
-        self.server_indexes = set(errors)
-        source_indexes = [
-            int(error.body.partition(" ")[0])
-            for error in errors.values()
-            if isinstance(error, PeerError) and error.status == messages.SOURCE_FAILED_STATUS
-        ]
-        # The source of a failed fetch is a likelier cause than the server that reports it.
-        self.suspect_indexes = list(dict.fromkeys([*source_indexes, *errors]))
-        self.lost_object_ids = {
-            error.body
-            for error in errors.values()
-            if isinstance(error, PeerError) and error.status == messages.OBJECT_LOST_STATUS
+
+        def list_bodies(status: int) -> list[str]:
+            peer_errors = (error for error in errors.values() if isinstance(error, PeerError))
+            return [error.body for error in peer_errors if error.status == status]
+
+        def list_sources(status: int) -> list[int]:
+            return [int(body.partition(" ")[0]) for body in list_bodies(status)]
+
+        self.timed_out_indexes = set(list_sources(messages.SOURCE_TIMEOUT_STATUS)) | {
+            index for index, error in errors.items() if isinstance(error, HedgeTimeoutError)
         }
-        self.is_timeout = any(isinstance(error, HedgeTimeoutError) for error in errors.values())
+        # The source of a failed fetch is a likelier cause than the server that reports it.
+        source_indexes = list_sources(messages.SOURCE_FAILED_STATUS)
+        self.suspect_indexes = list(
+            dict.fromkeys([*self.timed_out_indexes, *source_indexes, *errors])
+        )
+        self.lost_object_ids = set(list_bodies(messages.OBJECT_LOST_STATUS))
 
 
 @dataclass

@@ -51,17 +51,17 @@ class Exclusions:
                 self._doubling_counts[index] += 1
 
     def record_failure(self, error: StageError) -> None:
-        """Exclude the servers that timed out or, from the second failure on, the likeliest cause.
+        """Exclude the servers that timed out and, from the second failure on, the likely cause.
 
         A failed fetch involves both of its ends, and the faulty one is involved in every failure.
         """
         is_repeated = bool(self._failure_counts)
         self._failure_counts.update(error.suspect_indexes)
-        if error.is_timeout:
-            for index in error.server_indexes:
-                self._exclude(index, error)
-        elif is_repeated:
-            self._exclude(max(error.suspect_indexes, key=self._failure_counts.__getitem__), error)
+        suspect_index = max(error.suspect_indexes, key=self._failure_counts.__getitem__)
+        for index in error.timed_out_indexes:
+            self._exclude(index, error)
+        if is_repeated:
+            self._exclude(suspect_index, error)
 
     def _exclude(self, index: int, error: StageError) -> None:
         if self._expiry_times.pop(index, None) is None:

@@ -21,6 +21,7 @@ PAYLOADS_PATH = "/compute/payloads"
 OBJECT_LOST_STATUS = 410
 # A request to another server failed. The body is that server's index, a space and the error.
 SOURCE_FAILED_STATUS = 424
+SOURCE_TIMEOUT_STATUS = 504  # The same, for a request that exceeded its hedge time.
 STAGE_TIMEOUT_SECONDS = 3600.0
 
 

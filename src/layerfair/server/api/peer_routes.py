@@ -16,7 +16,7 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.deployment_identity import list_identity_paths
 from layerfair.errors import UnavailableError
-from layerfair.rpc import PeerError
+from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.server.node import Node
 from layerfair.storage import network
@@ -38,6 +38,8 @@ async def _report_failures(request: web.Request, handler: Handler) -> web.Stream
         return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
     except PeerError as error:
         text = f"{error.server_index} {error}"
+        if isinstance(error, HedgeTimeoutError):
+            return web.Response(status=messages.SOURCE_TIMEOUT_STATUS, text=text)
         return web.Response(status=messages.SOURCE_FAILED_STATUS, text=text)
     except (UnavailableError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
