@@ -14,10 +14,11 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.frames import decode_frames
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
+from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateFate
-from layerfair.rounds.records import CommittedRound, Receipt, get_archive
+from layerfair.rounds.records import CommittedRound, get_archive
 from layerfair.rounds.reports import describe_own_results, summarize_round
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import read_object

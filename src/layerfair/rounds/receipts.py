@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from layerfair.rounds.records import Receipt, Update
+from layerfair.protocol.receipts import Receipt
+from layerfair.rounds.records import Update
 
 
 @dataclass(frozen=True)

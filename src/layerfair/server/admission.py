@@ -8,13 +8,13 @@ from layerfair.compute.row_objects import get_row_encoding
 from layerfair.config import RoundSettings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
+from layerfair.protocol.receipts import Receipt
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
 from layerfair.rounds.members import create_authentication_error
 from layerfair.rounds.receipts import UpdateFate
 from layerfair.rounds.records import (
     OpenRound,
-    Receipt,
     Update,
     find_record,
     get_record,

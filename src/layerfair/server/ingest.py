@@ -11,8 +11,8 @@ from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
+from layerfair.protocol.receipts import Receipt
 from layerfair.rounds.content_digest import finish_content_hash, start_content_hash
-from layerfair.rounds.records import Receipt
 from layerfair.server.admission import Submission, admit_update
 from layerfair.server.node import Node
 from layerfair.server.spool import Spool
