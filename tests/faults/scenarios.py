@@ -1,20 +1,25 @@
 """The kinds of fault in a campaign: which servers fail, for how long, and what must hold."""
 
+import hashlib
 import random
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
 from faults import injectors
 from faults.deposed_leader import depose_etcd_leader
 from faults.namespaces import find_libfaketime
-from faults.testbed import Testbed
+from faults.testbed import Testbed, create_weights
 from support.cluster import wait_until
 from support.processes import PROCESS_KINDS
 from typer.testing import CliRunner
 
+from layerfair.admin.model_upload import upload_model
+from layerfair.admin.session import open_session
 from layerfair.cli.main import app
+from layerfair.tensors.model_file import write_model
 from layerfair.verification import Workload
 
 PROGRESS_TIMEOUT_SECONDS = 60
@@ -175,6 +180,40 @@ def roll_back_and_kill_coordinator(trial):
     assert [report["restore_version"] for report in reports].count(version) == 1
 
 
+@contextmanager
+def request_replacement(trial):
+    """Request a model of another shape. After the block, exactly one version must have it."""
+    seed = trial.generator.getrandbits(32)
+    weights = create_weights(trial.generator.randrange(10_000, 30_000))
+    weights[f"adapter-{seed}.weight"] = np.random.default_rng(seed).standard_normal(50, np.float32)
+    write_model(weights, path := trial.testbed.directory / "replacement.safetensors")
+    with open_session(trial.testbed.cluster.admin_kit, PROGRESS_TIMEOUT_SECONDS) as session:
+        version = upload_model(session, path, {})["new_version"]
+        yield
+        wait_until(lambda: trial.workload.latest_version > version + 2, PROGRESS_TIMEOUT_SECONDS)
+        reports = [session.get(f"/v1/reports/{version + offset}") for offset in range(-1, 3)]
+    assert [report["is_replacement"] for report in reports] == [False, True, False, False]
+    assert reports[1]["digest"] == hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+def replace_model_during_fault(trial):
+    """A minority misses the replacement, and returns with the old schema."""
+    trial.notes.append(name := trial.generator.choice(sorted(PORTABLE_INJECTORS)))
+    servers = trial.choose_minority()
+    with trial.inject_faults(PORTABLE_INJECTORS[name], servers), request_replacement(trial):
+        trial.hold_fault()
+
+
+def replace_model_before_fault(trial):
+    """The coordinator fails at some step between the request and the change of schema."""
+    injector = trial.generator.choice([injectors.inject_kill, injectors.inject_pause])
+    servers = trial.choose_servers(trial.testbed.minority_count, includes_coordinator=True)
+    with request_replacement(trial):
+        time.sleep(trial.generator.uniform(0, 1) ** 2)
+        with trial.inject_faults(injector, servers):
+            trial.hold_fault()
+
+
 def partition_minority(trial):
     minority = trial.choose_minority()
     majority = trial.list_other_servers(minority)
@@ -279,6 +318,8 @@ def list_scenarios(use_namespaces):
         "empty_disk_then_kill": partial(rely_on_repaired_servers, injectors.inject_empty_disk),
         "paused_coordinator": pause_coordinator,
         "rollback_then_kill": roll_back_and_kill_coordinator,
+        "model_replaced_during_fault": replace_model_during_fault,
+        "model_replaced_then_fault": replace_model_before_fault,
         "majority_killed": partial(fail_majority, injectors.inject_kill),
         "majority_paused": partial(fail_majority, injectors.inject_pause),
         "cluster_restart": partial(fail_all_servers, injectors.inject_kill),

@@ -21,6 +21,9 @@ MACHINE_KINDS = ["cluster_power_loss", "full_disk", "slow_disk", "clock_skew"]
         pytest.param(3, 1, ["paused_coordinator", "corrupt_fragments"], id="processes"),
         pytest.param(3, 2, NETWORK_KINDS + MACHINE_KINDS, id="networks_and_machines"),
         pytest.param(3, 4, ["deposed_etcd_leader"], id="deposed_etcd_leader"),
+        pytest.param(
+            3, 6, ["model_replaced_during_fault", "model_replaced_then_fault"], id="model"
+        ),
         pytest.param(5, 5, ["lost_write_empty_disk", "lost_write_old_disk"], id="lost_write"),
         pytest.param(3, 3, ["paused_http_worker", "killed_control"], id="single_processes"),
     ],

@@ -171,6 +171,7 @@ ANOMALIES = [
     ("P1.receipt_changed", lambda e: e.append_event(e.receipt, state="pending")),
     ("P1.receipt_changed", lambda e: e.append_event(e.receipt, state="rejected")),
     ("P1.rejection", reject_sole_update),
+    ("P1.replaced_model", lambda e: e.edit_reports(lambda r: r.update(is_replacement=True))),
     ("P1.phantom", lambda e: e.edit_reports(lambda r: r["updates"][0].update(update_id="x"))),
     ("P1.phantom", lambda e: e.append_event(e.receipt, request={"update_id": "x"})),
     ("P1.inputs", lambda e: e.edit_reports(lambda r: r["updates"][0].update(loss=9.0))),

@@ -92,6 +92,7 @@ class FairAggregator:
         # Pass Encodings() to round updates and steps as a deployment does, which a replay of its
         # rounds needs. In one process, rounding saves no bytes. See journal/compact-encodings.md.
         encodings: Encodings = EXACT_ENCODINGS,
+        initial_version: int = 0,
         max_staleness: int = 6,
         retained_version_count: int | None = None,
         thread_count: int | None = None,
@@ -115,8 +116,9 @@ class FairAggregator:
         self._retained_count = _validate_count("retained_version_count", retained_version_count, 1)
         self._thread_count = _validate_count("thread_count", thread_count, 1)
         self.encodings = encodings
-        self.state = AggregatorState()
-        self._versions = {0: _copy_weights(initial_weights)}
+        initial_version = _validate_count("initial_version", initial_version, 0)
+        self.state = AggregatorState(version=initial_version, last_good_version=initial_version)
+        self._versions = {initial_version: _copy_weights(initial_weights)}
         self._copy_updates = copy_updates
         # Each member's stored update, and the previous direction under the key None.
         self._stored_rows: dict[str | None, RowData] = {}

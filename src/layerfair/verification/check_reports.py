@@ -130,12 +130,15 @@ def _compute_worst_decile(accuracies: list[float]) -> float:
 
 
 def precedes_rollback(history: History, version: int) -> bool:
-    """Return whether a rollback may have been pending when round `version` was committed.
+    """Return whether a rollback or replacement may have been pending when `version` committed.
 
-    A rollback closes the open round, and one round may be closed between that and `version`.
+    Either closes the open round, and one round may be closed between that and `version`.
     """
     reports = [history.final_reports.get(version + distance) for distance in (1, 2)]
-    return any(report and report["restore_version"] is not None for report in reports)
+    return any(
+        report and (report["restore_version"] is not None or report.get("is_replacement"))
+        for report in reports
+    )
 
 
 def list_distinct_reports(history: History) -> list[Document]:

@@ -28,8 +28,13 @@ def check_stale_refusals(history: History) -> Iterator[Violation]:
     max_staleness = history.header["settings"]["max_staleness"]
     for event in history.select_events("update", 409):
         newest_possible = bound_newest_version(history, published.get_value_before(event.end))
-        is_recent = newest_possible - event.request["base_version"] <= max_staleness
-        if event.code == "stale_update" and is_recent:
+        base_version = event.request["base_version"]
+        is_recent = newest_possible - base_version <= max_staleness
+        # Refusals start when the replacement's round closes, up to two versions before it.
+        is_replaced = any(
+            base_version < v <= newest_possible + 2 for v in history.replacement_versions
+        )
+        if event.code == "stale_update" and is_recent and not is_replaced:
             yield Violation("P1.staleness", f"a recent base was refused: {event.describe()}")
 
 
@@ -135,6 +140,16 @@ def _check_admission(
     base_version = trace.content["base_version"]
     if not trace.content["is_valid"]:
         yield Violation("P1.invalid_admitted", f"{trace.describe()} contains NaN")
+    for version in history.replacement_versions:
+        is_committed = trace.receipts[-1].response["state"] == "committed"
+        if base_version < version and (
+            version < round_number or (version == round_number and is_committed)
+        ):
+            yield Violation(
+                "P1.replaced_model",
+                f"{trace.describe()} has {base_version=}, and was accepted by round {round_number} "
+                f"although version {version} replaced the model",
+            )
     if round_number <= known_version:
         yield Violation(
             "P1.closed_round",

@@ -98,6 +98,11 @@ class History:
         reports.sort(key=lambda report: (report["round_number"], report["revision"]))
         return {report["round_number"]: report for report in reports}
 
+    @cached_property
+    def replacement_versions(self) -> list[int]:
+        """The versions with which an administrator replaced the model, in order."""
+        return [n for n, report in self.final_reports.items() if report.get("is_replacement")]
+
     def load_weights(self, digest: str) -> Weights | None:
         path = _get_model_path(self.directory, digest)
         return view_weights(np.fromfile(path, np.uint8))[0] if path.exists() else None

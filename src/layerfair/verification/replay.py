@@ -59,9 +59,14 @@ def replay_rounds(history: History) -> ReplayResult:
 
     round_count, max_error = 0, 0.0
     try:
-        aggregator = _create_aggregator(load_published(0), history)
+        aggregator = _create_aggregator(load_published(0), history, 0)
         replayed = {0: load_published(0)}
         while report := history.final_reports.get(round_count + 1):
+            if report.get("is_replacement"):
+                round_count += 1
+                replayed = {round_count: load_published(round_count)}
+                aggregator = _create_aggregator(replayed[round_count], history, round_count)
+                continue
             entries = report["updates"] + report["rejected_updates"]
             updates = [
                 _rebuild_update(traces.get(get_entry_key(e)), load_published) for e in entries
@@ -77,18 +82,21 @@ def replay_rounds(history: History) -> ReplayResult:
     return ReplayResult(round_count, max_error, None)
 
 
-def _create_aggregator(initial_weights: Weights, history: History) -> FairAggregator:
-    """The first report shows the operator's layers; a tensor in none of them is a buffer."""
-    report = history.final_reports[1]
-    trainable_names = {name for layer in report["layers"] for name in layer["tensor_names"]}
+def _create_aggregator(initial_weights: Weights, history: History, version: int) -> FairAggregator:
+    """The next report shows the operator's layers; a tensor in none of them is a buffer."""
+    layers = history.final_reports.get(version + 1, {}).get("layers", [])
+    trainable_names = {name for layer in layers for name in layer["tensor_names"]}
     return FairAggregator(
         initial_weights,
         layers={
             layer["layer_names"][0]: [glob.escape(name) for name in layer["tensor_names"]]
-            for layer in report["layers"]
+            for layer in layers
             if len(layer["layer_names"]) == 1
         },
-        buffers=[glob.escape(name) for name in initial_weights if name not in trainable_names],
+        buffers=[
+            glob.escape(name) for name in initial_weights if layers and name not in trainable_names
+        ],
+        initial_version=version,
         # Staleness is checked at admission, when the latest version may have been one lower.
         max_staleness=history.header["settings"]["max_staleness"] + 1,
         retained_version_count=history.header["settings"]["retained_versions"] + 1,
