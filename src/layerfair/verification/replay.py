@@ -57,6 +57,8 @@ def replay_rounds(history: History) -> ReplayResult:
             precedes_rollback(history, version) and history.load_weights(digests[version]) is None
         )
 
+    # The regression guard's good version is retained at any age.
+    restored_versions = {report["restored_version"] for report in history.final_reports.values()}
     round_count, max_error = 0, 0.0
     try:
         aggregator = _create_aggregator(load_published(0), history, 0)
@@ -76,7 +78,9 @@ def replay_rounds(history: History) -> ReplayResult:
             if not any(map(is_skipped, (result.version, result.base_version))):
                 max_error = max(max_error, _compare_steps(result, replayed, load_published))
             round_count += 1
-            replayed.pop(round_count - history.header["settings"]["retained_versions"] - 1, None)
+            expired_version = round_count - history.header["settings"]["retained_versions"] - 1
+            if expired_version not in restored_versions:
+                replayed.pop(expired_version, None)
     except _ReplayError as error:
         return ReplayResult(round_count, max_error, Violation(*error.args))
     return ReplayResult(round_count, max_error, None)
