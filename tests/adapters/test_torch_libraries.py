@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from support.commands import run_command
 from support.torch_models import (
     FEATURES,
     LABELS,
@@ -102,10 +103,11 @@ kit_directory, rendezvous_path, rank = *sys.argv[1:3], int(sys.argv[3])
 torch.distributed.init_process_group("gloo", f"file://{rendezvous_path}", rank=rank, world_size=2)
 model = nn.parallel.DistributedDataParallel(Network())
 optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
-versions = []
+versions, settings = [], {}
 for version in adapter.iterate_rounds(
-    kit_directory, model, evaluate, distributed=True, round_count=3
+    kit_directory, model, evaluate, distributed=True, round_count=3, settings=settings
 ):
+    assert settings == {"rate": 0.02}
     versions.append(version)
     optimizer.zero_grad()
     loss = nn.functional.cross_entropy(model(FEATURES[rank::2]), LABELS[rank::2])
@@ -122,6 +124,7 @@ def test_every_rank_of_a_distributed_member_holds_the_published_version(tmp_path
     published = Network()
     with create_cluster(tmp_path, published) as cluster:
         kit_directory = cluster.member_kits["a"]
+        run_command(cluster.admin_kit, "member", "settings", "rate=0.02")
         command = [sys.executable, "-c", RANK_PROGRAM, kit_directory, tmp_path / "rendezvous"]
         processes = [
             subprocess.Popen([*command, rank], stdout=subprocess.PIPE, env=environment)
