@@ -4,6 +4,7 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.coordinator.best_version import BestVersionCache
 from layerfair.coordinator.holds import evaluate_holds
 from layerfair.coordinator.term import Term
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
@@ -34,8 +35,8 @@ _INTENT_TIMEOUT_SECONDS = 300.0
 _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
 
 
-async def expire_versions(term: Term) -> None:
-    """Drop old versions that are neither pinned nor needed for a restore."""
+async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
+    """Drop old versions that are not pinned, not the best, and not needed for a restore."""
     guards = (keys.OPEN_ROUND, keys.ROLLBACK, keys.SETTINGS)
     snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
     published = find_record(snapshot, keys.PUBLISHED, Published)
@@ -48,9 +49,14 @@ async def expire_versions(term: Term) -> None:
     }
     # Records are counted, not numbers, since restoring a backup skips version numbers.
     retained_count = get_settings(snapshot, term.config.rounds).retained_versions
+    records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
+    if len(records) <= retained_count:
+        return
+    versions = [retained.version for retained in records]
+    required_versions.add(await best_version.find_best_version(versions))
     expired = [
         keys.build_key(keys.VERSIONS, retained.version)
-        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)[:-retained_count]
+        for retained in records[:-retained_count]
         if retained.version not in required_versions and not retained.is_pinned
     ][:_MAX_DELETES]
     if expired:

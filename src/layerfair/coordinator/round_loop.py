@@ -5,9 +5,11 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever, wait_for_first
+from layerfair.archive.lookup import Ledger
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
 from layerfair.coordinator.archiving import archive_rounds
+from layerfair.coordinator.best_version import BestVersionCache
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.migration import migrate_metadata
@@ -48,8 +50,9 @@ class _Stopwatch:
 
 
 class Coordinator:
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: Term, ledger: Ledger) -> None:
         self.term = term
+        self._best_version = BestVersionCache(ledger)
         self.exclusions = Exclusions([server.name for server in term.config.servers])
         self.failed_attempt_count = 0
         self.last_attempt_error = ""
@@ -63,9 +66,11 @@ class Coordinator:
         collector = IntentCollector(self.term)
 
         async def release_storage() -> None:
-            await expire_versions(self.term)
             await release_objects(self.term)
             await collector.abort_abandoned_intents()
+
+        async def expire_old_versions() -> None:
+            await expire_versions(self.term, self._best_version)
 
         async def archive_metadata() -> None:
             await archive_rounds(self.term)
@@ -74,6 +79,7 @@ class Coordinator:
             await gather_or_cancel(
                 [
                     repeat_forever(self._advance_rounds, _RETRY_SECONDS),
+                    repeat_forever(expire_old_versions, _MAINTENANCE_SECONDS),
                     repeat_forever(release_storage, _MAINTENANCE_SECONDS),
                     repeat_forever(archive_metadata, _MAINTENANCE_SECONDS),
                 ]

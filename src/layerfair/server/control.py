@@ -127,7 +127,7 @@ class ControlPlane:
             term_revision,
             node.schema_version,
         )
-        coordinator = self._coordinator = Coordinator(term)
+        coordinator = self._coordinator = Coordinator(term, node.ledger)
         try:
             await coordinator.run()
         finally:

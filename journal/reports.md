@@ -1,0 +1,61 @@
+# Anonymous reports, headline figures and broken versions
+
+## Problems
+
+- A member's recall, precision and row count give its exact number of positive rows, and every member
+  could read them beside its name.
+- When the 60 worst of 600 members stopped evaluating, the worst 10% rose from 47% to 83.5%. With rare
+  positives, the highest mean accuracy belonged to a version that flagged almost nothing.
+- A version with a NaN loss for everyone got no evaluation and no update, so its round never committed
+  and the next never closed. A rollback waited behind it.
+
+Most options below were decided by argument. Only those with figures were measured.
+
+## Visibility
+
+| Option | Outcome |
+|---|---|
+| Stable pseudonyms | They follow a member between rounds. |
+| Pseudonyms by rank, inside `members` | Old programs would keep running and silently join unrelated members across rounds. |
+| Deleting known fields from the whole report | Every new field would be disclosed by default. |
+| **Building a second report from permitted fields, with one sorted list of accuracies** | Chosen. A new field of `Report` fails the type check until someone decides who gets it. |
+| Rounding the other members' accuracies | It would hide the row counts that divide exact fractions, but a member could no longer recompute the fairness score. Not done; the docs state the limit. |
+
+The anonymous form is derived per request from one cached whole report. With 5,000 members that request
+takes 13 to 17 ms, and its body has 60 kB in place of 1,991 kB.
+
+## Headline
+
+The commit already stored each absent member's last accuracy. It now stores all its scores, as a JSON
+array per member, so that old two-element entries decode unchanged.
+
+- A member without a confusion matrix enters the balanced headline with its accuracy. Otherwise the worst
+  member could leave the figure by not sending a matrix.
+- A member whose evaluation failed counts with its last known scores. Counting it as 0 would let one
+  broken data pipeline fix a small alliance's headline at 0. Failures are shown as a count instead.
+- If nobody has scores of a version, there is no headline: last known scores alone would make a broken
+  version look as good as the one before.
+
+The cost: a summary of 5,000 members takes about 63 ms of CPU in place of 14 ms, on an overloaded
+machine. Filtering the evaluated members once instead of once per score gained nothing measurable
+(65 ms before). Summaries therefore run in a thread, and archived ones are stored in the index.
+
+## Broken versions
+
+| Option | Outcome |
+|---|---|
+| Close the round when any evaluation failed | One member could bypass `min_updates`, and publish empty rounds. |
+| Close it when most evaluations failed | A second copy of the guard's rule, which could disagree with it. |
+| **Plan the round without updates, and close it if the plan is a restore** | Chosen. The check and the close use the same snapshot of the evaluations. |
+
+Without a failed evaluation, the check waits until the round is 10 s overdue. Members can then usually
+train, and the guard should judge all their evaluations rather than the first few.
+
+For a rollback, leaving the broken round uncommitted would leave its updates pending for ever, against
+P1. It is committed without evaluations instead, and its scores are null.
+
+## The best version
+
+A stored pointer would have to be revised by late evaluations, rollbacks and restores from backup. The
+best version is instead derived from the retained versions' summaries, and retention skips it. By
+induction the best so far is always retained, and deployments of the first release need no migration.
