@@ -73,3 +73,8 @@ def test_discarded_version_is_never_the_best():
         summarize_version(3, [(1, 0.7)], restored_version=1),
     ]
     assert find_best_version(summaries) == 1
+
+
+def test_version_of_a_replaced_model_is_never_the_best():
+    replacement = summarize_version(2, [(1, 0.5)]) | {"is_replacement": True}
+    assert find_best_version([summarize_version(1, [(1, 0.9)]), replacement]) == 2

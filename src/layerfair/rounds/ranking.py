@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from layerfair.protocol.report import Summary
 
-# Scores from few members say little, and the first rounds have no last known scores to add.
-_MIN_RELATIVE_MEMBER_COUNT = 0.5
+# Scores from few members say little. Both counts are relative to the highest of any version.
+_MIN_EVALUATED_SHARE = 0.25
+_MIN_KNOWN_SHARE = 0.5
 _MAX_FAILED_SHARE = 0.1
 # A rating by a later metric outranks every rating by an earlier one.
 _METRIC_ORDER = ("loss", "accuracy", "balanced_accuracy")
@@ -18,17 +19,26 @@ class _Rating(NamedTuple):
     metric: str
     worst_decile: float
     mean: float
-    member_count: int
+    evaluated_count: int
+    known_count: int
 
 
 def _rate_version(summary: Summary) -> _Rating | None:
     """Rate by the headline, or without accuracies by the loss. Return None without either."""
     if (headline := summary["headline"]) and headline["evaluated"]:
         scores, count = headline["all_members"], headline["evaluated"]["member_count"]
-        return _Rating(headline["metric"], scores["worst_decile"], scores["mean"], count)
+        return _Rating(
+            headline["metric"],
+            scores["worst_decile"],
+            scores["mean"],
+            count,
+            scores["member_count"],
+        )
     if (loss := summary["loss_summary"]) and loss["evaluated"]:
         losses, count = loss["all_members"], loss["evaluated"]["member_count"]
-        return _Rating("loss", -losses["highest_decile"], -losses["mean"], count)
+        return _Rating(
+            "loss", -losses["highest_decile"], -losses["mean"], count, losses["member_count"]
+        )
     return None
 
 
@@ -39,6 +49,8 @@ def _drop_discarded(summaries: Sequence[Summary]) -> list[Summary]:
         restored_version = kept[-1]["restored_version"] if kept else None
         if restored_version is None or summary["version"] <= restored_version:
             kept.append(summary)
+        if summary["is_replacement"]:
+            break
     return kept
 
 
@@ -54,10 +66,11 @@ def find_best_version(summaries: Sequence[Summary]) -> int | None:
     ]
     if not rated:
         return None
-    min_count = _MIN_RELATIVE_MEMBER_COUNT * max(rating.member_count for _, rating in rated)
+    min_evaluated_count = _MIN_EVALUATED_SHARE * max(rating.evaluated_count for _, rating in rated)
+    min_known_count = _MIN_KNOWN_SHARE * max(rating.known_count for _, rating in rated)
     return max(
         (
-            rating.member_count >= min_count,
+            rating.evaluated_count > min_evaluated_count and rating.known_count > min_known_count,
             summary["failed_evaluation_count"] <= _MAX_FAILED_SHARE * summary["evaluation_count"],
             _METRIC_ORDER.index(rating.metric),
             rating.worst_decile,
