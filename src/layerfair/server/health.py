@@ -50,7 +50,7 @@ class HealthMonitor:
     _disk_executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1))
 
     async def probe_disk(self) -> None:
-        probe = asyncio.wrap_future(self._disk_executor.submit(self._measure_disk_latency))
+        probe = asyncio.create_task(self._measure_disk_latency())
         if not (await asyncio.wait([probe], timeout=_MAX_DISK_PROBE_SECONDS))[0]:
             duration = format_duration(_MAX_DISK_PROBE_SECONDS)
             self._set_problem("disk_failing", f"writes to the disk take more than {duration}")
@@ -134,22 +134,24 @@ class HealthMonitor:
             _MIN_SLOW_DISK_SECONDS, _SLOW_DISK_FACTOR * statistics.median_low(latencies)
         )
 
-    def _measure_disk_latency(self) -> float:
+    async def _measure_disk_latency(self) -> float:
         """Return the median duration of a few synced writes, in seconds."""
         durations = []
         for _ in range(_DISK_PROBE_WRITE_COUNT):
-            started_at = time.monotonic()
-            self._write_disk_probe()
-            durations.append(time.monotonic() - started_at)
-            time.sleep(_DISK_PROBE_SPACING_SECONDS)
+            write = self._disk_executor.submit(self._write_disk_probe)
+            durations.append(await asyncio.wrap_future(write))
+            await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
         return statistics.median(durations)
 
-    def _write_disk_probe(self) -> None:
+    def _write_disk_probe(self) -> float:
+        """Return the duration of one synced write, in seconds."""
+        started_at = time.monotonic()
         self._free_disk_bytes = self.node.network.local.get_free_bytes()
         descriptor = os.open(self.node.scratch.root / "disk-probe", os.O_WRONLY | os.O_CREAT, 0o600)
         with open(descriptor, "wb", buffering=0) as file:
             file.write(_DISK_PROBE_CONTENT)
             os.fdatasync(descriptor)
+        return time.monotonic() - started_at
 
     def _set_problem(self, code: ProblemCode, detail: str | None) -> None:
         """Add the problem, or remove it if `detail` is None, and log the change."""
