@@ -1,103 +1,153 @@
-"""Train a scenario through a real local cluster, and compare its accuracy with the simulator's.
+"""Train a task through a real local cluster with default settings, and compare it with one process.
 
-    python benchmarks/fairness_cluster.py --scenario wabash --rounds 100 --servers 3
+    python benchmarks/fairness_cluster.py --task wages --seeds 100 101 102
+    python benchmarks/fairness_cluster.py --task wabash --rounds 100
+    python benchmarks/fairness_cluster.py --task large --strategies fedavg
 
-Every member has its own client and credential. `min_updates` is set to each round's attendance, so
-that the cluster aggregates the same members as the simulator. Exits with status 1 if a final
-accuracy differs by more than the tolerance.
+Every member uploads with its own client and credential. `min_updates` is set to each round's
+attendance, so that the cluster aggregates the same members as the simulator.
 """
 
 import argparse
 import sys
 import tempfile
-import time
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import torch
+from fairness_support.figures import format_estimate, get_finals, print_table
+from fairness_support.runs import get_task_interval, run_task
+from fairness_support.tasks import TASKS, create_federation
 from threadpoolctl import threadpool_limits
 
-from layerfair.client import Transport
+from layerfair import Evaluation
+from layerfair.client import Client, Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
-from layerfair.demo.members import TIMEOUT_SECONDS, DemoMembers
-from layerfair.simulation import (
-    SCENARIOS,
-    SimulationResult,
-    build_federation,
-    run_simulation,
-    summarize_accuracies,
-)
+from layerfair.simulation import SimulationResult
+from layerfair.simulation.runner import generate_versions, record_checkpoints
+from layerfair.simulation.weights import flatten_weights, unflatten_weights
 from layerfair.tensors.model_file import write_model
 
-FIGURE_NAMES = ("worst_decile", "minority_mean", "mean", "largest_mean")
+TIMEOUT_SECONDS = 600
+THREAD_COUNT = 8
+WARMUP_ROUND_COUNT = 25
 
 
-def train_on_cluster(cluster, federation, round_count, checkpoint_rounds):
-    checkpoints, all_indices = [], np.arange(len(federation.member_ids))
-    start_time = time.monotonic()
-    with (
-        Transport(cluster.admin_kit) as admin,
-        closing(DemoMembers(federation, cluster.member_kits)) as members,
-    ):
-        for round_number in range(1, round_count + 1):
-            patch = {"min_updates": len(federation.get_present_indices(round_number))}
-            admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
-            members.run_round(round_number)
-            client = members.clients[federation.member_ids[0]]
-            model = client.fetch_model(round_number - 1, TIMEOUT_SECONDS)
-            if model.version != round_number:
-                sys.exit(f"round {round_number} produced version {model.version}")
-            if round_number in checkpoint_rounds:
-                _, accuracies = federation.evaluate_members(
-                    model.weights, all_indices, round_number, "test"
+class ClusterStrategy:
+    """A simulator strategy that has the servers aggregate each round."""
+
+    def __init__(self, federation, admin, clients):
+        self._federation, self._admin, self._clients = federation, admin, clients
+        self._model = clients[0].fetch_model(timeout=TIMEOUT_SECONDS)
+        self._previous_indices = np.zeros(0, int)
+
+    def aggregate(self, updates):
+        model, template = self._model, self._federation.initial_weights
+        base = flatten_weights(model.weights, template)
+        patch = {"min_updates": len(updates.member_indices)}
+        self._admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
+
+        def submit_result(index, loss, accuracy, delta=None):
+            evaluation = Evaluation(loss, accuracy, self._federation.row_counts[index])
+            if delta is None:
+                self._clients[index].submit_evaluation(model, evaluation, TIMEOUT_SECONDS)
+            else:
+                trained = unflatten_weights(base + delta, template)
+                self._clients[index].submit_update(
+                    model, trained, evaluation, None, TIMEOUT_SECONDS
                 )
-                checkpoints.append(summarize_accuracies(federation, accuracies, round_number))
-                print(
-                    f"round {round_number}: worst 10% {checkpoints[-1].worst_decile:.2%}, "
-                    f"{len(members.acknowledged)} updates, {time.monotonic() - start_time:.0f} s",
-                    flush=True,
+
+        departed = np.setdiff1d(self._previous_indices, updates.member_indices)
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            if len(departed):
+                figures = self._federation.evaluate_members(
+                    model.weights, departed, updates.round_number, "validation"
                 )
-    return SimulationResult(tuple(checkpoints))
+                list(executor.map(submit_result, departed, *figures))
+            columns = updates.member_indices, updates.losses, updates.accuracies, updates.deltas
+            list(executor.map(submit_result, *columns))
+        self._previous_indices = updates.member_indices
+        self._model = self._clients[0].fetch_model(model.version, TIMEOUT_SECONDS)
+        if self._model.version != updates.round_number:
+            sys.exit(f"round {updates.round_number} produced version {self._model.version}")
+        print(f"version {self._model.version}", end="\r", file=sys.stderr)
+        return self._model.weights
+
+
+def train_on_cluster(task, seed, server_count):
+    federation = create_federation(task, seed)
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="layerfair-")))
+        write_model(federation.initial_weights, directory / "initial.safetensors")
+        cluster = stack.enter_context(
+            LocalCluster.create(
+                directory / "cluster",
+                directory / "initial.safetensors",
+                server_count,
+                federation.member_ids,
+                RoundSettings(
+                    round_seconds=0.01, evaluation_timeout=TIMEOUT_SECONDS, retained_versions=8
+                ),
+                cpu_count=2,
+            )
+        )
+        kits = [cluster.member_kits[member_id] for member_id in federation.member_ids]
+        strategy = ClusterStrategy(
+            federation,
+            stack.enter_context(Transport(cluster.admin_kit)),
+            [stack.enter_context(Client(kit)) for kit in kits],
+        )
+        versions = generate_versions(federation, strategy)
+        interval = get_task_interval(task)
+        return SimulationResult(
+            tuple(record_checkpoints(federation, versions, task.round_count, interval))
+        )
+
+
+def format_row(label, results):
+    names = ("worst_decile", "mean", "largest_mean")
+    lowest_means = [
+        min(
+            (
+                point.mean
+                for point in result.checkpoints
+                if point.round_number >= WARMUP_ROUND_COUNT
+            ),
+            default=np.nan,
+        )
+        for result in results
+    ]
+    return [
+        label,
+        *(format_estimate(get_finals(results, name)) for name in names),
+        ", ".join(f"{100 * value:.1f}" for value in lowest_means),
+    ]
 
 
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--scenario", choices=SCENARIOS, default="wabash")
-    parser.add_argument("--rounds", type=int, default=100)
+    parser.add_argument("--task", choices=TASKS, metavar="NAME", default="wages")
+    parser.add_argument("--rounds", type=int, help="default: the task's own")
     parser.add_argument("--servers", type=int, default=3)
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--tolerance", type=float, default=1.0, help="in percentage points")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[100])
+    parser.add_argument("--strategies", nargs="*", default=["fair"], help="run in one process")
     arguments = parser.parse_args()
-    federation = build_federation(arguments.scenario, arguments.seed)
-    with threadpool_limits(1), tempfile.TemporaryDirectory(prefix="layerfair-") as directory:
-        expected = run_simulation(federation, "fair", arguments.rounds)
-        model_path = Path(directory) / "initial.safetensors"
-        write_model(federation.initial_weights, model_path)
-        rounds = RoundSettings(round_seconds=0.01, evaluation_timeout=TIMEOUT_SECONDS)
-        with LocalCluster.create(
-            Path(directory) / "cluster",
-            model_path,
-            arguments.servers,
-            federation.member_ids,
-            rounds,
-            cpu_count=2 * arguments.servers,
-        ) as cluster:
-            checkpoint_rounds = {point.round_number for point in expected.checkpoints}
-            actual = train_on_cluster(cluster, federation, arguments.rounds, checkpoint_rounds)
-
-    print("\nround  simulator  cluster  (worst 10%)")
-    for left, right in zip(expected.checkpoints, actual.checkpoints, strict=True):
-        print(f"{left.round_number:5}  {left.worst_decile:9.2%}  {right.worst_decile:7.2%}")
-    differences = []
-    for name in FIGURE_NAMES:
-        left, right = (getattr(result.final, name) or 0.0 for result in (expected, actual))
-        differences.append(100 * abs(left - right))
-        print(f"final {name}: simulator {left:.2%}, cluster {right:.2%}")
-    if max(differences) > arguments.tolerance:
-        sys.exit(f"difference {max(differences):.2f} exceeds tolerance {arguments.tolerance}")
+    task = TASKS[arguments.task]
+    task = replace(task, round_count=arguments.rounds or task.round_count)
+    torch.set_num_threads(1)
+    with threadpool_limits(1):
+        results = [train_on_cluster(task, seed, arguments.servers) for seed in arguments.seeds]
+    rows = [format_row("cluster", results)]
+    for label in arguments.strategies:
+        rows.append(format_row(label, [run_task(task, label, seed) for seed in arguments.seeds]))
+    lowest_header = f"Lowest mean from round {WARMUP_ROUND_COUNT}, by seed"
+    print_table([arguments.task, "Worst 10%", "Mean", "Five largest", lowest_header], rows)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from fairness_support.federation import TorchTask
 from fairness_support.tasks import TASKS, create_federation
 from layerfair.simulation import SimulationResult, run_simulation
 from layerfair.simulation.comparison import parse_label
-from layerfair.simulation.runner import record_checkpoints
+from layerfair.simulation.runner import get_checkpoint_interval, record_checkpoints
 
 RESULT_ADAPTER = TypeAdapter(SimulationResult)
 TORCH_CHECKPOINT_INTERVAL = 5
@@ -27,13 +27,20 @@ POLICY_SOURCE = b"".join(
 )
 
 
+def get_task_interval(task):
+    """Return the number of rounds between two checkpoints."""
+    if isinstance(task, TorchTask):
+        return TORCH_CHECKPOINT_INTERVAL
+    return get_checkpoint_interval(task.round_count)
+
+
 def run_task(task, label, seed):
     """Train with `label`, which is `strategy` or `strategy:option=value,option=value`."""
     strategy, options = parse_label(label)
     torch.set_num_threads(1)
     with threadpool_limits(1), np.errstate(all="ignore"):
         federation = create_federation(task, seed)
-        interval = TORCH_CHECKPOINT_INTERVAL if isinstance(task, TorchTask) else None
+        interval = get_task_interval(task)
         if strategy == "pooled" and isinstance(task, TorchTask):
             versions = federation.generate_pooled_versions(**options)
             checkpoints = record_checkpoints(federation, versions, task.round_count, interval)

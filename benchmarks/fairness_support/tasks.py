@@ -93,6 +93,17 @@ TASKS = (
     REAL_TASKS
     | SCENARIOS
     | {
+        "large": TorchTask(
+            "bookings",
+            Perceptron((812,), residual_layer_count=38),
+            learning_rate=1e-4,
+            batch_size=64,
+            max_step_count=2,
+            round_count=50,
+            max_member_count=12,
+            max_validation_row_count=64,
+            max_test_row_count=300,
+        ),
         "demo-long": replace(SCENARIOS["demo"], round_count=300),
         "demo-epochs": replace(
             SCENARIOS["demo"],
