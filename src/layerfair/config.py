@@ -24,6 +24,7 @@ from pydantic import (
 from layerfair._support.paths import describe_missing_file
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, StepEncoding
+from layerfair.protocol.policy import POLICY_SETTINGS, Strategy
 from layerfair.protocol.report import Visibility
 
 CONFIG_FILE_NAME = "layerfair.toml"
@@ -76,15 +77,26 @@ class Settings(BaseModel):
         return value
 
 
+def _create_policy_field(name: str) -> Any:
+    setting = POLICY_SETTINGS[name]
+    return Field(default=setting.default, ge=setting.minimum, le=setting.maximum)
+
+
 class RoundSettings(Settings):
     round_seconds: PositiveNumber = 600
     evaluation_timeout: float = Field(default=120, ge=0)
     min_updates: Count = 1
     max_staleness: int = Field(default=6, ge=0)
     retained_versions: Count = 144
-    strategy: Literal["projected", "min-norm"] = "projected"
+    strategy: Strategy = "projected"
+    priority_exponent: float = _create_policy_field("priority_exponent")
+    max_step_ratio: float = _create_policy_field("max_step_ratio")
+    history_half_life: float = _create_policy_field("history_half_life")
     step_encoding: StepEncoding = DEFAULT_STEP_ENCODING
     report_visibility: Visibility = "anonymous"
+
+    def get_policy_settings(self) -> dict[str, float]:
+        return {name: getattr(self, name) for name in POLICY_SETTINGS}
 
 
 class Limits(Settings):

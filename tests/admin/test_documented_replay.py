@@ -22,10 +22,13 @@ def test_documented_replay_reproduces_every_version(cluster):
 
     for member in members:
         complete_round(member)
+    for assignment in ("history_half_life=0.5", "strategy=average", "max_step_ratio=0.1"):
+        run_command(cluster.admin_kit, "cluster", "set", "strategy=default", assignment)
+        complete_round(members[0])
     run_command(cluster.admin_kit, "member", "revoke", members[1].member_id)
     complete_round(members[0])
     run_command(cluster.admin_kit, "model", "rollback", 3)
-    models.append(members[0].fetch_model(4))
+    models.append(members[0].fetch_model(models[-1].version))
     complete_round(members[0])
 
     reports = [RawApi(cluster.admin_kit).wait_for_report(model.version) for model in models[1:]]

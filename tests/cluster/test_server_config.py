@@ -48,7 +48,7 @@ def test_defaults_and_ports_in_a_file_saved_on_windows(tmp_path):
         ("{settings}", "[rounds]\nround_seconds = nan", "rounds.round_seconds = nan"),
         ("{settings}", "[rounds]\nmin_updates = true", "rounds.min_updates = True"),
         ("{settings}", "[rounds]\nround_second = 5", "rounds.round_second = 5: unknown setting"),
-        ("{settings}", '[rounds]\nstrategy = "mean"', "'mean'.*'projected' or 'min-norm'"),
+        ("{settings}", '[rounds]\nstrategy = "mean"', "'mean'.*'min-norm' or 'average'"),
         ("{settings}", 'listen_host = "any"', "listen_host = 'any'"),
         ("{settings}", 'data_directory = ""', "contains the server directory"),
         ("{settings}", 'data_directory = ".."', "contains the server directory"),

@@ -2,29 +2,25 @@
 
 from dataclasses import dataclass
 from numbers import Real
-from typing import Literal, get_args
+from typing import get_args
 
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.policy import POLICY_SETTINGS
+from layerfair.protocol.policy import Strategy as Strategy
 
 # Increases whenever the same inputs and settings give another step.
 POLICY_VERSION = 2
 
-# "average" is the plain uniform mean of the live updates, for comparison. It has no guarantee
-# except the regression guard.
-Strategy = Literal["projected", "min-norm", "average"]
-
 # Inclusive (minimum, maximum) of every numeric setting.
 _RANGES = {
+    **{name: (setting.minimum, setting.maximum) for name, setting in POLICY_SETTINGS.items()},
     "initial_step_size": (1e-6, 1e3),
     "min_step_size": (1e-6, 1e3),
     "max_step_size": (1e-6, 1e3),
-    "max_step_ratio": (0.01, 1e3),
     "momentum": (0, 0.99),
-    "priority_exponent": (0, 8),
     "max_priority_ratio": (1, 1e3),
     "max_norm_ratio": (1, 1e3),
     "staleness_half_life": (0.1, 1e6),
-    "history_half_life": (0.1, 1e6),
     "max_history_age": (0, 1e6),
     "max_history_share": (0, 0.49),
     "regression_loss_ratio": (1.01, 1e30),
@@ -41,17 +37,17 @@ class AggregationSettings:
     min_step_size: float = 0.01
     max_step_size: float = 300.0
     # Upper bound on the length of a step, relative to the typical norm of the members' updates.
-    max_step_ratio: float = 3.0
+    max_step_ratio: float = POLICY_SETTINGS["max_step_ratio"].default
     # Weight of the previous direction in the target of the `projected` strategy.
     momentum: float = 0.7
     # priority = (loss / median live loss) ** priority_exponent
-    priority_exponent: float = 2.0
+    priority_exponent: float = POLICY_SETTINGS["priority_exponent"].default
     # Upper bound on a priority, relative to the mean live priority.
     max_priority_ratio: float = 10.0
     # Upper bound on the norm of a row, relative to the median norm.
     max_norm_ratio: float = 10.0
     staleness_half_life: float = 3.0
-    history_half_life: float = 150.0
+    history_half_life: float = POLICY_SETTINGS["history_half_life"].default
     # A stored update expires after this age. Zero disables history.
     max_history_age: int = 800
     max_history_share: float = 0.4

@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import AggregatorState
 from layerfair.aggregation.policies.regression import clear_references
+from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
@@ -154,6 +155,8 @@ def _create_restore_round(
         restored_version=state.version,
         restore_reason=f"an administrator restored a backup of version {state.version}",
         timings={},
+        policy_version=POLICY_VERSION,
     )
-    strategy = get_settings(snapshot, configured).strategy
-    return RoundRecord(restored.version, now, now, strategy, {}, None, (), publication)
+    settings = get_settings(snapshot, configured)
+    record = RoundRecord(restored.version, now, now, settings.strategy, {}, None, (), publication)
+    return replace(record, policy_settings=settings.get_policy_settings())

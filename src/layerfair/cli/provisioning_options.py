@@ -62,7 +62,7 @@ RetainedVersions = Annotated[
     int | None, typer.Option(help="Model versions to keep.", show_default="144")
 ]
 Strategy = Annotated[
-    str | None, typer.Option(help="projected or min-norm.", show_default="projected")
+    str | None, typer.Option(help="projected, min-norm or average.", show_default="projected")
 ]
 
 

@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import Any
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
@@ -16,6 +17,7 @@ from layerfair.aggregation import (
     UpdateSummary,
     plan_round,
 )
+from layerfair.aggregation.settings import POLICY_VERSION, Strategy
 from layerfair.compute.assembly import plan_step_file
 from layerfair.compute.driver import RoundJob
 from layerfair.compute.messages import AssembleResult, RoundObjects
@@ -137,6 +139,7 @@ def _build_publication(
         | {key: reason for key, reason in removal_reasons.items() if key in plan.rejections},
         layers=outcome.layers,
         step_size=outcome.step_size,
+        policy_version=POLICY_VERSION,
         outlier_member_ids=outcome.outlier_member_ids,
         restored_version=plan.base_version if plan.restore_reason else None,
         restore_reason=plan.restore_reason,
@@ -145,6 +148,10 @@ def _build_publication(
         step_bytes=stored.step.reference.size,
         stored_update_bytes=sum(update.reference.size for update in updates),
     )
+
+
+def _build_settings(strategy: Strategy, policy_settings: dict[str, Any]) -> AggregationSettings:
+    return AggregationSettings(strategy=strategy, **policy_settings)
 
 
 def plan_closed_round(
@@ -156,7 +163,8 @@ def plan_closed_round(
         record.restore_version,
         record.removed_member_ids,
     )
-    return plan_round(AggregationSettings(strategy=record.strategy), checkpoint.state, inputs)
+    settings = _build_settings(record.strategy, record.policy_settings)
+    return plan_round(settings, checkpoint.state, inputs)
 
 
 async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
@@ -164,7 +172,7 @@ async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) ->
     admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
     updates = list_records(await term.metadata.read(admissions), admissions.key, Update)
     checkpoint = await term.load_checkpoint(state.published)
-    settings = AggregationSettings(strategy=state.settings.strategy)
+    settings = _build_settings(state.settings.strategy, state.settings.get_policy_settings())
     plan = plan_round(settings, checkpoint.state, RoundInputs(_summarize_updates(updates)))
     if plan.rows:
         await job.update_grams(_list_row_ids(plan, updates, checkpoint, state.published))

@@ -93,6 +93,8 @@ class Summary(TypedDict):
     mean_precision: Fraction | None
     worst_decile_precision: Fraction | None
     strategy: str
+    policy_settings: dict[str, float]
+    policy_version: Count
     step_size: float
     step_encoding: StepEncoding
     step_bytes: Count | None

@@ -9,6 +9,7 @@ from layerfair.config import RoundSettings
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import Encoding, StepEncoding
+from layerfair.protocol.policy import Strategy
 from layerfair.protocol.report import EvaluationState
 from layerfair.rounds import keys
 from layerfair.storage.layout import ObjectReference
@@ -174,6 +175,7 @@ class Publication:
     step_encoding: StepEncoding = "float32"
     step_bytes: int | None = None
     stored_update_bytes: int | None = None
+    policy_version: int = 1
 
     @property
     def participant_ids(self) -> set[str]:
@@ -197,12 +199,16 @@ class RoundRecord:
     number: int
     opened_at: float
     closed_at: float
-    strategy: Literal["projected", "min-norm"]
+    strategy: Strategy
     evaluations: dict[str, EvaluationSummary]
     restore_version: int | None
     removed_member_ids: tuple[str, ...]
     publication: Publication | None = None
     commitment: Commitment | None = None
+    policy_settings: dict[str, float] = field(
+        default_factory=lambda: {"priority_exponent": 2.0, "history_half_life": 150.0}
+    )
+    """The default describes the rounds of format version 1, which had no step limit."""
 
 
 @dataclass(frozen=True)

@@ -108,6 +108,8 @@ def _build_summary(revision: _Revision) -> Summary:
         "mean_precision": get_evaluated("precision", "mean"),
         "worst_decile_precision": get_evaluated("precision", "worst_decile"),
         "strategy": record.strategy,
+        "policy_settings": record.policy_settings,
+        "policy_version": publication.policy_version,
         "step_size": publication.step_size,
         "step_encoding": publication.step_encoding,
         "step_bytes": publication.step_bytes,

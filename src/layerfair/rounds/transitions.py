@@ -49,6 +49,7 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         opened_at=state.open_round.opened_at,
         closed_at=now,
         strategy=state.settings.strategy,
+        policy_settings=state.settings.get_policy_settings(),
         evaluations={
             entry.member_id: EvaluationSummary(entry.loss, entry.accuracy, entry.sample_count)
             for entry in list_evaluations(details, state.published.version)

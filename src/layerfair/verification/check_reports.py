@@ -20,6 +20,8 @@ _FROZEN_FIELDS = (
     "restore_version",
     "removed_member_ids",
     "strategy",
+    "policy_settings",
+    "policy_version",
     "layers",
 )
 _MIN_COSINE = -1e-6

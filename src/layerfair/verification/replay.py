@@ -123,7 +123,9 @@ def _rebuild_update(
 def _replay_round(
     aggregator: FairAggregator, report: Document, updates: list[MemberUpdate]
 ) -> AggregationResult:
-    aggregator.settings = replace(aggregator.settings, strategy=report["strategy"])
+    aggregator.settings = replace(
+        aggregator.settings, strategy=report["strategy"], **report["policy_settings"]
+    )
     result = aggregator.aggregate(
         updates,
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},
