@@ -113,14 +113,6 @@ class Update(UpdateInput):
 
 
 @dataclass(frozen=True)
-class Receipt:
-    update_id: str
-    state: Literal["pending", "committed", "rejected"]
-    round_number: int
-    reason: str | None = None
-
-
-@dataclass(frozen=True)
 class StoredEvaluation:
     member_id: str
     version: int

@@ -109,7 +109,7 @@ _MEMBER_OPERATIONS = (
             Parameter("header", "Range", STRING, "bytes=OFFSET- resumes. It needs If-Match."),
             Parameter("header", "If-Match", STRING, "The quoted digest of the resumed download."),
         ],
-        response_headers=_MODEL_HEADERS,
+        response_headers=_MODEL_HEADERS | {"Layerfair-Settings": STRING},
     ),
     Operation(
         "PUT /v1/evaluations/{version}", "putEvaluation", "member",
