@@ -7,6 +7,7 @@ from fairness_support.models import LoraEncoder, Perceptron
 from layerfair.simulation import SCENARIOS, build_federation
 from layerfair.simulation.attacks import Attack
 from layerfair.simulation.attendance import Attendance, Outage
+from layerfair.simulation.scenarios import HELD_OUT_SCENARIOS
 
 FLIGHTS = TorchTask(
     "flights",
@@ -61,7 +62,7 @@ REAL_TASKS = {
     "diamonds": TorchTask("diamonds", optimizer="sgd", learning_rate=0.05, training_fraction=0.3),
 }
 # No default was chosen with the results of these tasks.
-HELD_OUT_TASKS = ("stops", "diamonds")
+HELD_OUT_TASKS = ("stops", "diamonds", *HELD_OUT_SCENARIOS)
 ATTACKS = {
     "honest": Attack(source="own", scale=1, loss_scale=1),
     "negate": Attack(source="own", scale=-1, loss_scale=1),
@@ -72,7 +73,7 @@ ATTACKS = {
     "scale": Attack(source="own", scale=100, loss_scale=3),
     "extreme": Attack(),
 }
-ATTACKER_COUNTS = {"demo-long": 1, "demo-epochs": 1, "wabash": 12, "bookings": 1, "votes": 1}
+ATTACKER_COUNTS = {"demo-long": 1, "demo-epochs": 1, "wabash-short": 12, "bookings": 1, "votes": 1}
 
 
 def create_attack_tasks(name, task):
@@ -104,6 +105,7 @@ TASKS = (
             max_validation_row_count=64,
             max_test_row_count=300,
         ),
+        "wabash-short": replace(SCENARIOS["wabash"], round_count=200),
         "demo-long": replace(SCENARIOS["demo"], round_count=300),
         "demo-epochs": replace(
             SCENARIOS["demo"],

@@ -54,6 +54,16 @@ def test_defaults_lift_the_worst_members_of_the_demo(send_evaluations):
     assert fair.outlier_member_ids == ()
 
 
+@pytest.mark.parametrize(
+    "options", [{"whole_model": True}, {"upload_dtype": "int4"}, {"step_encoding": "int4"}]
+)
+def test_aggregator_option_changes_the_steps(options):
+    federation = build_federation("demo")
+    default = run_simulation(federation, round_count=5)
+    assert run_simulation(federation, round_count=5) == default
+    assert run_simulation(federation, round_count=5, options=options) != default
+
+
 def test_two_attackers_are_named_and_cost_little():
     clean = run_simulation(build_federation("demo"))
     attacked = run_simulation(build_federation(replace(SCENARIOS["demo"], attack=Attack(2))))

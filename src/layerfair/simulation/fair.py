@@ -1,28 +1,51 @@
 """`FairAggregator` as a simulator strategy."""
 
+from collections.abc import Mapping
+from dataclasses import fields, replace
+from typing import Any
+
 import numpy as np
 
 from layerfair.aggregation import AggregationSettings, EvaluationSummary, UpdateSummary
 from layerfair.in_process import FairAggregator
+from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.simulation.interfaces import Federation, RoundUpdates
 from layerfair.simulation.weights import Weights, get_tensor_slices
 
+Options = Mapping[str, Any]
+_SETTING_NAMES = [field.name for field in fields(AggregationSettings)]
+_ENCODING_NAMES = [field.name for field in fields(Encodings)]
+OPTION_NAMES = [*_SETTING_NAMES, *_ENCODING_NAMES, "whole_model", "send_evaluations"]
+
+
+def build_aggregator_arguments(options: Options) -> dict[str, Any]:
+    """Return the keyword arguments of `FairAggregator`, or raise ConfigurationError.
+
+    Nothing is rounded unless an encoding is given. `whole_model` solves all layers as one.
+    """
+    settings, encodings = (
+        {name: options[name] for name in names if name in options}
+        for names in (_SETTING_NAMES, _ENCODING_NAMES)
+    )
+    return {
+        "settings": AggregationSettings(**settings),
+        "encodings": replace(EXACT_ENCODINGS, **encodings),
+        "layers": {"model": ["*"]} if options.get("whole_model") else None,
+    }
+
 
 class FairStrategy:
-    """Records the step sizes, outliers and restores of a run.
+    """Records the step sizes, outliers and restores of a run. `options` has `OPTION_NAMES`.
 
-    With `send_evaluations`, a round's participants also evaluate the version that it produced,
-    as they do on a server. Without, the only losses are those sent with updates.
+    Unless `send_evaluations` is false, a round's participants also evaluate the version that it
+    produced, as they do on a server.
     """
 
-    def __init__(
-        self,
-        federation: Federation,
-        settings: AggregationSettings | None = None,
-        send_evaluations: bool = True,
-    ) -> None:
-        self._federation, self._send_evaluations = federation, send_evaluations
-        self.aggregator = FairAggregator(federation.initial_weights, settings=settings)
+    def __init__(self, federation: Federation, options: Options | None = None) -> None:
+        options = options or {}
+        self._federation, self._send_evaluations = federation, options.get("send_evaluations", True)
+        arguments = build_aggregator_arguments(options)
+        self.aggregator = FairAggregator(federation.initial_weights, **arguments)
         tensor_slices = get_tensor_slices(federation.initial_weights)
         self._columns = [tensor_slices[tensor.name] for tensor in self.aggregator.schema.tensors]
         self._previous_indices = np.zeros(0, np.int64)

@@ -1,14 +1,17 @@
 """The Python entry point: run one named strategy on one federation."""
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, fields, replace
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from itertools import count
-from typing import Any
 
-from layerfair.aggregation import AggregationSettings
 from layerfair.errors import ConfigurationError
 from layerfair.simulation.baselines import BASELINES, BaselineStrategy
-from layerfair.simulation.fair import FairStrategy
+from layerfair.simulation.fair import (
+    OPTION_NAMES,
+    FairStrategy,
+    Options,
+    build_aggregator_arguments,
+)
 from layerfair.simulation.federation import ScenarioFederation
 from layerfair.simulation.interfaces import Federation
 from layerfair.simulation.pooled import PooledTrainer
@@ -21,7 +24,6 @@ from layerfair.simulation.runner import (
 )
 
 STRATEGY_NAMES = ("fair", *BASELINES, "pooled")
-Options = Mapping[str, Any]
 
 
 @dataclass(frozen=True)
@@ -51,9 +53,7 @@ def validate_strategy(strategy: str, options: Options) -> None:
         raise ConfigurationError(
             f"strategy must be one of {', '.join(STRATEGY_NAMES)}, received {strategy!r}"
         )
-    names = ["step_size", "momentum"]
-    if strategy == "fair":
-        names = [field.name for field in fields(AggregationSettings)] + ["send_evaluations"]
+    names = OPTION_NAMES if strategy == "fair" else ["step_size", "momentum"]
     for name, value in options.items():
         if name not in names:
             raise ConfigurationError(
@@ -63,7 +63,7 @@ def validate_strategy(strategy: str, options: Options) -> None:
         if strategy != "fair" and not (isinstance(value, int | float) and 0 <= value < limit):
             raise ConfigurationError(f"{name} must be in [0, {limit:g}), received {value!r}")
     if strategy == "fair":
-        _build_settings(options)
+        build_aggregator_arguments(options)
 
 
 def run_simulation(
@@ -77,8 +77,8 @@ def run_simulation(
 ) -> SimulationResult:
     """Train from the initial weights. `round_count` defaults to that of a built-in scenario.
 
-    `options` holds fields of `AggregationSettings` and `send_evaluations` for the `fair`
-    strategy, and `step_size` and `momentum` for the others.
+    `options` holds fields of `AggregationSettings` and `Encodings`, `whole_model` and
+    `send_evaluations` for the `fair` strategy, and `step_size` and `momentum` for the others.
     """
     options = options or {}
     validate_strategy(strategy, options)
@@ -88,8 +88,7 @@ def run_simulation(
         raise ConfigurationError(f"round_count must be at least 1, received {round_count!r}")
     fair = None
     if strategy == "fair":
-        send_evaluations = bool(options.get("send_evaluations", True))
-        fair = FairStrategy(federation, _build_settings(options), send_evaluations)
+        fair = FairStrategy(federation, options)
         versions = generate_versions(federation, fair)
     elif strategy != "pooled":
         versions = generate_versions(federation, BaselineStrategy(federation, strategy, **options))
@@ -109,7 +108,3 @@ def run_simulation(
         outlier_member_ids=tuple(sorted(fair.outlier_member_ids)),
         restore_count=fair.restore_count,
     )
-
-
-def _build_settings(options: Options) -> AggregationSettings:
-    return AggregationSettings(**{k: v for k, v in options.items() if k != "send_evaluations"})
