@@ -31,9 +31,9 @@ def check_state_after_power_losses(directory):
         assert state_file.read().get("version") == version
 
         model = Model(version, "0" * 64, create_small_weights())
-        save_update(update_path, model, perturb_weights(model), EVALUATION)
+        save_update(update_path, model, perturb_weights(model), EVALUATION, "float32")
         restart_disk(disk)
-        assert load_update(update_path).base.version == version
+        assert load_update(update_path, "float32").base.version == version
 
 
 def test_the_high_water_mark_and_the_saved_update_survive_a_power_loss(tmp_path):
