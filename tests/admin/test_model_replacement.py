@@ -1,6 +1,7 @@
 """`layerfair model replace` publishes a model with other tensors to the same members."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -191,3 +192,29 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
     ):
         assert list(list_layers(check_round_moves_every_weight(client))) == ["block"]
         assert client.get_report(1) == old_report
+
+
+def test_pinned_version_of_the_old_model_is_never_the_best(tmp_path, new_model_path):
+    with (
+        start_cluster(tmp_path / "cluster", retained_versions=1, **SETTINGS) as cluster,
+        Client(cluster.member_kits["member-001"]) as client,
+    ):
+
+        def publish_version(accuracy):
+            base = client.fetch_model()
+            client.submit_update(base, perturb_weights(base), EVALUATION)
+            model = client.fetch_model(base.version, timeout=60)
+            client.submit_evaluation(model, replace(EVALUATION, accuracy=accuracy))
+            wait_until(lambda: client.get_report(model.version))
+
+        def read_best_flags():
+            versions = read_json(cluster.admin_kit, "model", "list")
+            return {entry["version"]: entry["is_best"] for entry in versions}
+
+        publish_version(0.99)
+        run_command(cluster.admin_kit, "model", "pin", 1)
+        run_command(cluster.admin_kit, "model", "replace", new_model_path)
+        for accuracy in (0.85, 0.9):
+            publish_version(accuracy)
+        wait_until(lambda: 2 not in read_best_flags())
+        assert read_best_flags()[4]

@@ -52,7 +52,8 @@ async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
     if len(records) <= retained_count:
         return
-    versions = [retained.version for retained in records]
+    schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
+    versions = [retained.version for retained in records if retained.version >= schema_version]
     required_versions.add(await best_version.find_best_version(versions))
     expired = [
         keys.build_key(keys.VERSIONS, retained.version)

@@ -26,6 +26,7 @@ from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import find_best_version
 from layerfair.rounds.records import (
     Member,
+    OpenRound,
     Published,
     RetainedVersion,
     StoredEvaluation,
@@ -181,10 +182,13 @@ async def rotate_administrator_credential(request: web.Request) -> web.Response:
 
 @routes.get("/v1/admin/versions")
 async def list_versions(request: web.Request) -> web.Response:
-    snapshot = await request.app[NODE].metadata.read(keys.build_range(keys.VERSIONS))
+    snapshot = await request.app[NODE].metadata.read(
+        keys.OPEN_ROUND, keys.build_range(keys.VERSIONS)
+    )
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
     summaries = await request.app[NODE].ledger.find_summaries([item.version for item in records])
-    best_version = find_best_version(summaries)
+    schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
+    best_version = find_best_version([s for s in summaries if s["version"] >= schema_version])
     no_scores: dict[str, object] = {"evaluation_count": None, "headline": None, "metrics": {}}
     scores = {
         summary["version"]: {name: value for name, value in summary.items() if name in no_scores}
