@@ -38,7 +38,7 @@ def test_quantized_step_conflicts_with_no_decoded_update(step_encoding, member_c
         assert cosines.min() >= -1e-6
         assert layer.min_cosine == pytest.approx(cosines.min(), abs=1e-6)
         layers.append(layer)
-    assert any(layer.conflict_count and layer.step_bit_count <= 8 for layer in layers)
+    assert any(layer.conflict_count and layer.step_bit_count < 32 for layer in layers)
 
 
 def test_layer_that_admits_no_margin_is_sent_exactly():
@@ -46,4 +46,11 @@ def test_layer_that_admits_no_margin_is_sent_exactly():
     deltas[1] = -deltas[0]
     layer, cosines = run_round(deltas, "int4")
     assert layer.step_bit_count == 32
+    assert cosines.min() >= -1e-6
+
+
+def test_layer_whose_rounding_errors_exceed_the_margin_is_summed_again(monkeypatch):
+    monkeypatch.setattr("layerfair.aggregation.step_rounding._MARGIN_DEVIATIONS", 1e-3)
+    layer, cosines = run_round(create_conflicting_deltas(30, 20_000, 0), "int4")
+    assert 4 < layer.step_bit_count < 32
     assert cosines.min() >= -1e-6

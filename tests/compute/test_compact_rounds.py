@@ -154,7 +154,7 @@ def test_one_round_mixes_encodings_and_conflicts_with_no_update(tmp_path, killed
         min_cosine = (rows[:-1] @ rows[-1]).min()
         assert -1e-6 <= min_cosine == pytest.approx(layer["min_cosine"], abs=1e-6)
         assert layer["conflict_count"] == 1
-        assert layer["step_bit_count"] <= 8
+        assert layer["step_bit_count"] < 32
 
 
 def test_frozen_tensors_never_travel_and_tied_ones_travel_once(tmp_path):

@@ -1,13 +1,14 @@
 """Keep the no-conflict guarantee for the direction after it is quantized.
 
-The weighted sum measures the quantized direction against every live update. A layer that then
-conflicts is summed again, with a cosine margin that covers the measured rounding error, and with
-more bits if that margin would change the direction too much. See journal/step-rounding.md.
+A layer's quantization level is capped in proportion to its direction's root mean square, which
+bounds the variance of every cosine. Each constraint gets a margin that covers that variance. The
+weighted sum then measures the quantized direction against every live update, and a layer that still
+conflicts is summed again with more bits. See journal/step-rounding.md.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -31,15 +32,17 @@ from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 from layerfair.aggregation.solvers.rounding import MIN_COSINE
 
 EXACT_BIT_COUNT = 32
-_FALLBACK_BIT_COUNTS = (6, 8, 12)
+_BIT_COUNTS = (4, 5, 6, 7, 8, 12)
 # The other half of the tolerance covers the float32 error of the measurement.
 _MIN_MEASURED_COSINE = MIN_COSINE / 2
-# The margin is this multiple of the largest cosine shift near a constraint's boundary.
-_MARGIN_FACTOR = 1.5
-# A margin may move the direction by this fraction of its length, about one 8-bit level.
+# The margin in standard deviations of a cosine. One active constraint in 300,000 exceeds it.
+_MARGIN_DEVIATIONS = 4.5
+# A layer that would need more gets more bits. Only small layers do, whose bytes matter little.
+_MAX_MARGIN = 5e-4
+# A margin may move the direction by at most this fraction of its length.
 _MAX_CORRECTION = 0.02
-# A layer that has failed this often is sent exactly, which bounds the number of passes.
-_MAX_FAILURE_COUNT = 4
+# After a failure, the margin is this multiple of the measured error.
+_RETRY_MARGIN_FACTOR = 1.5
 _RIDGE = 1e-6
 
 
@@ -50,10 +53,10 @@ class LayerStep:
     solution: LayerSolution
     bit_count: int
     is_verified: bool
+    max_scale: float = 0.0
     correction: tuple[float, ...] = ()
     """Added to the solution's coefficients, to give every constraint the cosine `margin`."""
     margin: float = 0.0
-    failure_count: int = 0
 
     @property
     def coefficients(self) -> FloatArray:
@@ -61,18 +64,13 @@ class LayerStep:
 
 
 class StepRounding:
-    """The attempts of one round. Sum `pending`, then pass `verify_steps`'s result to `advance`.
+    """The attempts of one round. Sum `pending`, then pass `verify_steps`'s result to `advance`."""
 
-    `bit_counts` has one entry per layer, which is 32 for a layer without quantized tensors.
-    """
-
-    def __init__(self, solutions: Sequence[LayerSolution], bit_counts: Sequence[int]) -> None:
-        self.steps = {i: LayerStep(s, EXACT_BIT_COUNT, True) for i, s in enumerate(solutions)}
-        self.pending = {i: s for i, s in self.steps.items() if any(s.solution.coefficients)}
-        for indexes in _group_by_report(self.pending).values():
-            if (bit_count := min(bit_counts[index] for index in indexes)) < EXACT_BIT_COUNT:
-                self.pending |= {i: LayerStep(solutions[i], bit_count, False) for i in indexes}
-        self.steps |= self.pending
+    def __init__(self, steps: Mapping[int, LayerStep]) -> None:
+        self.steps = dict(sorted(steps.items()))
+        self.pending = {
+            i: step for i, step in self.steps.items() if any(step.solution.coefficients)
+        }
 
     @property
     def unverified(self) -> dict[int, LayerStep]:
@@ -86,7 +84,7 @@ class StepRounding:
         self.pending = {
             index: step
             for index, step in results.items()
-            if step.failure_count > self.steps[index].failure_count
+            if step.bit_count > self.steps[index].bit_count
         }
         self.steps |= results
 
@@ -99,6 +97,57 @@ def accumulate_products(
     products[-1] += np.square(direction, dtype=np.float64).sum()
 
 
+@dataclass(frozen=True)
+class _Group:
+    """Trainable layers that were solved as one."""
+
+    indexes: list[int]
+    report: LayerReport
+    size: int
+    gram: FloatArray
+    norms: FloatArray
+    is_constraint: BoolArray
+
+    @property
+    def has_guarantee(self) -> bool:
+        """Plain averaging conflicts before rounding too."""
+        return self.report.min_cosine >= MIN_COSINE
+
+
+def _iterate_groups(
+    rows: Sequence[Row],
+    solutions: Mapping[int, LayerSolution],
+    layers: Mapping[int, LayerShape],
+    grams: Mapping[int, FloatArray],
+) -> Iterator[_Group]:
+    indexes_by_report = defaultdict(list)
+    for index, solution in solutions.items():
+        if solution.report and solution.length:
+            indexes_by_report[solution.report].append(index)
+    for report, indexes in indexes_by_report.items():
+        size = sum(layers[index].size for index in indexes)
+        gram = sum((grams[index] for index in indexes[1:]), start=grams[indexes[0]])
+        norms = compute_norms(gram, size)
+        is_live = [r.kind == "live" and r.member_id not in report.relaxed_member_ids for r in rows]
+        yield _Group(indexes, report, size, gram, norms, np.array(is_live) & (norms > 0))
+
+
+def plan_steps(
+    rows: Sequence[Row],
+    solutions: Mapping[int, LayerSolution],
+    layers: Mapping[int, LayerShape],
+    grams: Mapping[int, FloatArray],
+    bit_counts: Sequence[int],
+) -> dict[int, LayerStep]:
+    """Return the first attempt by layer. `bit_counts` is 32 where no tensor is quantized."""
+    steps = {index: LayerStep(solutions[index], EXACT_BIT_COUNT, True) for index in solutions}
+    for group in _iterate_groups(rows, solutions, layers, grams):
+        min_bit_count = min(bit_counts[index] for index in group.indexes)
+        step = _plan_attempt(group, solutions[group.indexes[0]], min_bit_count)
+        steps |= dict.fromkeys(group.indexes, step)
+    return steps
+
+
 def verify_steps(
     rows: Sequence[Row],
     steps: Mapping[int, LayerStep],
@@ -106,66 +155,51 @@ def verify_steps(
     grams: Mapping[int, FloatArray],
     products: Mapping[int, FloatArray],
 ) -> dict[int, LayerStep]:
-    """Return each of the unverified `steps` as verified, or its next attempt. Keys are layers.
+    """Return each of the unverified `steps` as verified, or its next attempt with more bits.
 
     `products` is the result of `accumulate_products` for the quantized direction.
     """
     results: dict[int, LayerStep] = {}
-    for report, indexes in _group_by_report(steps).items():
-        gram = sum((grams[index] for index in indexes[1:]), start=grams[indexes[0]])
-        norms = compute_norms(gram, sum(layers[index].size for index in indexes))
-        is_live = [r.kind == "live" and r.member_id not in report.relaxed_member_ids for r in rows]
-        totals = np.sum([products[index] for index in indexes], axis=0)
-        cosines = totals[:-1] * invert_norms(norms) / (math.sqrt(totals[-1]) or 1.0)
-        step, is_constraint = steps[indexes[0]], np.array(is_live) & (norms > 0)
-        min_cosine = float(cosines[is_constraint].min(initial=1.0))
-        # Plain averaging conflicts before rounding too, and promises nothing.
-        if min_cosine >= _MIN_MEASURED_COSINE or report.min_cosine < MIN_COSINE:
+    solutions = {index: step.solution for index, step in steps.items()}
+    for group in _iterate_groups(rows, solutions, layers, grams):
+        totals = np.sum([products[index] for index in group.indexes], axis=0)
+        cosines = totals[:-1] * invert_norms(group.norms) / (math.sqrt(totals[-1]) or 1.0)
+        step = steps[group.indexes[0]]
+        min_cosine = float(cosines[group.is_constraint].min(initial=1.0))
+        if min_cosine >= _MIN_MEASURED_COSINE or not group.has_guarantee:
             report = replace(
-                report,
+                group.report,
                 min_cosine=min_cosine,
                 step_bit_count=step.bit_count,
                 rounding_margin=step.margin,
             )
             step = replace(step, solution=replace(step.solution, report=report), is_verified=True)
         else:
-            step = _plan_retry(step, compute_cosines(gram, norms), norms, is_constraint, cosines)
-        results |= dict.fromkeys(indexes, step)
+            # The errors were not independent, or blocks were too large for the capped level.
+            min_margin = _RETRY_MARGIN_FACTOR * (step.margin - min_cosine)
+            step = _plan_attempt(group, step.solution, step.bit_count + 1, min_margin)
+        results |= dict.fromkeys(group.indexes, step)
     return results
 
 
-def _group_by_report(steps: Mapping[int, LayerStep]) -> dict[LayerReport, list[int]]:
-    """Return the indexes of the trainable layers. Merged layers share a report."""
-    groups = defaultdict(list)
-    for index, step in steps.items():
-        if step.solution.report:
-            groups[step.solution.report].append(index)
-    return groups
-
-
-def _plan_retry(
-    step: LayerStep,
-    cosines: FloatArray,
-    norms: FloatArray,
-    is_constraint: BoolArray,
-    measured_cosines: FloatArray,
+def _plan_attempt(
+    group: _Group, solution: LayerSolution, min_bit_count: int, min_margin: float = 0.0
 ) -> LayerStep:
     """Choose the fewest bits whose margin is affordable."""
-    attempted = step.coefficients * norms
-    exact_cosines = cosines @ attempted / compute_length(cosines, attempted)
-    shifts = np.abs(measured_cosines - exact_cosines) * is_constraint
-    is_near_boundary = exact_cosines <= step.margin + 2 * shifts.max()
-    margin = _MARGIN_FACTOR * max(step.margin, float(shifts[is_near_boundary].max(initial=0.0)))
-    failure_count = step.failure_count + 1
-    bit_counts = [step.bit_count, *(n for n in _FALLBACK_BIT_COUNTS if n > step.bit_count)]
-    for bit_count in bit_counts if failure_count < _MAX_FAILURE_COUNT else ():
-        scaled_margin = margin * 2.0 ** (step.bit_count - bit_count)
-        correction = solve_correction(step.solution, cosines, norms, is_constraint, scaled_margin)
+    for bit_count in (count for count in _BIT_COUNTS if count >= min_bit_count):
+        # A power of sqrt(2), so that rounding errors in a replay's Gram matrix rarely change it.
+        root_mean_square = solution.length / math.sqrt(group.size)
+        max_scale = 2.0 ** (round(2 * math.log2(root_mean_square)) / 2 + 2 - bit_count)
+        margin = _MARGIN_DEVIATIONS * max_scale / math.sqrt(12) / solution.length
+        if margin > _MAX_MARGIN:
+            continue
+        if not group.has_guarantee:
+            return LayerStep(solution, bit_count, False, max_scale)
+        cosines, margin = compute_cosines(group.gram, group.norms), max(margin, min_margin)
+        correction = solve_correction(solution, cosines, group.norms, group.is_constraint, margin)
         if correction is not None:
-            return LayerStep(
-                step.solution, bit_count, False, correction, scaled_margin, failure_count
-            )
-    return LayerStep(step.solution, EXACT_BIT_COUNT, True, failure_count=failure_count)
+            return LayerStep(solution, bit_count, False, max_scale, correction, margin)
+    return LayerStep(solution, EXACT_BIT_COUNT, True)
 
 
 def solve_correction(

@@ -23,8 +23,14 @@ from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardWrite
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.model_file import get_model_header
-from layerfair.tensors.quantization import Encoding, encode_values, get_encoded_size
-from layerfair.tensors.step_file import StepRecord, apply_record, decode_payload, get_table_size
+from layerfair.tensors.quantization import Encoding, encode_values, get_encoded_size, pack_blocks
+from layerfair.tensors.step_file import (
+    StepRecord,
+    apply_record,
+    decode_payload,
+    get_table_size,
+    read_blocks,
+)
 from layerfair.tensors.tiles import Piece, get_tiling
 
 # A payload exceeds its piece's float32 size by less than this: one padded block and a frame header.
@@ -107,7 +113,10 @@ async def assemble_tiles(
                 step_file.seek(record.payload_offset)
                 step_file.write(payload)
                 direction = decode_payload(record, payload)
-                encoded = encode_values(direction, piece.get_encoding(direction_encoding))
+                if record.bit_count <= 8:  # These codes fit in the int8 encoding unchanged.
+                    encoded = pack_blocks(*read_blocks(record, payload), direction_encoding)
+                else:
+                    encoded = encode_values(direction, piece.get_encoding(direction_encoding))
                 direction_file.seek(
                     piece.tile_index * tile_size + piece.offsets[direction_encoding]
                 )

@@ -13,7 +13,6 @@ import safetensors.numpy
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import (
     Assessment,
-    LayerSolution,
     RoundOutcome,
     RoundPlan,
     assess_round,
@@ -111,11 +110,11 @@ class RoundJob:
         started_at = time.monotonic()
         assessment = await asyncio.to_thread(_assess_summaries, plan, responses)
         self.timings["assess"] = time.monotonic() - started_at
-        solutions: dict[int, LayerSolution] = {}
-        request = messages.SolveRequest(session, plan, assessment)
+        planned: dict[int, LayerStep] = {}
+        request = messages.SolveRequest(session, plan, assessment, tuple(bit_counts))
         for response in await self._run_stage(messages.SOLVE_PATH, request):
-            solutions |= decode_json(dict[int, LayerSolution], response)
-        rounding = StepRounding([solutions[index] for index in sorted(solutions)], bit_counts)
+            planned |= decode_json(dict[int, LayerStep], response)
+        rounding = StepRounding(planned)
         payloads: dict[int, messages.Payload | None] = {}
         while rounding.pending:
             result = await self._combine_rows(row_ids, rounding.pending)

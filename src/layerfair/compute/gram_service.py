@@ -14,7 +14,7 @@ import safetensors.numpy
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation import LayerShape, LayerSolution, partition_layers, summarize_layers
+from layerfair.aggregation import LayerShape, partition_layers, summarize_layers
 from layerfair.aggregation.step_rounding import LayerStep
 from layerfair.compute import tasks
 from layerfair.compute.assignment import split_share
@@ -117,14 +117,15 @@ class GramService:
         partitions, current.partials = current.partitions, {}
         results = await gather_or_cancel(
             self._pool.run(
-                tasks.solve_partitions, request.plan, request.assessment, partitions[start::stride]
+                tasks.solve_partitions,
+                request.plan,
+                request.assessment,
+                request.bit_counts,
+                partitions[start::stride],
             )
             for start in range(min(stride, len(partitions)))
         )
-        solutions: dict[int, LayerSolution] = {
-            k: v for result in results for k, v in result.items()
-        }
-        return encode_json(solutions)
+        return encode_json({index: step for result in results for index, step in result.items()})
 
     async def verify_steps(self, request: VerifyRequest) -> bytes:
         """Check the quantized direction of this server's layers."""

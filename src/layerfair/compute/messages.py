@@ -64,6 +64,7 @@ class SolveRequest:
     session: Session
     plan: RoundPlan
     assessment: Assessment
+    bit_counts: tuple[int, ...]
 
 
 @dataclass(frozen=True)

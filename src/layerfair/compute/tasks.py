@@ -10,7 +10,6 @@ from xxhash import xxh3_128_hexdigest
 from layerfair.aggregation import (
     Assessment,
     LayerShape,
-    LayerSolution,
     RoundPlan,
     Row,
     accumulate_gram,
@@ -22,6 +21,7 @@ from layerfair.aggregation.step_rounding import (
     EXACT_BIT_COUNT,
     LayerStep,
     accumulate_products,
+    plan_steps,
     verify_steps,
 )
 from layerfair.compute.assembly import get_job_path, get_payload_offset
@@ -71,14 +71,17 @@ async def solve_partitions(
     worker: Worker,
     plan: RoundPlan,
     assessment: Assessment,
+    bit_counts: Sequence[int],
     partitions: Sequence[Mapping[int, tuple[LayerShape, Triangle]]],
-) -> dict[int, LayerSolution]:
-    solutions: dict[int, LayerSolution] = {}
+) -> dict[int, LayerStep]:
+    steps: dict[int, LayerStep] = {}
     for partition in partitions:
-        layers = [layer for layer, _ in partition.values()]
-        grams = [unpack_triangle(triangle, len(plan.rows)) for _, triangle in partition.values()]
-        solutions.update(zip(partition, solve_layers(plan, assessment, layers, grams), strict=True))
-    return solutions
+        layers = {index: layer for index, (layer, _) in partition.items()}
+        grams = {index: unpack_triangle(partition[index][1], len(plan.rows)) for index in layers}
+        solutions = solve_layers(plan, assessment, list(layers.values()), list(grams.values()))
+        solution_by_layer = dict(zip(layers, solutions, strict=True))
+        steps |= plan_steps(plan.rows, solution_by_layer, layers, grams, bit_counts)
+    return steps
 
 
 async def verify_partition(
@@ -107,7 +110,7 @@ async def combine_tiles(
 
     def combine_piece(piece: Piece, step: LayerStep) -> Payload | None:
         bit_count = step.bit_count if piece.is_quantized else EXACT_BIT_COUNT
-        encoder, is_zero = PayloadEncoder(bit_count), True
+        encoder, is_zero = PayloadEncoder(bit_count, step.max_scale), True
         coefficients = step.coefficients.astype(np.float32)
         for block in loader.iterate_blocks(piece, column_count):
             direction = encoder.append_values(combine_rows(coefficients, block))

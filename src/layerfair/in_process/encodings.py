@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from layerfair.aggregation import LayerShape, LayerSolution, RoundPlan
+from layerfair.aggregation import LayerReport, LayerShape, LayerSolution, RoundPlan
 from layerfair.aggregation.records import FloatArray
-from layerfair.aggregation.step_rounding import StepRounding, verify_steps
+from layerfair.aggregation.step_rounding import StepRounding, plan_steps, verify_steps
 from layerfair.errors import ConfigurationError
 from layerfair.in_process.rows import RowData, RowMatrix, Vector, copy_row
 from layerfair.protocol.encodings import (
@@ -41,9 +41,14 @@ class Encodings:
     def round_update(self, schema: ModelSchema, row: RowData) -> RowData:
         return self._round_row(schema, row, self.upload_dtype)
 
-    def round_momentum(self, schema: ModelSchema, direction: Vector) -> RowData:
-        """Return the applied direction as it is stored for the next round."""
-        return self._round_row(schema, direction, get_direction_encoding(self.step_encoding))
+    def round_momentum(
+        self, schema: ModelSchema, direction: Vector, reports: Sequence[LayerReport]
+    ) -> None:
+        """Round the applied direction in place, as it is stored for the next round."""
+        bit_count = BIT_COUNTS[get_direction_encoding(self.step_encoding)]
+        names = {name for r in reports if r.step_bit_count > bit_count for name in r.layer_names}
+        tensors = [t for t in schema.tensors if schema.layers[t.layer_index].name in names]
+        self._round_tensors(schema, tensors, direction, bit_count)
 
     def compute_direction(
         self,
@@ -55,18 +60,19 @@ class Encodings:
     ) -> tuple[Vector, list[LayerSolution]]:
         """Return the quantized direction, and the solutions with its measured cosines."""
         schema, bit_count = matrix.schema, STEP_BIT_COUNTS[self.step_encoding]
-        rounding = StepRounding(
-            solutions, schema.list_bit_counts(bit_count, self.min_quantized_size)
-        )
+        bit_counts = schema.list_bit_counts(bit_count, self.min_quantized_size)
         direction = np.zeros(schema.coordinate_count, np.float32)
         shapes, gram_by_layer = dict(enumerate(layers)), dict(enumerate(grams))
+        rounding = StepRounding(
+            plan_steps(plan.rows, dict(enumerate(solutions)), shapes, gram_by_layer, bit_counts)
+        )
         while rounding.pending:
             matrix.sum_rows(
                 {i: step.coefficients for i, step in rounding.pending.items()}, direction
             )
             for index, step in rounding.pending.items():
                 tensors = [schema.tensor_by_name[n] for n in schema.layers[index].tensor_names]
-                self._round_tensors(schema, tensors, direction, step.bit_count)
+                self._round_tensors(schema, tensors, direction, step.bit_count, step.max_scale)
             steps = rounding.unverified
             products = matrix.compute_products(steps.keys(), direction)
             rounding.advance(verify_steps(plan.rows, steps, shapes, gram_by_layer, products))
@@ -80,7 +86,12 @@ class Encodings:
         return vector
 
     def _round_tensors(
-        self, schema: ModelSchema, tensors: Sequence[TensorSpec], vector: Vector, bit_count: int
+        self,
+        schema: ModelSchema,
+        tensors: Sequence[TensorSpec],
+        vector: Vector,
+        bit_count: int,
+        max_scale: float = np.inf,
     ) -> None:
         """Round in place, with one call for all tensors, each padded to whole blocks."""
         quantized = [t for t in tensors if schema.is_quantized(t, self.min_quantized_size)]
@@ -90,7 +101,7 @@ class Encodings:
         padded = np.zeros(offsets.pop(), np.float32)
         for tensor, offset in zip(quantized, offsets, strict=True):
             padded[offset : offset + tensor.size] = vector[tensor.start : tensor.stop]
-        padded = round_values(padded, bit_count)
+        padded = round_values(padded, bit_count, max_scale)
         for tensor, offset in zip(quantized, offsets, strict=True):
             vector[tensor.start : tensor.stop] = padded[offset : offset + tensor.size]
 

@@ -269,7 +269,8 @@ class FairAggregator:
             weights = self._apply_direction(plan, outcome, direction)
             self._store_history(plan, outcome.state, live_rows, map_tasks)
 
-        self._stored_rows[None] = self.encodings.round_momentum(self.schema, direction)
+        self.encodings.round_momentum(self.schema, direction, outcome.layers)
+        self._stored_rows[None] = direction
         self.state = outcome.state
         self._versions = {
             version: retained

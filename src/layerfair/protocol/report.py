@@ -172,6 +172,7 @@ class Layer(TypedDict):
     history_share: Fraction
     conflict_count: Count
     step_bit_count: Count
+    rounding_margin: float
     relaxed_count: Count
     relaxed_member_ids: list[str]
 

@@ -203,6 +203,7 @@ def _describe_layer(layer: LayerReport, tensor_names: Mapping[str, Sequence[str]
         "history_share": layer.history_share,
         "conflict_count": layer.conflict_count,
         "step_bit_count": layer.step_bit_count,
+        "rounding_margin": layer.rounding_margin,
         "relaxed_count": len(layer.relaxed_member_ids),
         "relaxed_member_ids": list(layer.relaxed_member_ids),
     }

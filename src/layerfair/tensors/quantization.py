@@ -37,18 +37,24 @@ def expand_scales(scales: NDArray[np.uint16]) -> NDArray[np.float32]:
 
 
 def quantize_values(
-    values: NDArray[np.float32], bit_count: int
+    values: NDArray[np.float32], bit_count: int, max_scale: float = np.inf
 ) -> tuple[NDArray[np.signedinteger[Any]], NDArray[np.uint16]]:
-    """Round a finite vector to the nearest codes. Return codes [blocks, 64] and scales [blocks]."""
+    """Round a finite vector to the nearest codes. Return codes [blocks, 64] and scales [blocks].
+
+    A block whose scale would exceed `max_scale` gets larger codes instead, as far as they fit.
+    """
     if padding := -len(values) % BLOCK_SIZE:
         values = np.concatenate([values, np.zeros(padding, np.float32)])
     max_code = np.float32(2 ** (bit_count - 1) - 1)
     # The bit patterns of magnitudes are ordered like the magnitudes, and reduce faster.
     magnitudes = values.view(np.int32) & 0x7FFFFFFF
     maxima = np.maximum.reduceat(magnitudes, np.arange(0, len(values), BLOCK_SIZE))
-    # Rounding the scale up keeps every code within `max_code`.
-    unrounded = (maxima.view(np.float32) / max_code).view(np.uint32)
-    scales = ((unrounded + 0xFFFF) >> 16).astype(np.uint16)
+    unrounded = maxima.view(np.float32) / max_code
+    if max_scale < np.inf:
+        min_scales = maxima.view(np.float32) / np.float32(np.iinfo(get_code_dtype(bit_count)).max)
+        unrounded = np.maximum(np.minimum(unrounded, np.float32(max_scale)), min_scales)
+    # Rounding the scale up keeps every code within its limit.
+    scales = ((unrounded.view(np.uint32) + 0xFFFF) >> 16).astype(np.uint16)
     scales[scales < _MIN_NORMAL_SCALE] = 0
     divisors = np.where(scales, expand_scales(scales), np.float32(np.inf))
     codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
@@ -66,11 +72,13 @@ def dequantize_values(
     return _multiply_blocks(codes, expand_scales(scales))[..., :value_count]
 
 
-def round_values(values: NDArray[np.float32], bit_count: int) -> NDArray[np.float32]:
+def round_values(
+    values: NDArray[np.float32], bit_count: int, max_scale: float = np.inf
+) -> NDArray[np.float32]:
     """Return the values that a vector decodes to after quantization to `bit_count` bits."""
     if bit_count == BIT_COUNTS["float32"] or not len(values):
         return values
-    return dequantize_values(*quantize_values(values, bit_count), len(values))
+    return dequantize_values(*quantize_values(values, bit_count, max_scale), len(values))
 
 
 def _multiply_blocks(codes: NDArray[Any], scales: NDArray[np.float32]) -> NDArray[np.float32]:
@@ -83,7 +91,12 @@ def encode_values(values: NDArray[np.float32], encoding: Encoding) -> NDArray[np
     """Return a finite vector's bytes in an update: for each block, its scale and then its codes."""
     if encoding == "float32":
         return values.view(np.uint8)
-    codes, scales = quantize_values(values, BIT_COUNTS[encoding])
+    return pack_blocks(*quantize_values(values, BIT_COUNTS[encoding]), encoding)
+
+
+def pack_blocks(
+    codes: NDArray[np.signedinteger[Any]], scales: NDArray[np.uint16], encoding: Encoding
+) -> NDArray[np.uint8]:
     packed = codes.view(np.uint8)
     if encoding == "int4":
         # The product's high byte has the first code of a pair in its high nibble.

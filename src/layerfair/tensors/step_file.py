@@ -5,7 +5,7 @@ It is a prefix, a table of records, and the records' payloads. See docs/encoding
 
 import struct
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import zstandard
@@ -54,7 +54,8 @@ class StepRecord(NamedTuple):
 class PayloadEncoder:
     """Encodes one record's direction from consecutive parts that begin at block boundaries."""
 
-    def __init__(self, bit_count: int) -> None:
+    def __init__(self, bit_count: int, max_scale: float = np.inf) -> None:
+        self._max_scale = max_scale
         self._bit_count = bit_count
         self._scales: list[bytes] = []
         self._codes: list[bytes] = []
@@ -64,7 +65,7 @@ class PayloadEncoder:
         if self._bit_count == _EXACT_BIT_COUNT:
             self._codes.append(values.tobytes())
             return values
-        codes, scales = quantize_values(values, self._bit_count)
+        codes, scales = quantize_values(values, self._bit_count, self._max_scale)
         self._scales.append(scales.tobytes())
         self._codes.append(codes.tobytes())
         return dequantize_values(codes, scales, len(values))
@@ -74,21 +75,27 @@ class PayloadEncoder:
         return b"".join([*self._scales, compressor.compress(b"".join(self._codes))])
 
 
-def decode_payload(record: StepRecord, payload: bytes | memoryview) -> NDArray[np.float32]:
-    """Return the record's direction."""
+def _decompress_frame(frame: bytes | memoryview, size: int) -> bytes:
+    if (actual_size := zstandard.frame_content_size(frame)) != size:
+        raise StepFileError(f"a payload holds {actual_size} bytes, expected {size}")
+    return zstandard.decompress(frame)
 
-    def decompress(offset: int, size: int) -> bytes:
-        if zstandard.frame_content_size(payload[offset:]) != size:
-            raise StepFileError(f"the payload of {record} does not hold {size} bytes")
-        return zstandard.decompress(payload[offset:])
 
-    if record.bit_count == _EXACT_BIT_COUNT:
-        return np.frombuffer(decompress(0, 4 * record.value_count), "<f4")
+def read_blocks(
+    record: StepRecord, payload: bytes | memoryview
+) -> tuple[NDArray[np.signedinteger[Any]], NDArray[np.uint16]]:
+    """Return the codes and scales of a quantized record."""
     scales = np.frombuffer(payload, "<u2", count_blocks(record.value_count))
     dtype = get_code_dtype(record.bit_count)
-    content = decompress(scales.nbytes, len(scales) * BLOCK_SIZE * dtype.itemsize)
-    codes = np.frombuffer(content, dtype).reshape(-1, BLOCK_SIZE)
-    return dequantize_values(codes, scales, record.value_count)
+    content = _decompress_frame(payload[scales.nbytes :], len(scales) * BLOCK_SIZE * dtype.itemsize)
+    return np.frombuffer(content, dtype).reshape(-1, BLOCK_SIZE), scales
+
+
+def decode_payload(record: StepRecord, payload: bytes | memoryview) -> NDArray[np.float32]:
+    """Return the record's direction."""
+    if record.bit_count == _EXACT_BIT_COUNT:
+        return np.frombuffer(_decompress_frame(payload, 4 * record.value_count), "<f4")
+    return dequantize_values(*read_blocks(record, payload), record.value_count)
 
 
 def apply_record(
