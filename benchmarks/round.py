@@ -5,9 +5,9 @@ On separate machines, with the same workload options for `model` and `members`:
 1. `model` writes the initial model. Provision a new deployment from it, with min_updates equal to
    --live, a short round_seconds and a long evaluation_timeout, and start each server with setsid.
 2. `monitor` runs on each server, and `members --shard I/N` on each load machine.
-3. `summarize` and `verify` read all output files, on any machine.
+3. `export` copies the reports and models. `verify` checks those, and `summarize` reads all files.
 
-Round 1 has no history, and round 2 is the first with a previous direction.
+Round 1 has no history, and from round 3 on all live members hold the previous version.
 """
 
 import argparse
@@ -24,6 +24,7 @@ from pathlib import Path
 from round_support import monitor, probes
 from round_support.arguments import build_parser
 from round_support.errors import BenchmarkError
+from round_support.export import REPORTS_NAME, export_run
 from round_support.members import LoadOptions, run_members
 from round_support.records import Record, Run, create_output, load_run
 from round_support.summary import print_summary, summarize_round
@@ -75,10 +76,11 @@ def summarize_run(run: Run, json_path: Path | None) -> None:
 
 
 def print_verification(result: Record) -> None:
-    cosine = f", lowest cosine {result['min_cosine']:.1e}" if "min_cosine" in result else ""
     print(
         f"Version {result['version']} matches the float64 reference: {result['history_count']} "
-        f"members in history, largest error {result['error_ratio']:.2f} of the tolerance{cosine}",
+        f"members in history, largest error {result['error_ratio']:.2f} of the tolerance, "
+        f"lowest cosine {result['min_cosine']:.1e} with a decoded update and "
+        f"{result['min_unrounded_cosine']:.1e} with an unrounded one",
         flush=True,
     )
 
@@ -89,7 +91,7 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
     rounds = RoundSettings(
         round_seconds=0.05,
         min_updates=workload.live_count,
-        report_visibility="named",
+        step_encoding=arguments.step_encoding,
         evaluation_timeout=arguments.timeout,
         strategy=arguments.strategy,
     )
@@ -102,7 +104,6 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
             arguments,
             kit_directories=[cluster.member_kits[member_id] for member_id in member_ids],
             output_path=directory / "members.jsonl",
-            model_directory=directory,
         )
         group_ids = {server.config.address.name: server.pid for server in cluster.servers}
         process = multiprocessing.get_context("fork").Process(
@@ -114,7 +115,8 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
         finally:
             process.terminate()
             process.join()
-    run = load_run([options.output_path, arguments.monitor_path])
+        export_run(workload, cluster.admin_kit, directory)
+    run = load_run([options.output_path, arguments.monitor_path, directory / REPORTS_NAME])
     if arguments.kill_round and not run.records_by_kind["kill"]:
         raise BenchmarkError(f"no server was killed at the close of round {arguments.kill_round}")
     return run
@@ -159,9 +161,11 @@ def run_command(arguments: argparse.Namespace) -> None:
             monitor_servers(arguments, {arguments.name: arguments.pid})
         case "summarize":
             summarize_run(load_run(arguments.files), arguments.json)
+        case "export":
+            export_run(build_workload(arguments), arguments.admin_kit, arguments.directory)
         case "verify":
-            run = load_run(arguments.files)
-            for result in verify_run(run, arguments.strategy, arguments.model_directory):
+            run = load_run([arguments.directory / REPORTS_NAME])
+            for result in verify_run(run, arguments.strategy, arguments.directory):
                 print_verification(result)
         case "network":
             rates = probes.measure_network(

@@ -4,6 +4,7 @@ from argparse import ArgumentParser, ArgumentTypeError, RawDescriptionHelpFormat
 from pathlib import Path
 from typing import Any
 
+from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING
 from round_support.members import LoadOptions
 from round_support.workload import Workload
 
@@ -47,8 +48,12 @@ def _add_workload_options(parser: ArgumentParser) -> None:
         ("--seed", "seed", int, "seed of the model and all updates"),
     ):
         _add_option(parser, flag, parse, getattr(Workload, field), text, dest=field)
-    text = "updates per round; the other members are absent, in rotation (default: all)"
+    text = "updates per round; the other members are absent (default: all)"
     _add_option(parser, "--live", parse_count, None, text, dest="live_count")
+    text = "whether the live members change after round 2"
+    _add_option(
+        parser, "--attendance", str, Workload.attendance, text, choices=("fixed", "rotating")
+    )
     text = "all at once, or spread with half in the last minute of --arrival-seconds"
     _add_option(parser, "--arrival", str, Workload.arrival, text, choices=("burst", "spread"))
 
@@ -58,6 +63,9 @@ def _add_load_options(parser: ArgumentParser) -> None:
     text = "member processes (default: one per member up to 50, otherwise two per core)"
     _add_option(parser, "--processes", parse_count, None, text, dest="process_count")
     _add_option(parser, "--close-delay", float, 0, "seconds from the last update to the close")
+    _add_option(parser, "--upload-dtype", str, LoadOptions.upload_dtype, "encoding of updates")
+    choices = ("steps", "whole")
+    _add_option(parser, "--downloads", str, choices[0], "what members request", choices=choices)
     _add_option(parser, "--timeout", float, LoadOptions.timeout, "seconds for any one wait")
 
 
@@ -75,6 +83,7 @@ def build_parser(description: str) -> ArgumentParser:
     _add_option(local, "--servers", parse_count, 5, "servers")
     _add_load_options(local)
     _add_kill_options(local)
+    _add_option(local, "--step-encoding", str, DEFAULT_STEP_ENCODING, "encoding of steps")
     _add_option(local, "--directory", Path, None, "keep data, logs and records in this directory")
 
     model = add_command("model", help="write the initial model")
@@ -110,11 +119,13 @@ def build_parser(description: str) -> ArgumentParser:
 
     for command in (members, monitor):
         _add_option(command, "--admin-kit", Path, None, "for --close-delay and --kill-round")
-    for command in (members, verify):
-        text = "directory of the downloaded models, with which `verify` also checks for conflicts"
-        _add_option(command, "--model-directory", Path, None, text)
-    for command in (summarize, verify):
-        command.add_argument("files", type=Path, nargs="+", help="output of members and monitor")
+    export = add_command("export", help="copy a finished run's reports and models")
+    _add_workload_options(export)
+    _add_option(export, "--admin-kit", Path, ..., "the administrator's kit")
+    for command in (export, verify):
+        _add_option(command, "--directory", Path, ..., "directory of the reports and models")
+    text = "output of members and monitor, and the reports.jsonl of export"
+    summarize.add_argument("files", type=Path, nargs="+", help=text)
     for command in (local, summarize):
         _add_option(command, "--json", Path, None, "also write the figures to this file")
     for command in (local, verify):

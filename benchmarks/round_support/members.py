@@ -13,24 +13,24 @@ import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import safetensors.numpy
 from threadpoolctl import threadpool_limits
 
 from layerfair import Client, Model
 from layerfair._support.cpus import count_usable_cpus
 from layerfair.client import TransferProgress, Transport
-from layerfair.tensors.model_file import write_model
-from round_support.checksums import compute_checksums, encode_checksums
+from layerfair.client.held_model import HeldModel
+from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
+from layerfair.tensors.quantization import MIN_QUANTIZED_SIZE
 from round_support.errors import BenchmarkError
 from round_support.records import append_record, create_output
 from round_support.workload import Workload
 
-# Every waiting process polls, so a shorter interval would load the servers during the downloads.
-_POLL_SECONDS = 0.1
+_POLL_SECONDS = 0.2
 _MAX_SINGLE_MEMBER_PROCESSES = 50
 
 
@@ -47,7 +47,8 @@ class LoadOptions:
     timeout: float = 600.0
     close_delay: float = 0.0
     admin_kit: Path | None = None
-    model_directory: Path | None = None
+    upload_dtype: str = DEFAULT_UPLOAD_ENCODING
+    downloads: str = "steps"
 
 
 def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -> Any:
@@ -63,10 +64,15 @@ def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -
 class _Member:
     def __init__(self, workload: Workload, options: LoadOptions, index: int) -> None:
         self.workload, self.options, self.index = workload, options, index
-        self.client = Client(options.kit_directories[index], on_progress=self._record_progress)
+        self.client = Client(
+            options.kit_directories[index],
+            on_progress=self._record_progress,
+            upload_dtype=options.upload_dtype,
+        )
         self.times: dict[str, float] = {}
 
     def _record_progress(self, progress: TransferProgress) -> None:
+        self.times["byte_count"] = progress.total_bytes
         if progress.direction == "download":
             self.times.setdefault("first_byte_at", time.time())
         elif progress.transferred_bytes == progress.total_bytes:
@@ -96,31 +102,27 @@ class _Member:
         )
         self._append_record("upload", receipt.round_number, update_id=receipt.update_id)
 
-    def download_model(self, version: int) -> Model:
+    def download_model(self, version: int) -> None:
         self.times = {}
+        if self.options.downloads == "whole":
+            HeldModel(self.client.transport.state_directory).path.unlink(missing_ok=True)
         timeout = self.options.timeout + self.workload.arrival_seconds
         model = self.client.fetch_model(after_version=version - 1, timeout=timeout)
         self._append_record("download", model.version, digest=model.digest)
         evaluation = self.workload.generate_evaluation(self.index, model.version)
         self.client.submit_evaluation(model, evaluation, self.options.timeout)
-        return model
 
-    def run_round(self, base: Model, start_at: float, is_recorder: bool) -> Model | None:
+    def run_round(self, base: Model, start_at: float) -> None:
         self.upload_update(base, start_at)
-        model = self.download_model(base.version + 1)
-        return model if is_recorder else None
+        self.download_model(base.version + 1)
 
 
-def _record_round(
-    workload: Workload, options: LoadOptions, model: Model, report: dict[str, Any]
-) -> None:
-    weights = dict(model.published_weights)
-    checksums = encode_checksums(compute_checksums(workload, weights))
-    append_record(options.output_path, "model", round_number=model.version, checksums=checksums)
-    if options.model_directory:
-        write_model(weights, options.model_directory / f"{model.version}.safetensors")
-    fields = {name: value for name, value in report.items() if name not in ("members", "layers")}
-    append_record(options.output_path, "report", **fields)
+def _hold_initial_model(workload: Workload, digest: str, clients: list[Client]) -> None:
+    """Give the clients version 0 without downloads, which would double a short run's time."""
+    content = np.frombuffer(safetensors.numpy.save(workload.generate_initial_weights()), np.uint8)
+    for client in clients:
+        client.transport.state_directory.mkdir(parents=True, exist_ok=True)
+        HeldModel(client.transport.state_directory).save_content(digest, content)
 
 
 def _run_process(workload: Workload, options: LoadOptions, indices: range, barrier: Any) -> None:
@@ -128,32 +130,35 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
     statuses = [member.client.get_status(options.timeout) for member in members.values()]
     digest, client = statuses[0]["digest"], members[indices[0]].client
     # The client sends trained minus base weights. With a zero base it sends the generated values
-    # exactly, so verification needs no downloaded weights, and no member holds a model.
-    zeros = workload.split_layers(np.zeros(workload.parameter_count, np.float32))
+    # whatever was published. The zeros are written, so that reading them costs what weights would.
+    zeros = workload.split_layers(np.full(workload.parameter_count, 0, np.float32))
+    names = frozenset(name for name, array in zeros.items() if array.size >= MIN_QUANTIZED_SIZE)
+
+    _hold_initial_model(workload, digest, [member.client for member in members.values()])
     barrier.wait(options.timeout)
-    executor, tasks = ThreadPoolExecutor(len(members) + 1), []
+    executor = ThreadPoolExecutor(len(members))
     for round_number in range(1, workload.round_count + 1):
-        base, start_at = Model(round_number - 1, digest, zeros), max(time.time(), options.start_at)
-        recorder_index = workload.list_live_indices(round_number)[
-            round_number % workload.live_count
-        ]
+        base = Model(round_number - 1, digest, zeros, quantized_names=names)
+        start_at = max(time.time(), options.start_at)
         futures = [
-            executor.submit(
-                members[index].run_round, base, start_at + delay, index == recorder_index
-            )
+            executor.submit(members[index].run_round, base, start_at + delay)
             for index, delay in workload.draw_arrival_delays(round_number)
             if index in members
         ]
-        models = [model for future in as_completed(futures) if (model := future.result())]
-        report = poll_until(
-            partial(client.get_report, round_number, options.timeout),
-            f"the commit of round {round_number}",
-            options.timeout + workload.arrival_seconds,
-        )
-        digest = report["digest"]
-        tasks += [executor.submit(_record_round, workload, options, m, report) for m in models]
-    for task in tasks:
-        task.result()
+        for future in as_completed(futures):
+            future.result()
+        if barrier.wait() == 0:  # One process of each machine polls.
+            _wait_for_commit(client, round_number, options.timeout + workload.arrival_seconds)
+        barrier.wait()
+        digest = client.get_status(options.timeout)["digest"]
+
+
+def _wait_for_commit(client: Client, round_number: int, timeout: float) -> None:
+    poll_until(
+        lambda: client.get_status(timeout)["committed_version"] >= round_number,
+        f"the commit of round {round_number}",
+        timeout,
+    )
 
 
 def _delay_closes(workload: Workload, options: LoadOptions, admin: Transport) -> None:
@@ -186,8 +191,6 @@ def _exit_on_error(function: Callable[..., None], *arguments: Any) -> None:
 def _check_deployment(workload: Workload, options: LoadOptions) -> None:
     with Client(options.kit_directories[options.shard_index]) as client:
         status = client.get_status(options.timeout)
-    if status["settings"].get("report_visibility", "named") != "named":
-        raise BenchmarkError("members record whole reports; set report_visibility=named")
     min_updates = status["settings"].get("min_updates", workload.live_count)
     if status["published_version"] != 0 or min_updates != workload.live_count:
         raise BenchmarkError(

@@ -10,7 +10,7 @@ from typing import Any
 from round_support.errors import BenchmarkError
 from round_support.workload import Workload
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 Record = dict[str, Any]
 
 

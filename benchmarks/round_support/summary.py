@@ -7,10 +7,13 @@ import numpy as np
 from rich.console import Console
 from rich.table import Table
 
+from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
 
 _LABELS = {
     "update_count": "Updates",
+    "upload_mb": "Upload of a member, mean (MB)",
+    "download_mb": "Download of a member, mean (MB)",
     "ack_p50": "Last byte to acknowledgement, p50 (s)",
     "ack_p99": "Last byte to acknowledgement, p99 (s)",
     "ack_max": "Last byte to acknowledgement, max (s)",
@@ -52,11 +55,43 @@ def _summarize_usage(run: Run, start: float, stop: float) -> Record:
     }
 
 
+def _check_report(run: Run, report: Record, uploads: list[Record], downloads: list[Record]) -> None:
+    """Check the report against what members sent and received."""
+    workload, round_number = run.workload, report["round_number"]
+    acknowledged = [
+        (
+            upload["member_id"],
+            f"round-{round_number}",
+            round_number - 1,
+            workload.generate_evaluation(upload["member_index"], round_number - 1).loss,
+        )
+        for upload in uploads
+    ]
+    listed = [
+        (u["member_id"], u["update_id"], u["base_version"], u["loss"]) for u in report["updates"]
+    ]
+    if sorted(listed) != sorted(acknowledged) or len(listed) != workload.live_count:
+        raise BenchmarkError(
+            f"round {round_number} lists {len(listed)} updates and acknowledged {len(uploads)}, "
+            f"expected {workload.live_count}; differences: {[*{*listed} ^ {*acknowledged}][:3]}"
+        )
+    digests = [download["digest"] for download in downloads]
+    if digests != [report["digest"]] * workload.live_count:
+        raise BenchmarkError(
+            f"version {round_number}: expected {workload.live_count} downloads with digest "
+            f"{report['digest']}, found {len(digests)} with {set(digests)}"
+        )
+
+
 def summarize_round(run: Run, round_number: int) -> Record:
     report = run.get_record("report", round_number)
     uploads = run.select_records("upload", round_number)
     downloads = run.select_records("download", round_number)
-    closed_at, model_gb = report["closed_at"], 4e-9 * run.workload.parameter_count
+    _check_report(run, report, uploads, downloads)
+    closed_at = report["closed_at"]
+    upload_mb, download_mb = (
+        np.mean([r["byte_count"] for r in rs]) / 1e6 for rs in (uploads, downloads)
+    )
     latencies = [upload["finished_at"] - upload["last_byte_at"] for upload in uploads]
     started_at = min(upload["started_at"] for upload in uploads)
     last_ack_at = max(upload["finished_at"] for upload in uploads)
@@ -68,17 +103,19 @@ def summarize_round(run: Run, round_number: int) -> Record:
     return {
         "round_number": round_number,
         "update_count": len(uploads),
+        "upload_mb": upload_mb,
+        "download_mb": download_mb,
         "ack_p50": np.quantile(latencies, 0.5),
         "ack_p99": np.quantile(latencies, 0.99, method="higher"),
         "ack_max": max(latencies),
         "ingest": ingest,
-        "ingest_gb_per_second": len(uploads) * model_gb / ingest,
+        "ingest_gb_per_second": len(uploads) * upload_mb / 1e3 / ingest,
         "last_ack_to_close": closed_at - last_ack_at,
         "close_to_publish": report["published_at"] - closed_at,
         "close_to_first_byte": first_response_at - closed_at,
         "close_to_first_download": min(download_times) - closed_at,
         "all_downloads": all_downloads,
-        "download_gb_per_second": len(downloads) * model_gb / all_downloads,
+        "download_gb_per_second": len(downloads) * download_mb / 1e3 / all_downloads,
         "whole_round": finished_at - started_at,
         **_summarize_usage(run, started_at, finished_at),
         "stages": report["timings"],

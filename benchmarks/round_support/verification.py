@@ -1,10 +1,10 @@
-"""Replays a run in float64. Only the solver is shared with the servers."""
+"""Replays a run in float64. The solver is shared with the servers; the quantizer is not."""
 
+import hashlib
 import mmap
 import multiprocessing
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import groupby
 from pathlib import Path
 from typing import Any
@@ -12,48 +12,64 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 from pydantic import TypeAdapter
-from safetensors.numpy import load_file
+from safetensors.numpy import load
 from threadpoolctl import threadpool_limits
 
 from layerfair import aggregation
 from layerfair._support.cpus import count_usable_cpus
+from layerfair.aggregation.step_rounding import solve_correction
 from layerfair.tensors import Weights
-from round_support.checksums import compute_checksums, decode_checksums, list_chunks
 from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
-from round_support.workload import BLOCK_SIZE, Block, Update, Workload
+from round_support.workload import Block, Update, Workload
 
-_BLOCKS_PER_TASK = 16
+Vector = NDArray[np.float64]
+_BLOCKS_PER_TASK = 8
 _FLOAT32_EPSILON = 2.0**-23
-# The servers multiply in float32, and the solver amplifies the error of their Gram matrices.
-_STEP_TOLERANCE = 1e-4
+# Of a block's largest value. The servers multiply in float32, and the solver amplifies that error.
+_STEP_TOLERANCE = 2e-4
 # A layer with fewer parameters than members has a singular Gram matrix, which amplifies it more.
 _SMALL_LAYER_STEP_TOLERANCE = 1e-2
 _MIN_COSINE = -1e-6
+_MIN_QUANTIZED_SIZE = 1024
+
+
+def _compute_block_maxima(values: NDArray) -> NDArray:
+    """Return for each value the largest magnitude among its 64."""
+    maxima = np.maximum.reduceat(np.abs(values), np.arange(0, len(values), 64))
+    return maxima.repeat(64)[: len(values)]
+
+
+def _get_max_code(encoding: str, layer_size: int) -> int | None:
+    is_exact = encoding == "float32" or layer_size < _MIN_QUANTIZED_SIZE
+    return None if is_exact else 2 ** (int(encoding.removeprefix("int")) - 1) - 1
 
 
 @dataclass(frozen=True)
-class _Rows:
-    """Each row is an update to regenerate, or an array per layer. `direction` is shared memory."""
+class _Row:
+    """An update to regenerate, or an array per layer, and the encoding in which it is stored."""
 
-    sources: list[Update | list[NDArray[np.float64]]]
-    direction: list[NDArray[np.float64]]
+    source: Update | list[Vector]
+    encoding: str
+    exact_layer_indexes: frozenset[int] = frozenset()
 
-    @cached_property
-    def _buffer(self) -> NDArray[np.float64]:
-        return np.empty((len(self.sources), BLOCK_SIZE))
+    def read_unrounded(self, block: Block) -> NDArray[np.float32]:
+        if not isinstance(self.source, Update):
+            return self.source[block.layer_index][block.start : block.stop].astype(np.float32)
+        values = np.empty(block.stop - block.start, np.float32)
+        self.source.fill_block(block, values)
+        return values
 
-    def build_matrix(self, block: Block) -> NDArray[np.float64]:
-        """The result is valid until the next call."""
-        matrix = self._buffer[:, : block.stop - block.start]
-        values = np.empty(matrix.shape[1], np.float32)
-        for source, row in zip(self.sources, matrix, strict=True):
-            if isinstance(source, Update):
-                source.fill_block(block, values)
-                row[:] = values
-            else:
-                row[:] = source[block.layer_index][block.start : block.stop]
-        return matrix
+    def read_decoded(self, workload: Workload, block: Block) -> NDArray[np.float32]:
+        """Round as docs/encodings.md specifies: scales are rounded up to 8 significant bits."""
+        values = self.read_unrounded(block)
+        max_code = _get_max_code(self.encoding, workload.sizes[block.layer_index])
+        if not max_code or block.layer_index in self.exact_layer_indexes:
+            return values
+        fractions, exponents = np.frexp(_compute_block_maxima(values)[::64] / max_code)
+        scales = np.ldexp(np.ceil(fractions * 256), exponents - 8)
+        scales = np.where(scales, scales, 1).repeat(64)[: len(values)]
+        return np.rint(values / scales) * scales
 
 
 def _map_blocks(workload: Workload, function: Callable[[Block], Any]) -> Iterator[tuple[int, Any]]:
@@ -79,178 +95,162 @@ def _run_task(blocks: list[Block]) -> tuple[int, Any]:
     return blocks[0].layer_index, sum(map(_worker_functions[0], blocks))
 
 
-def _compute_grams(workload: Workload, rows: _Rows) -> NDArray[np.float64]:
-    def compute_gram(block: Block) -> NDArray[np.float64]:
-        matrix = rows.build_matrix(block)
+def _build_matrix(workload: Workload, rows: list[_Row], block: Block) -> Vector:
+    return np.array([row.read_decoded(workload, block) for row in rows], np.float64)
+
+
+def _compute_grams(workload: Workload, rows: list[_Row]) -> list[Vector]:
+    def compute_gram(block: Block) -> Vector:
+        matrix = _build_matrix(workload, rows, block)
         return matrix @ matrix.T
 
-    grams = np.zeros((len(workload.sizes), len(rows.sources), len(rows.sources)))
+    grams = [np.zeros((len(rows), len(rows))) for _ in workload.sizes]
     for layer_index, gram in _map_blocks(workload, compute_gram):
         grams[layer_index] += gram
     return grams
 
 
-def _replace_direction(workload: Workload, rows: _Rows, coefficients: NDArray[np.float64]) -> None:
-    def combine_block(block: Block) -> int:
-        combined = coefficients[block.layer_index] @ rows.build_matrix(block)
-        rows.direction[block.layer_index][block.start : block.stop] = combined
-        return 0
+def _combine_rows(
+    workload: Workload, rows: list[_Row], coefficients: Vector, step: list[Vector], live_count: int
+) -> tuple[list[Vector], Vector]:
+    """Return the weighted sum, and `step`'s cosines as [layer, decoded or unrounded, live row]."""
+    shared_vector = np.frombuffer(mmap.mmap(-1, 8 * workload.parameter_count), np.float64)
+    combined = list(workload.split_layers(shared_vector).values())
 
-    list(_map_blocks(workload, combine_block))
+    def combine_block(block: Block) -> Vector:
+        matrix, columns = _build_matrix(workload, rows, block), slice(block.start, block.stop)
+        combined[block.layer_index][columns] = coefficients[block.layer_index] @ matrix
+        unrounded = np.array([row.read_unrounded(block) for row in rows[:live_count]], np.float64)
+        values = step[block.layer_index][columns]
+        return np.array(
+            [[m @ values, np.einsum("rc,rc->r", m, m)] for m in (matrix[:live_count], unrounded)]
+        )
+
+    totals = np.zeros((len(step), 2, 2, live_count))
+    for layer_index, products in _map_blocks(workload, combine_block):
+        totals[layer_index] += products
+    step_norms = np.array([np.linalg.norm(values) or 1 for values in step])[:, None, None]
+    return combined, totals[:, :, 0] / np.sqrt(totals[:, :, 1]) / step_norms
+
+
+def _get_layer_entry(report: Record, tensor_name: str) -> Record:
+    return next(layer for layer in report["layers"] if tensor_name in layer["tensor_names"])
 
 
 class Replay:
-    """The float64 reference, advanced one round at a time."""
+    """The float64 reference. Each round's momentum is the previous step as it was published."""
 
     def __init__(self, workload: Workload, settings: aggregation.AggregationSettings) -> None:
         self.workload, self.settings = workload, settings
-        self.state = aggregation.AggregatorState()
-        # The last round's live updates, without the outliers.
-        self.constraints: list[Update] = []
-        self._history: dict[str, Update] = {}
-        shared_vector = np.frombuffer(mmap.mmap(-1, 8 * workload.parameter_count), np.float64)
-        self._direction = list(workload.split_layers(shared_vector).values())
+        self._state = aggregation.AggregatorState()
+        self._stored: dict[str | None, _Row] = {}
 
-    def compute_step(self, report: Record, member_indices: dict[str, int]) -> tuple[Weights, int]:
-        """Return the next version minus the current one, and the number of absent members used."""
-        workload, round_number = self.workload, self.state.version + 1
+    def check_round(self, report: Record, base: Weights, published: Weights) -> Record:
+        workload, version = self.workload, self._state.version + 1
         inputs = TypeAdapter(aggregation.RoundInputs).validate_python(
             {name: report[name] for name in ("updates", "evaluations")}
         )
-        plan = aggregation.plan_round(self.settings, self.state, inputs)
+        plan = aggregation.plan_round(self.settings, self._state, inputs)
         if plan.rejections:
-            raise BenchmarkError(f"round {round_number} rejects updates: {plan.rejections}")
-        live_updates = {
-            member_id: workload.build_update(index, round_number)
-            for member_id, index in member_indices.items()
+            raise BenchmarkError(f"round {version} rejects updates: {plan.rejections}")
+        live = {}
+        for update in report["updates"]:
+            index = int(update["member_id"].rpartition("-")[2]) - 1
+            live[update["member_id"]] = _Row(
+                workload.build_update(index, version), update["encoding"]
+            )
+        rows = [(live if row.kind == "live" else self._stored)[row.member_id] for row in plan.rows]
+        outcome, coefficients = self._solve_round(report, plan, _compute_grams(workload, rows))
+        step = [published[name].astype(np.float64) - base[name] for name in workload.tensor_names]
+        expected, cosines = _combine_rows(workload, rows, coefficients, step, len(live))
+        errors = [
+            self._compare_layer(report, name, actual, reference, published[name])
+            for name, actual, reference in zip(workload.tensor_names, step, expected, strict=True)
+        ]
+        cosines = cosines[
+            ..., [u.member_id not in outcome.outlier_member_ids for u in plan.updates]
+        ]
+        for name, values, layer_cosines in zip(workload.tensor_names, step, cosines, strict=True):
+            check_conflicts(name, values, published[name], layer_cosines[0].min())
+        direction = [values / (size or 1) for values, size in zip(step, outcome.steps, strict=True)]
+        encoding = "float32" if report["step_encoding"] == "float32" else "int8"
+        self._state, self._stored = outcome.state, self._stored | live
+        bit_counts = [_get_layer_entry(report, n)["step_bit_count"] for n in workload.tensor_names]
+        exact_indexes = frozenset(index for index, count in enumerate(bit_counts) if count <= 8)
+        self._stored[None] = _Row(direction, encoding, exact_indexes)
+        return {
+            "version": version,
+            "history_count": len({row.member_id for row in plan.rows} - {None, *live}),
+            "error_ratio": max(errors),
+            "min_cosine": cosines[:, 0].min(),
+            "min_unrounded_cosine": cosines[:, 1].min(),
         }
-        sources = {"live": live_updates, "stored": self._history}
-        rows = _Rows(
-            [
-                self._direction if row.member_id is None else sources[row.kind][row.member_id]
-                for row in plan.rows
-            ],
-            self._direction,
-        )
-        grams = list(_compute_grams(workload, rows))
-        layers = list(map(aggregation.LayerShape, workload.tensor_names, workload.sizes))
+
+    def _solve_round(
+        self, report: Record, plan: aggregation.RoundPlan, grams: list[Vector]
+    ) -> tuple[aggregation.RoundOutcome, Vector]:
+        """Return the outcome, and the rows' coefficients in each layer's step."""
+        layers = list(map(aggregation.LayerShape, self.workload.tensor_names, self.workload.sizes))
         assessment = aggregation.assess_round(plan, aggregation.summarize_layers(layers, grams))
         solutions = []
         for part in aggregation.partition_layers(layers, len(plan.rows)):
             span = slice(part.start, part.stop)
             solutions += aggregation.solve_layers(plan, assessment, layers[span], grams[span])
         outcome = aggregation.finish_round(plan, assessment, solutions)
-        _replace_direction(workload, rows, np.array([s.coefficients for s in solutions]))
-        self.state = outcome.state
-        self._history |= live_updates
-        self.constraints = [
-            u for m, u in live_updates.items() if m not in outcome.outlier_member_ids
+        coefficients = np.array([solution.coefficients for solution in solutions])
+        is_live = [
+            r.kind == "live" and r.member_id not in outcome.outlier_member_ids for r in plan.rows
         ]
-        steps = map(np.multiply, outcome.steps, self._direction)
-        absent_ids = {row.member_id for row in plan.rows} - {None, *live_updates}
-        return dict(zip(workload.tensor_names, steps, strict=True)), len(absent_ids)
-
-
-def _check_records(run: Run, report: Record) -> dict[str, int]:
-    """Check the report against what members sent and received. Return their indices by ID."""
-    workload, round_number = run.workload, report["round_number"]
-    uploads = run.select_records("upload", round_number)
-    acknowledged = [
-        (
-            upload["member_id"],
-            f"round-{round_number}",
-            round_number - 1,
-            workload.generate_evaluation(upload["member_index"], round_number - 1).loss,
-        )
-        for upload in uploads
-    ]
-    listed = [
-        (u["member_id"], u["update_id"], u["base_version"], u["loss"]) for u in report["updates"]
-    ]
-    if sorted(listed) != sorted(acknowledged) or len(listed) != workload.live_count:
-        raise BenchmarkError(
-            f"round {round_number} lists {len(listed)} updates and acknowledged {len(uploads)}, "
-            f"expected {workload.live_count}; differences: {[*{*listed} ^ {*acknowledged}][:3]}"
-        )
-    digests = [download["digest"] for download in run.select_records("download", round_number)]
-    if digests != [report["digest"]] * workload.live_count:
-        raise BenchmarkError(
-            f"version {round_number}: expected {workload.live_count} downloads with digest "
-            f"{report['digest']}, found {len(digests)} with {set(digests)}"
-        )
-    return {upload["member_id"]: upload["member_index"] for upload in uploads}
-
-
-def _compare_checksums(
-    workload: Workload, version: int, base: NDArray, published: NDArray, step: NDArray
-) -> float:
-    """Return the published step's largest error in any chunk, relative to the tolerance."""
-    descriptions, layer_sizes = zip(*list_chunks(workload), strict=True)
-    is_small = np.array(layer_sizes) < workload.member_count
-    step_tolerances = np.where(is_small, _SMALL_LAYER_STEP_TOLERANCE, _STEP_TOLERANCE)
-    errors = np.abs(published[:, 0] - base[:, 0] - step[:, 0])
-    # Independent rounding errors sum to a standard deviation below 0.3 * epsilon * norm.
-    tolerances = 3 * _FLOAT32_EPSILON * (base[:, 1] + step[:, 1]) + step_tolerances * step[:, 1]
-    ratios = np.nan_to_num(errors / tolerances, nan=np.inf)
-    if ratios[worst := ratios.argmax()] > 1:
-        raise BenchmarkError(
-            f"version {version} differs from the float64 reference in {(ratios > 1).sum()} of "
-            f"{len(ratios)} chunks; the checksum of {descriptions[worst]} has error "
-            f"{errors[worst]:.3g}, tolerance {tolerances[worst]:.3g}"
-        )
-    return float(ratios[worst])
-
-
-def check_conflicts(
-    workload: Workload, updates: list[Update], base: Weights, published: Weights
-) -> float:
-    """Return the lowest cosine of the published step with any of `updates`, in any layer."""
-    steps = [published[name].astype(np.float64) - base[name] for name in workload.tensor_names]
-    rows = _Rows([*updates, steps], [])
-
-    def compute_products(block: Block) -> NDArray[np.float64]:
-        matrix = rows.build_matrix(block)
-        return np.array([matrix @ matrix[-1], np.einsum("rc,rc->r", matrix, matrix)])
-
-    totals = np.zeros((len(steps), 2, len(rows.sources)))
-    for layer_index, products in _map_blocks(workload, compute_products):
-        totals[layer_index] += products
-    lowest_cosine = 1.0
-    for name, (products, squares) in zip(workload.tensor_names, totals, strict=True):
-        if step_norm := np.sqrt(squares[-1]):
-            cosine = (products / np.sqrt(squares))[:-1].min() / step_norm
-            # Rounding to float32 moves the step by at most this fraction of its length.
-            rounding = _FLOAT32_EPSILON / 2 * np.linalg.norm(published[name]) / step_norm
-            if not cosine >= _MIN_COSINE - rounding:
-                raise BenchmarkError(f"the step of {name} has cosine {cosine:.3g} with an update")
-            lowest_cosine = min(lowest_cosine, float(cosine))
-    return lowest_cosine
-
-
-def verify_run(run: Run, strategy: Any, model_directory: Path | None = None) -> Iterator[Record]:
-    """Yield a result for each round, or raise BenchmarkError.
-
-    With the downloaded models in `model_directory`, also check that no step conflicts with a live
-    update.
-    """
-    workload = run.workload
-    replay = Replay(workload, aggregation.AggregationSettings(strategy=strategy))
-    base_weights = workload.generate_initial_weights()
-    base = compute_checksums(workload, base_weights)
-    with threadpool_limits(1):
-        for version in range(1, workload.round_count + 1):
-            report = run.get_record("report", version)
-            step, history_count = replay.compute_step(report, _check_records(run, report))
-            published = decode_checksums(run.get_record("model", version)["checksums"])
-            error = _compare_checksums(
-                workload, version, base, published, compute_checksums(workload, step)
-            )
-            result = {"version": version, "history_count": history_count, "error_ratio": error}
-            base = published
-            if model_directory:
-                weights = load_file(model_directory / f"{version}.safetensors")
-                result["min_cosine"] = check_conflicts(
-                    workload, replay.constraints, base_weights, weights
+        for index, layer in enumerate(layers):
+            entry = _get_layer_entry(report, layer.name)
+            if margin := entry["rounding_margin"]:
+                gram = sum(
+                    grams[self.workload.tensor_names.index(n)] for n in entry["tensor_names"]
                 )
-                base_weights = weights
-            yield result
+                norms = np.sqrt(gram.diagonal()) + 1e-100
+                arguments = (gram / np.outer(norms, norms), norms, np.array(is_live), margin)
+                coefficients[index] += solve_correction(solutions[index], *arguments) or 0
+        return outcome, np.array(outcome.steps)[:, None] * coefficients
+
+    def _compare_layer(
+        self, report: Record, name: str, actual: Vector, expected: Vector, weights: NDArray
+    ) -> float:
+        """Return the largest error of a coordinate, relative to its tolerance."""
+        is_small = len(actual) < self.workload.member_count
+        fraction = _SMALL_LAYER_STEP_TOLERANCE if is_small else _STEP_TOLERANCE
+        if (bit_count := _get_layer_entry(report, name)["step_bit_count"]) < 32:
+            # One quantization level. The momentum has at most 8 bits.
+            fraction += 1 / (2 ** (min(8, bit_count) - 1) - 1)
+        rounding = _FLOAT32_EPSILON * (np.abs(weights) + np.abs(expected)) + 1e-38
+        ratios = np.abs(actual - expected) / (fraction * _compute_block_maxima(expected) + rounding)
+        ratios = np.nan_to_num(ratios, nan=np.inf)
+        if ratios[worst := ratios.argmax()] > 1:
+            raise BenchmarkError(
+                f"version {report['round_number']} differs from the float64 reference in "
+                f"{(ratios > 1).sum()} values of {name}; index {worst} has {ratios[worst]:.3g} "
+                "times the tolerated error"
+            )
+        return float(ratios[worst])
+
+
+def check_conflicts(name: str, step: Vector, weights: NDArray, min_cosine: float) -> None:
+    # Rounding the weights to float32 adds independent errors. This bounds six of their standard
+    # deviations along any unit vector.
+    rounding = 2 * _FLOAT32_EPSILON * np.abs(weights).max() / (np.linalg.norm(step) or 1)
+    if not min_cosine >= _MIN_COSINE - rounding:
+        raise BenchmarkError(f"the step of {name} has cosine {min_cosine:.3g} with an update")
+
+
+def verify_run(run: Run, strategy: Any, model_directory: Path) -> Iterator[Record]:
+    """Yield a result for each round, or raise BenchmarkError."""
+    replay = Replay(run.workload, aggregation.AggregationSettings(strategy=strategy))
+    base = run.workload.generate_initial_weights()
+    with threadpool_limits(1):
+        for version in range(1, run.workload.round_count + 1):
+            report = run.get_record("report", version)
+            content = (model_directory / f"{version}.safetensors").read_bytes()
+            if hashlib.sha256(content).hexdigest() != report["digest"]:
+                raise BenchmarkError(f"the file of version {version} lacks its report's digest")
+            published = load(content)
+            yield replay.check_round(report, base, published)
+            base = published

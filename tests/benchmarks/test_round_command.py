@@ -73,13 +73,16 @@ def test_shards_and_monitors_run_against_an_existing_deployment(tmp_path):
         for shard in shards:
             read_output(shard)
         assert sum(server.is_running() for server in cluster.servers) == 2
+        run_script("export", *WORKLOAD, "--admin-kit", cluster.admin_kit, "--directory", tmp_path)
         assert "has version 3" in run_script(*command, tmp_path / "unused", expected_exit_code=1)
     for monitor in monitors:
         read_output(monitor)
     paths = list(tmp_path.glob("*.jsonl"))
     assert "(coordinator)" in run_script("summarize", *paths)
-    assert "Version 3 matches" in run_script("verify", *paths)
-    wrong_strategy = run_script("verify", *paths, "--strategy", "min-norm", expected_exit_code=1)
+    assert "Version 3 matches" in run_script("verify", "--directory", tmp_path)
+    wrong_strategy = run_script(
+        "verify", "--directory", tmp_path, "--strategy", "min-norm", expected_exit_code=1
+    )
     assert "version 1 differs" in wrong_strategy
 
 
