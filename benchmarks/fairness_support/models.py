@@ -48,15 +48,14 @@ class Perceptron:
             if self.dropout:
                 modules.append(nn.Dropout(self.dropout))
             input_size = width
-        output_size = 1 if table.class_count == 2 else table.class_count
-        return nn.Sequential(*modules, nn.Linear(input_size, output_size))
+        return nn.Sequential(*modules, nn.Linear(input_size, table.logit_count))
 
 
 class TextClassifier(nn.Module):
-    def __init__(self, encoder, class_count):
+    def __init__(self, encoder, logit_count):
         super().__init__()
         self.encoder = encoder
-        self.head = nn.Linear(encoder.config.hidden_size, class_count)
+        self.head = nn.Linear(encoder.config.hidden_size, logit_count)
 
     def forward(self, token_ids):
         mask = token_ids != self.encoder.config.pad_token_id
@@ -76,4 +75,4 @@ class LoraEncoder:
 
         config = LoraConfig(r=self.rank, lora_alpha=16, target_modules=["query", "value"])
         encoder = get_peft_model(AutoModel.from_pretrained(ENCODER_NAME), config)
-        return TextClassifier(encoder, table.class_count)
+        return TextClassifier(encoder, table.logit_count)

@@ -22,8 +22,10 @@ class Table:
     category_counts: tuple[int, ...] = ()
 
     @property
-    def class_count(self):
-        return int(self.labels.max()) + 1
+    def logit_count(self):
+        """One per class, or a single one for two classes."""
+        class_count = int(self.labels.max()) + 1
+        return 1 if class_count == 2 else class_count
 
 
 def encode_categories(column):
