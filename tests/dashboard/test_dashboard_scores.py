@@ -151,7 +151,7 @@ def test_frozen_layers_outliers_and_new_members_distort_no_figure(page, tmp_path
         for _ in range(10):
             delta = model.create_delta(model.version)
             for member in members:
-                scales = {"fc1": np.float32(-20 if member is members[0] else 1), "fc2": 0}
+                scales = {"fc1": np.float32(-1000 if member is members[0] else 1), "fc2": 0}
                 scaled = {name: scales[name[:3]] * array for name, array in delta.items()}
                 assert member.put_update(f"update-{model.version}", model, scaled).status == 200
             model = members[0].fetch_model(model.version)

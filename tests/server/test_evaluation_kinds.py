@@ -9,7 +9,7 @@ from support.cluster import start_cluster, wait_until
 from support.members import perturb_weights
 
 from layerfair import Client, Evaluation
-from layerfair.client.member import iterate_versions
+from layerfair.client.member import LocalModel, iterate_versions
 
 EVALUATIONS = {
     "member-001": Evaluation(0.5, 0.8, 100, metrics={"auc": np.float32(0.75), "f1": math.nan}),
@@ -20,10 +20,11 @@ EVALUATIONS = {
     "member-006": Evaluation(math.nan, 0.99, 100),
     "member-007": Evaluation(math.inf, math.nan, 100),
 }
+FAILING_IDS = ("member-006", "member-007")
 
 
 @dataclass
-class ScriptedModel:
+class ScriptedModel(LocalModel):
     evaluation: Evaluation
     weights: dict | None = None
 
@@ -40,7 +41,7 @@ class ScriptedModel:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Every member's loop has trained on versions 0 and 1."""
+    """Every member's loop has run on versions 0 and 1."""
     count = len(EVALUATIONS)
     settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": count}
     with start_cluster(tmp_path_factory.mktemp("kinds"), member_count=count, **settings) as cluster:
@@ -48,7 +49,8 @@ def cluster(tmp_path_factory):
             for version in (0, 1):
                 for member_id, evaluation in EVALUATIONS.items():
                     kit, model = cluster.member_kits[member_id], ScriptedModel(evaluation)
-                    assert list(iterate_versions(kit, model, once=True)) == [version]
+                    trained_versions = list(iterate_versions(kit, model, once=True))
+                    assert trained_versions == ([] if member_id in FAILING_IDS else [version])
                 published = client.fetch_model(after_version=version, timeout=60)
             client.submit_evaluation(published, EVALUATIONS["member-003"])
         yield cluster
@@ -59,7 +61,7 @@ def get_report(cluster, round_number):
         return wait_until(lambda: client.get_report(round_number))
 
 
-def test_every_member_trains_whatever_it_could_measure(cluster):
+def test_every_member_takes_part_whatever_it_could_measure(cluster):
     assert [update["member_id"] for update in get_report(cluster, 1)["updates"]] == [*EVALUATIONS]
 
 

@@ -80,8 +80,9 @@ function renderToolbar(view, reports, report) {
 function listNotices(report) {
   return [
     report.restore_reason && `This round restored earlier weights: ${report.restore_reason}.`,
+    report.is_replacement && "In this round, an administrator replaced the model.",
     report.evaluation_count === 0 &&
-      "No member has evaluated this version. Its round was committed for a rollback to proceed.",
+      "No member has evaluated this version. A rollback or replacement did not wait for that.",
     report.failed_evaluation_count > 0 &&
       `${report.failed_evaluation_count} of ${formatCount(report.evaluation_count, "evaluation")}` +
         " of this version failed with a NaN or infinite loss.",
