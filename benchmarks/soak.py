@@ -8,14 +8,14 @@ descriptors. Slopes are least-squares fits over the samples after the warm-up.
 
 import argparse
 import json
+import multiprocessing
 import os
 import random
 import sys
 import tempfile
-import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -36,14 +36,16 @@ FAULT_KINDS = ("kill", "pause", "wipe", "corrupt")
 SAMPLE_SECONDS = 2.0
 RECOVERY_TIMEOUT_SECONDS = 180.0
 ROUNDS_PER_RECONNECT = 20
+FORK_CONTEXT = multiprocessing.get_context("fork")
+stop = FORK_CONTEXT.Event()
 
 
-def run_member(kit, seed, stop):
+def run_member(kit, seed):
     """Train toward the member's own optimum. Return the IDs of the acknowledged updates."""
     generator, update_ids, version = np.random.default_rng(seed), [], None
     optimum = {name: generator.normal(1, 0.5, shape) for name, shape in LAYER_SHAPES.items()}
     while not stop.is_set():
-        with Client(kit) as client, suppress(TimeoutError, InvalidUpdateError):
+        with Client(kit, upload_dtype="int4") as client, suppress(TimeoutError, InvalidUpdateError):
             for _ in range(ROUNDS_PER_RECONNECT):
                 model = client.fetch_model(after_version=version, timeout=5)
                 errors = {name: optimum[name] - array for name, array in model.weights.items()}
@@ -73,7 +75,7 @@ def corrupt_update_shards(server):
             file.write(b"corrupt")
 
 
-def inject_faults(cluster, arguments, stop):
+def inject_faults(cluster, arguments):
     """Inject one fault at a time, and return how many there were of each kind."""
     generator, counts = random.Random(arguments.seed), Counter()
     with Transport(cluster.admin_kit) as administrator:
@@ -140,7 +142,7 @@ def collect_samples(cluster, round_count, faults):
                     **measure_disk(server),
                 }
             )
-            print(f"round {status['committed_version']}", end="\r", file=sys.stderr)
+            print(json.dumps(samples[-1]), file=sys.stderr)
     return samples
 
 
@@ -192,19 +194,26 @@ def run_soak(arguments, directory):
     model_path = directory / "initial.safetensors"
     write_model({name: np.zeros(s, np.float32) for name, s in LAYER_SHAPES.items()}, model_path)
     settings = RoundSettings(
-        round_seconds=0.05, evaluation_timeout=0.05, min_updates=max(1, arguments.members // 2)
+        round_seconds=0.01,
+        evaluation_timeout=0.01,
+        min_updates=max(1, arguments.members // 2),
+        step_encoding="int4",
     )
-    member_ids, stop = generate_member_ids(arguments.members), threading.Event()
+    member_ids = generate_member_ids(arguments.members)
     cluster = LocalCluster.create(
         directory, model_path, arguments.servers, member_ids, settings, cpu_count=2
     )
-    with cluster, ThreadPoolExecutor(arguments.members + 1) as executor:
+    with (
+        cluster,
+        ProcessPoolExecutor(arguments.members, FORK_CONTEXT) as member_executor,
+        ThreadPoolExecutor(arguments.members + 1) as executor,
+    ):
         started_at = time.monotonic()
         members = {
-            kit: executor.submit(run_member, kit, [arguments.seed, index], stop)
+            kit: member_executor.submit(run_member, kit, [arguments.seed, index])
             for index, kit in enumerate(cluster.member_kits.values())
         }
-        faults = executor.submit(inject_faults, cluster, arguments, stop)
+        faults = executor.submit(inject_faults, cluster, arguments)
         try:
             samples = collect_samples(cluster, arguments.rounds, faults)
         finally:
