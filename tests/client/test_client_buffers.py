@@ -39,3 +39,9 @@ def test_model_weights_are_independent_writable_copies():
     for name, array in published.items():
         np.testing.assert_array_equal(weights[name], array + array.dtype.type(1), strict=True)
         assert weights[name].flags.aligned
+
+
+def test_buffers_of_alternating_sizes_are_all_reused():
+    mappings = [allocate_buffer(size).base.obj for size in 2 * [SIZE, 8 * SIZE]]
+    assert mappings[2] is mappings[0]
+    assert mappings[3] is mappings[1]

@@ -81,3 +81,12 @@ def test_integer_step_rounds_and_never_wraps(code):
 def test_delta_is_exact_where_the_tensors_dtype_would_wrap_or_round(trained, base, expected):
     delta = compute_delta("a", trained, base)
     assert (delta.dtype, delta.shape, delta.item()) == (np.float32, base.shape, expected)
+
+
+@pytest.mark.parametrize("code", sorted(DTYPE_BY_CODE.keys() - {"BOOL"}))
+@pytest.mark.filterwarnings("ignore:invalid value")
+def test_a_zero_change_keeps_every_bit_pattern(code):
+    base = np.frombuffer(np.random.default_rng(0).bytes(1 << 16), DTYPE_BY_CODE[code])
+    direction = np.resize(np.array([0, -0.0, 1], np.float32), len(base))
+    result = apply_step(TensorSpec("a", code, base.shape, 0, 0), base, direction, 1.0)
+    assert result[direction == 0].tobytes() == base[direction == 0].tobytes()

@@ -32,9 +32,10 @@ def _release_mapping(mapping: mmap.mmap) -> None:
 
 def _acquire_mapping(size: int) -> mmap.mmap:
     with suppress(IndexError):
-        while True:
+        for _ in range(len(_free_mappings)):
             if size <= len(mapping := _free_mappings.pop()) <= 2 * size:
                 return mapping
+            _free_mappings.appendleft(mapping)  # A round uses both compact and model-sized buffers.
     # The slack lets a download and its aligned copy use each other's mappings.
     size += size // 8
     if sys.platform == "win32":

@@ -1,12 +1,12 @@
 """The safetensors file of an update: `trained - base`, exact or quantized."""
 
-import hashlib
 import json
 from collections.abc import Iterator, Mapping
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_128_digest
 
 from layerfair.client.buffers import allocate_buffer
 from layerfair.client.connection import Buffer
@@ -132,9 +132,7 @@ def _quantize_deltas(
             buffer[offset : offset + len(content)] = content
             offset += len(content)
         blocks = buffer[start:offset].reshape(count_blocks(array.size), -1)
-        if (
-            first_name := name_by_digest.setdefault(hashlib.sha256(blocks.data).digest(), name)
-        ) == name:
+        if (first_name := name_by_digest.setdefault(xxh3_128_digest(blocks.data), name)) == name:
             encoded[name] = blocks
         else:
             aliases[name] = first_name

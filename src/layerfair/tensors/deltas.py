@@ -138,9 +138,22 @@ def apply_step(
         bounds = ml_dtypes.iinfo(np.uint8 if tensor.dtype_code == "BOOL" else tensor.dtype)
         maximum = 1 if tensor.dtype_code == "BOOL" else min(bounds.max, 2**62)
         values = np.clip(base.astype(np.float64) + change, bounds.min, maximum)
-    is_unchanged = change == 0
+    is_changed = change != 0
     if tensor.is_variance:
-        is_unchanged |= values < 0
+        is_changed &= ~(values < 0)
     result: NDArray[Any] = values.astype(tensor.dtype, copy=False)
-    np.copyto(result, base, where=is_unchanged)
+    _restore_unchanged(result, base.astype(tensor.dtype, copy=False), is_changed)
     return result
+
+
+def _restore_unchanged(
+    values: NDArray[Any], base: NDArray[Any], is_changed: NDArray[np.bool_]
+) -> None:
+    """Copy the bits of `base` into `values` where `is_changed` is false.
+
+    A masked copy takes several times as long, because a quantized step's zeros are scattered.
+    """
+    bits, base_bits = values.view(f"u{values.itemsize}"), base.view(f"u{base.itemsize}")
+    bits ^= base_bits
+    bits *= is_changed.view(np.uint8)
+    bits ^= base_bits
