@@ -170,7 +170,7 @@ def _detect_blocking_updates(cosines: FloatArray, max_count: int) -> BoolArray:
         length = compute_length(cosines, target)
         progress = compute_length(cosines, target + multipliers) / length if length else 0.0
         # Exactly opposite updates leave no rounding margin, so the solver may verify no direction.
-        is_paired = is_kept & (cosines[is_kept].min(axis=0) < _MIN_EIGENVALUE - 1)
+        is_paired = is_kept & (cosines.min(axis=1, where=is_kept, initial=1) < _MIN_EIGENVALUE - 1)
         if len(cosines) >= MEMBERS_PER_OUTLIER and is_paired.any():
             multipliers *= is_paired
         elif progress >= _BLOCKED_PROGRESS and (

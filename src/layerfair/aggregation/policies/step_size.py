@@ -80,7 +80,7 @@ def measure_alignment(rows: RowSummary, is_live: BoolArray, priorities: FloatArr
     is_fresh = is_live & (rows.ages == 0) & (rows.norms > 0)
     if not is_fresh.any():
         return 0.0
-    cosines = rows.cosines[is_fresh] @ rows.is_direction
+    cosines = (rows.cosines @ rows.is_direction)[is_fresh]
     skipped_count = min(rows.outlier_limit, (len(cosines) - 1) // 3)
     limit = _EXTREME_COSINE_RATIO * get_ranked_value(np.abs(cosines), skipped_count)
     if len(cosines) >= _MIN_TRIMMED_COUNT:

@@ -15,6 +15,9 @@ _GRADIENT_TOLERANCE = 1e-8
 _MAX_PIVOT_ITERATIONS = 30
 # Pivoting stops after this many iterations without a new minimum of the violation count.
 _MAX_STALLED_ITERATIONS = 4
+# Thousands of variables may violate at first, while tens are free at the optimum. An iteration
+# releases the most violating ones: this many, or as many as are free.
+_MIN_RELEASE_COUNT = 128
 _MAX_WORKING_SETS = 16
 _MIN_WORKING_SET_GROWTH = 32
 _DAQP_ITERATIONS_PER_VARIABLE = 5
@@ -79,7 +82,11 @@ def solve_by_pivoting(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
         if violation_count == 0:
             objective = values @ (problem.compute_gradient(values) + problem.linear) / 2
             return BoxSolution(values, True, bool(objective < problem.objective_floor))
-        if violation_count < fewest_violations:
+        released = np.flatnonzero(is_released)
+        release_count = max(_MIN_RELEASE_COUNT, int(is_free.sum()))
+        if len(released) > release_count:
+            is_released[released[np.argsort(descent[released])[:-release_count]]] = False
+        elif violation_count < fewest_violations:
             fewest_violations, stalled_count = int(violation_count), 0
         elif (stalled_count := stalled_count + 1) > _MAX_STALLED_ITERATIONS:
             break
