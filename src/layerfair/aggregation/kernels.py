@@ -11,15 +11,16 @@ from layerfair.aggregation.records import FloatArray
 MAX_BLOCK_COLUMNS = 16384
 
 
-def accumulate_gram(gram: FloatArray, block: NDArray[np.float32], first_new_row: int = 0) -> None:
-    """Add `block[first_new_row:] @ block.T` to `gram[first_new_row:, :]`."""
+def accumulate_gram(gram_rows: FloatArray, block: NDArray[np.float32]) -> None:
+    """Add the last `len(gram_rows)` rows of `block @ block.T` to `gram_rows`."""
     if block.shape[1] > MAX_BLOCK_COLUMNS:
         raise ValueError(f"block has {block.shape[1]} columns, maximum is {MAX_BLOCK_COLUMNS}")
+    first_new_row = len(block) - len(gram_rows)
     new_rows = block[first_new_row:]
     # NumPy calls syrk, at half the cost of gemm, when both operands are views of one matrix.
-    gram[first_new_row:, first_new_row : len(block)] += new_rows @ new_rows.T
+    gram_rows[:, first_new_row:] += new_rows @ new_rows.T
     if first_new_row:
-        gram[first_new_row:, :first_new_row] += new_rows @ block[:first_new_row].T
+        gram_rows[:, :first_new_row] += new_rows @ block[:first_new_row].T
 
 
 def combine_rows(

@@ -1,7 +1,7 @@
 """Per-layer solutions: merging of small layers, the bound on history, and buffer averages."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -63,7 +63,7 @@ def solve_layers(
     plan: RoundPlan,
     assessment: Assessment,
     layers: Sequence[LayerShape],
-    grams: Sequence[FloatArray],
+    grams: Sequence[FloatArray] | Mapping[int, FloatArray],
 ) -> list[LayerSolution]:
     """Solve one range of `partition_layers`, given each layer's symmetric Gram matrix."""
     is_live = np.array(

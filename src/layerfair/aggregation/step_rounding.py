@@ -57,6 +57,8 @@ class LayerStep:
     correction: tuple[float, ...] = ()
     """Added to the solution's coefficients, to give every constraint the cosine `margin`."""
     margin: float = 0.0
+    inverse_norms: tuple[float, ...] = ()
+    """By row, for verification. Zero for the rows that are not constraints."""
 
     @property
     def coefficients(self) -> FloatArray:
@@ -64,7 +66,7 @@ class LayerStep:
 
 
 class StepRounding:
-    """The attempts of one round. Sum `pending`, then pass `verify_steps`'s result to `advance`."""
+    """The attempts of one round. Sum `pending`, verify it, and retry the steps that fail."""
 
     def __init__(self, steps: Mapping[int, LayerStep]) -> None:
         self.steps = dict(sorted(steps.items()))
@@ -80,13 +82,40 @@ class StepRounding:
     def solutions(self) -> list[LayerSolution]:
         return [step.solution for step in self.steps.values()]
 
-    def advance(self, results: Mapping[int, LayerStep]) -> None:
-        self.pending = {
-            index: step
-            for index, step in results.items()
-            if step.bit_count > self.steps[index].bit_count
-        }
-        self.steps |= results
+    def verify_steps(self, products: Mapping[int, FloatArray]) -> dict[int, LayerStep]:
+        """Clear `pending`. Return its steps that conflict, each with the margin that it needs.
+
+        `products` is the result of `accumulate_products` for the quantized direction.
+        """
+        failed: dict[int, LayerStep] = {}
+        solutions = {index: step.solution for index, step in self.unverified.items()}
+        for report, indexes in _group_by_report(solutions).items():
+            step = self.steps[indexes[0]]
+            totals = np.sum([products[index] for index in indexes if index in products], axis=0)
+            inverse_norms = np.array(step.inverse_norms)
+            cosines = totals[:-1] * inverse_norms / (math.sqrt(totals[-1]) or 1.0)
+            min_cosine = float(cosines[inverse_norms > 0].min(initial=1.0))
+            if min_cosine >= _MIN_MEASURED_COSINE or not _has_guarantee(report):
+                measured = replace(
+                    report,
+                    min_cosine=min_cosine,
+                    step_bit_count=step.bit_count,
+                    rounding_margin=step.margin,
+                )
+                solution = replace(step.solution, report=measured)
+                step = replace(step, solution=solution, is_verified=True)
+                self.steps |= dict.fromkeys(indexes, step)
+            else:
+                # The errors were not independent, or blocks were too large for the capped level.
+                margin = _RETRY_MARGIN_FACTOR * (step.margin - min_cosine)
+                failed |= dict.fromkeys(indexes, replace(step, margin=margin))
+        self.pending = {}
+        return failed
+
+    def retry_steps(self, steps: Mapping[int, LayerStep]) -> None:
+        """Add a result of `replan_steps` to `pending`."""
+        self.pending |= steps
+        self.steps |= steps
 
 
 def accumulate_products(
@@ -108,10 +137,18 @@ class _Group:
     norms: FloatArray
     is_constraint: BoolArray
 
-    @property
-    def has_guarantee(self) -> bool:
-        """Plain averaging conflicts before rounding too."""
-        return self.report.min_cosine >= MIN_COSINE
+
+def _has_guarantee(report: LayerReport) -> bool:
+    """Return False for plain averaging, which conflicts before rounding too."""
+    return report.min_cosine >= MIN_COSINE
+
+
+def _group_by_report(solutions: Mapping[int, LayerSolution]) -> dict[LayerReport, list[int]]:
+    indexes_by_report = defaultdict(list)
+    for index, solution in solutions.items():
+        if solution.report and solution.length:
+            indexes_by_report[solution.report].append(index)
+    return indexes_by_report
 
 
 def _iterate_groups(
@@ -120,11 +157,7 @@ def _iterate_groups(
     layers: Mapping[int, LayerShape],
     grams: Mapping[int, FloatArray],
 ) -> Iterator[_Group]:
-    indexes_by_report = defaultdict(list)
-    for index, solution in solutions.items():
-        if solution.report and solution.length:
-            indexes_by_report[solution.report].append(index)
-    for report, indexes in indexes_by_report.items():
+    for report, indexes in _group_by_report(solutions).items():
         size = sum(layers[index].size for index in indexes)
         gram = sum((grams[index] for index in indexes[1:]), start=grams[indexes[0]])
         norms = compute_norms(gram, size)
@@ -148,44 +181,27 @@ def plan_steps(
     return steps
 
 
-def verify_steps(
+def replan_steps(
     rows: Sequence[Row],
-    steps: Mapping[int, LayerStep],
+    failed: Mapping[int, LayerStep],
     layers: Mapping[int, LayerShape],
     grams: Mapping[int, FloatArray],
-    products: Mapping[int, FloatArray],
 ) -> dict[int, LayerStep]:
-    """Return each of the unverified `steps` as verified, or its next attempt with more bits.
-
-    `products` is the result of `accumulate_products` for the quantized direction.
-    """
-    results: dict[int, LayerStep] = {}
-    solutions = {index: step.solution for index, step in steps.items()}
+    """Return the next attempt, with more bits, for each step that failed verification."""
+    steps: dict[int, LayerStep] = {}
+    solutions = {index: step.solution for index, step in failed.items()}
     for group in _iterate_groups(rows, solutions, layers, grams):
-        totals = np.sum([products[index] for index in group.indexes], axis=0)
-        cosines = totals[:-1] * invert_norms(group.norms) / (math.sqrt(totals[-1]) or 1.0)
-        step = steps[group.indexes[0]]
-        min_cosine = float(cosines[group.is_constraint].min(initial=1.0))
-        if min_cosine >= _MIN_MEASURED_COSINE or not group.has_guarantee:
-            report = replace(
-                group.report,
-                min_cosine=min_cosine,
-                step_bit_count=step.bit_count,
-                rounding_margin=step.margin,
-            )
-            step = replace(step, solution=replace(step.solution, report=report), is_verified=True)
-        else:
-            # The errors were not independent, or blocks were too large for the capped level.
-            min_margin = _RETRY_MARGIN_FACTOR * (step.margin - min_cosine)
-            step = _plan_attempt(group, step.solution, step.bit_count + 1, min_margin)
-        results |= dict.fromkeys(group.indexes, step)
-    return results
+        step = failed[group.indexes[0]]
+        step = _plan_attempt(group, step.solution, step.bit_count + 1, step.margin)
+        steps |= dict.fromkeys(group.indexes, step)
+    return steps
 
 
 def _plan_attempt(
     group: _Group, solution: LayerSolution, min_bit_count: int, min_margin: float = 0.0
 ) -> LayerStep:
     """Choose the fewest bits whose margin is affordable."""
+    inverse_norms = tuple((invert_norms(group.norms) * group.is_constraint).tolist())
     for bit_count in (count for count in _BIT_COUNTS if count >= min_bit_count):
         # A power of sqrt(2), so that rounding errors in a replay's Gram matrix rarely change it.
         root_mean_square = solution.length / math.sqrt(group.size)
@@ -193,12 +209,13 @@ def _plan_attempt(
         margin = _MARGIN_DEVIATIONS * max_scale / math.sqrt(12) / solution.length
         if margin > _MAX_MARGIN:
             continue
-        if not group.has_guarantee:
-            return LayerStep(solution, bit_count, False, max_scale)
+        step = LayerStep(solution, bit_count, False, max_scale, inverse_norms=inverse_norms)
+        if not _has_guarantee(group.report):
+            return step
         cosines, margin = compute_cosines(group.gram, group.norms), max(margin, min_margin)
         correction = solve_correction(solution, cosines, group.norms, group.is_constraint, margin)
         if correction is not None:
-            return LayerStep(solution, bit_count, False, max_scale, correction, margin)
+            return replace(step, correction=correction, margin=margin)
     return LayerStep(solution, EXACT_BIT_COUNT, True)
 
 

@@ -1,6 +1,7 @@
 """The coordinator's side of a round's computation: run each stage on all available servers."""
 
 import asyncio
+import math
 import random
 import time
 import uuid
@@ -12,7 +13,6 @@ import safetensors.numpy
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import (
-    Assessment,
     RoundOutcome,
     RoundPlan,
     assess_round,
@@ -21,7 +21,12 @@ from layerfair.aggregation import (
 from layerfair.aggregation.step_rounding import LayerStep, StepRounding
 from layerfair.compute import messages
 from layerfair.compute.tasks import merge_results
-from layerfair.compute.triangles import get_triangle_size, unpack_triangle
+from layerfair.compute.triangles import (
+    GrowingTriangle,
+    build_entry_mask,
+    get_triangle_size,
+    unpack_triangle,
+)
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
 from layerfair.storage.model_cache import StoredModel
@@ -29,6 +34,9 @@ from layerfair.storage.placement import is_durable, plan_placement
 
 _MIN_HEDGE_SECONDS = 10.0
 _RELEASE_TIMEOUT_SECONDS = 5.0
+# A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
+_MAX_PASS_LAYER_ENTRIES = get_triangle_size(2048)
+_MAX_PASS_ENTRIES = 100_000_000
 _pending_releases: set[object] = set()
 
 
@@ -58,8 +66,11 @@ class StageError(UnavailableError):
 class GramMemory:
     """The coordinator's record of the rows whose Gram entries the servers hold."""
 
+    layer_count: int
     session: messages.Session | None = None
     row_ids: tuple[str, ...] = ()
+    summary: GrowingTriangle = field(default_factory=GrowingTriangle)
+    """The Gram matrix of these rows over all trainable layers."""
 
 
 @dataclass
@@ -76,9 +87,7 @@ class RoundJob:
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
 
-    async def update_grams(
-        self, row_ids: Sequence[str], is_final: bool = False
-    ) -> tuple[messages.Session, list[bytes]]:
+    async def update_grams(self, row_ids: Sequence[str]) -> messages.Session:
         """Compute only the entries that earlier passes did not. Rows are immutable objects."""
         session, cached_ids = self.grams.session, self.grams.row_ids
         if (
@@ -87,31 +96,35 @@ class RoundJob:
             or session.max_row_count < len(row_ids)
         ):
             session = messages.Session(uuid.uuid4().hex, self.server_indexes, 2 * len(row_ids))
-            cached_ids = ()
+            cached_ids, self.grams.summary = (), GrowingTriangle(session.max_row_count)
         required_ids = set(row_ids)
         kept = tuple(i for i, row_id in enumerate(cached_ids) if row_id in required_ids)
         ordered_ids = tuple(dict.fromkeys([*(cached_ids[i] for i in kept), *row_ids]))
-        position_by_id = {row_id: position for position, row_id in enumerate(ordered_ids)}
-        final_order = tuple(position_by_id[row_id] for row_id in row_ids) if is_final else None
-        self.grams.session = None  # If the pass fails, what each server holds is unknown.
-        request = messages.GramRequest(session, ordered_ids, kept, self.owner_indexes)
-        await self._run_stage(messages.GRAM_PATH, request)
-        summaries = await self._run_stage(
-            messages.REDUCE_PATH, messages.ReduceRequest(session, final_order)
-        )
-        self.grams.session, self.grams.row_ids = session, ordered_ids
-        return session, summaries
+        for row_count in split_passes(len(kept), len(ordered_ids), self.grams.layer_count):
+            self.grams.session = None  # If the pass fails, what each server holds is unknown.
+            pass_ids = ordered_ids[:row_count]
+            request = messages.GramRequest(session, pass_ids, kept, self.owner_indexes)
+            await self._run_stage(messages.GRAM_PATH, request)
+            responses = await self._run_stage(messages.REDUCE_PATH, messages.ReduceRequest(session))
+            await asyncio.to_thread(_extend_summary, self.grams.summary, request, responses)
+            self.grams.session, self.grams.row_ids = session, pass_ids
+            kept = tuple(range(row_count))
+        return session
 
     async def compute_step(
         self, plan: RoundPlan, row_ids: Sequence[str], bit_counts: Sequence[int]
     ) -> tuple[RoundOutcome, messages.StepDescription]:
         """Solve every layer, and sum it until its quantized direction conflicts with no update."""
-        session, responses = await self.update_grams(row_ids, is_final=True)
+        session, summary = await self.update_grams(row_ids), self.grams.summary.entries
         started_at = time.monotonic()
-        assessment = await asyncio.to_thread(_assess_summaries, plan, responses)
+        index_by_id = {row_id: index for index, row_id in enumerate(self.grams.row_ids)}
+        order = tuple(index_by_id[row_id] for row_id in row_ids)
+        assessment = await asyncio.to_thread(
+            lambda: assess_round(plan, unpack_triangle(summary, order))
+        )
         self.timings["assess"] = time.monotonic() - started_at
         planned: dict[int, LayerStep] = {}
-        request = messages.SolveRequest(session, plan, assessment, tuple(bit_counts))
+        request = messages.SolveRequest(session, order, plan, assessment, tuple(bit_counts))
         for response in await self._run_stage(messages.SOLVE_PATH, request):
             planned |= decode_json(dict[int, LayerStep], response)
         rounding = StepRounding(planned)
@@ -119,12 +132,10 @@ class RoundJob:
         while rounding.pending:
             result = await self._combine_rows(row_ids, rounding.pending)
             payloads |= result.payloads
-            verified: dict[int, LayerStep] = {}
-            if steps := rounding.unverified:
-                check = messages.VerifyRequest(session, plan.rows, steps, result.products)
-                for response in await self._run_stage(messages.VERIFY_PATH, check):
-                    verified |= decode_json(dict[int, LayerStep], response)
-            rounding.advance(verified)
+            if failed := rounding.verify_steps(result.products):
+                retry = messages.ReplanRequest(session, order, plan.rows, failed)
+                for response in await self._run_stage(messages.REPLAN_PATH, retry):
+                    rounding.retry_steps(decode_json(dict[int, LayerStep], response))
         outcome = finish_round(plan, assessment, rounding.solutions)
         changed = {index: payload for index, payload in payloads.items() if payload}
         return outcome, messages.StepDescription(changed, outcome.steps)
@@ -132,7 +143,16 @@ class RoundJob:
     async def _combine_rows(
         self, row_ids: Sequence[str], steps: dict[int, LayerStep]
     ) -> messages.CombineResult:
-        request = messages.CombineRequest(self.job_id, self.owner_indexes, tuple(row_ids), steps)
+        sums = {
+            index: messages.LayerSum(
+                step.coefficients.astype(np.float32),
+                step.bit_count,
+                step.max_scale,
+                step.is_verified,
+            )
+            for index, step in steps.items()
+        }
+        request = messages.CombineRequest(self.job_id, self.owner_indexes, tuple(row_ids), sums)
         responses = await self._run_stage(messages.COMBINE_PATH, request)
         return merge_results([decode_json(messages.CombineResult, body) for body in responses])
 
@@ -183,11 +203,24 @@ class RoundJob:
         return [responses[index] for index in self.server_indexes]
 
 
-def _assess_summaries(plan: RoundPlan, responses: Sequence[bytes]) -> Assessment:
-    total = np.zeros(get_triangle_size(len(plan.rows)))
+def split_passes(kept_count: int, row_count: int, layer_count: int) -> list[int]:
+    """Return the number of rows after each pass. There is at least one pass."""
+    max_entry_count = min(_MAX_PASS_LAYER_ENTRIES, _MAX_PASS_ENTRIES // max(1, layer_count))
+    counts: list[int] = []
+    while not counts or kept_count < row_count:
+        max_size = get_triangle_size(kept_count) + max_entry_count
+        kept_count = min(row_count, max(kept_count + 1, (math.isqrt(8 * max_size + 1) - 1) // 2))
+        counts.append(kept_count)
+    return counts
+
+
+def _extend_summary(
+    summary: GrowingTriangle, request: messages.GramRequest, responses: Sequence[bytes]
+) -> None:
+    new_rows = np.zeros(request.new_entry_count)
     for response in responses:
-        total += safetensors.numpy.load(response).get("summary", 0)
-    return assess_round(plan, unpack_triangle(total, len(plan.rows)))
+        new_rows += safetensors.numpy.load(response).get("summary", 0)
+    summary.replace_rows(build_entry_mask(request.kept_positions), new_rows)
 
 
 def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) -> RoundJob:

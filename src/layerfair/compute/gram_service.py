@@ -6,15 +6,16 @@ Nothing here is agreed state: any coordinator may start a session, and losing on
 """
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 import numpy as np
 import safetensors.numpy
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation import LayerShape, partition_layers, summarize_layers
+from layerfair.aggregation import LayerShape, partition_layers
 from layerfair.aggregation.step_rounding import LayerStep
 from layerfair.compute import tasks
 from layerfair.compute.assignment import split_share
@@ -23,33 +24,36 @@ from layerfair.compute.messages import (
     GramRequest,
     PartialsRequest,
     ReduceRequest,
+    ReplanRequest,
     Session,
     SolveRequest,
-    VerifyRequest,
 )
 from layerfair.compute.row_objects import get_tile_layout
 from layerfair.compute.triangles import (
+    GrowingTriangle,
     Triangle,
-    get_triangle_size,
-    pack_rows,
-    select_rows,
-    unpack_triangle,
+    build_entry_mask,
+    narrow_entries,
 )
-from layerfair.compute.worker import WorkerPool
+from layerfair.compute.worker import Worker, WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
 from layerfair.tensors import ModelSchema
 
+T = TypeVar("T")
+
+# A solve holds the Gram matrix and the cosines in float64, and two copies of the packed triangle.
+_SOLVE_BYTES_PER_ENTRY = 20
+_MAX_CONCURRENT_SOLVE_BYTES = 1536 << 20
+
 
 @dataclass
 class _Pass:
-    """All triangles are by layer index."""
+    """All triangles are by layer index. The passes of a session share `totals`."""
 
     request: GramRequest
-    previous_totals: dict[int, Triangle]
+    totals: dict[int, GrowingTriangle]
     partials: dict[int, Triangle] = field(default_factory=dict)
-    totals: dict[int, Triangle] = field(default_factory=dict)
-    partitions: list[dict[int, tuple[LayerShape, Triangle]]] = field(default_factory=list)
 
 
 class GramService:
@@ -65,8 +69,8 @@ class GramService:
 
     async def compute_partials(self, request: GramRequest) -> bytes:
         kept_count = len(request.kept_positions)
-        previous_totals = self._get_pass(request.session).totals if kept_count else {}
-        current = self._pass = _Pass(request, previous_totals)
+        totals = self._get_pass(request.session).totals if kept_count else {}
+        current = self._pass = _Pass(request, totals)
 
         async def compute_run(chunks: list[int]) -> dict[int, Triangle]:
             return await self._pool.run(
@@ -90,12 +94,9 @@ class GramService:
         )
 
     async def reduce_partials(self, request: ReduceRequest) -> bytes:
-        """Extend this server's layers by the new rows. A final pass returns their summary."""
+        """Extend this server's layers by the new rows. Return their sum over trainable layers."""
         session, current = request.session, self._get_pass(request.session)
-        # Partitions for more rows are unions of those for fewer, so layers never change servers.
-        rank, stride = session.server_indexes.index(self._server_index), len(session.server_indexes)
-        own_partitions = partition_layers(self._layers, session.max_row_count)[rank::stride]
-        layer_indexes = tuple(index for partition in own_partitions for index in partition)
+        layer_indexes = tuple(_assign_layers(self._layers, session)[self._server_index])
         if not layer_indexes:
             return safetensors.numpy.save({})
 
@@ -107,56 +108,73 @@ class GramService:
             return {int(key): value for key, value in safetensors.numpy.load(response).items()}
 
         parts = await gather_or_cancel(map(fetch_partials, current.request.owner_indexes))
-        await asyncio.to_thread(_extend_totals, current, layer_indexes, parts)
-        if request.final_order is None:
-            return b""
-        return await asyncio.to_thread(self._summarize_layers, current, request.final_order)
+        return await asyncio.to_thread(self._extend_totals, current, layer_indexes, parts)
 
     async def solve_layers(self, request: SolveRequest) -> bytes:
-        current, stride = self._get_pass(request.session), self._pool.worker_count
-        partitions, current.partials = current.partitions, {}
-        results = await gather_or_cancel(
-            self._pool.run(
-                tasks.solve_partitions,
-                request.plan,
-                request.assessment,
-                request.bit_counts,
-                partitions[start::stride],
-            )
-            for start in range(min(stride, len(partitions)))
+        current, row_count = self._get_pass(request.session), len(request.row_order)
+        partitions, current.partials = self._list_partitions(current, row_count), {}
+        return await self._map_partitions(
+            tasks.solve_partition, partitions, encode_json(request), row_count
         )
+
+    async def replan_steps(self, request: ReplanRequest) -> bytes:
+        """Return the next attempt for those of this server's layers that failed verification."""
+        row_count = len(request.row_order)
+        partitions = [
+            partition
+            for partition in self._list_partitions(self._get_pass(request.session), row_count)
+            if not request.steps.keys().isdisjoint(partition.layer_indexes)
+        ]
+        return await self._map_partitions(tasks.replan_partition, partitions, request, row_count)
+
+    def _list_partitions(self, current: _Pass, row_count: int) -> list[tasks.Partition]:
+        return [
+            tasks.Partition(
+                indexes,
+                [self._layers[index] for index in indexes],
+                [current.totals[index].entries for index in indexes],
+            )
+            for indexes in partition_layers(self._layers, row_count)
+            if indexes.start in current.totals
+        ]
+
+    async def _map_partitions(
+        self,
+        task: Callable[[Worker, tasks.Partition, T], Awaitable[dict[int, LayerStep]]],
+        partitions: Sequence[tasks.Partition],
+        request: T,
+        row_count: int,
+    ) -> bytes:
+        """Run `task` on as many partitions at a time as the memory limit allows."""
+        solve_bytes = _SOLVE_BYTES_PER_ENTRY * max(1, row_count) ** 2
+        semaphore = asyncio.Semaphore(max(1, _MAX_CONCURRENT_SOLVE_BYTES // solve_bytes))
+
+        async def run_task(partition: tasks.Partition) -> dict[int, LayerStep]:
+            async with semaphore:
+                return await self._pool.run(task, partition, request)
+
+        results = await gather_or_cancel(map(run_task, partitions))
         return encode_json({index: step for result in results for index, step in result.items()})
 
-    async def verify_steps(self, request: VerifyRequest) -> bytes:
-        """Check the quantized direction of this server's layers."""
-        calls = []
-        for partition in self._get_pass(request.session).partitions:
-            if steps := {i: request.steps[i] for i in partition if i in request.steps}:
-                zeros = [0.0] * (len(request.rows) + 1)
-                products = {i: np.array(request.products.get(i, zeros)) for i in steps}
-                calls.append(
-                    self._pool.run(tasks.verify_partition, request.rows, steps, products, partition)
-                )
-        results: dict[int, LayerStep] = {}
-        for result in await gather_or_cancel(calls):
-            results |= result
-        return encode_json(results)
-
-    def _summarize_layers(self, current: _Pass, order: Sequence[int]) -> bytes:
-        triangles = select_rows(current.totals, order)
-        current.partitions = [
-            {index: (self._layers[index], triangles[index]) for index in partition}
-            for partition in partition_layers(self._layers, len(order))
-            if partition[0] in triangles
-        ]
-        summary = sum(
-            summarize_layers(
-                [layer for layer, _ in partition.values()],
-                [unpack_triangle(triangle, len(order)) for _, triangle in partition.values()],
-            )
-            for partition in current.partitions
-        )
-        return safetensors.numpy.save({"summary": pack_rows(np.asarray(summary))})
+    def _extend_totals(
+        self, current: _Pass, layer_indexes: Sequence[int], parts: Sequence[dict[int, Triangle]]
+    ) -> bytes:
+        """Sum in the order of `parts`, so that the result does not depend on timing."""
+        request = current.request
+        is_kept = build_entry_mask(request.kept_positions)
+        summary = np.zeros(request.new_entry_count)
+        new_rows = np.empty_like(summary)
+        for index in layer_indexes:
+            new_rows.fill(0)
+            for part in parts:
+                if index in part:
+                    new_rows += part[index]
+            if index not in current.totals:
+                current.totals[index] = GrowingTriangle(request.session.max_row_count)
+            current.totals[index].replace_rows(is_kept, new_rows)
+            if not self._layers[index].is_buffer:
+                summary += new_rows
+        return safetensors.numpy.save({"summary": narrow_entries(summary)})
 
     def _get_pass(self, session: Session) -> _Pass:
         if self._pass is None or self._pass.request.session != session:
@@ -166,18 +184,10 @@ class GramService:
         return self._pass
 
 
-def _extend_totals(
-    current: _Pass, layer_indexes: Iterable[int], parts: Sequence[dict[int, Triangle]]
-) -> None:
-    """Sum in the order of `parts`, so that the result does not depend on timing."""
-    kept = select_rows(current.previous_totals, current.request.kept_positions)
-    kept_size = get_triangle_size(len(current.request.kept_positions))
-    for index in layer_indexes:
-        total = np.zeros(get_triangle_size(len(current.request.row_ids)))
-        if kept_size:
-            total[:kept_size] = kept.pop(index)
-        for part in parts:
-            if index in part:
-                total[kept_size:] += part[index]
-        current.totals[index] = total
-    current.previous_totals = {}
+def _assign_layers(layers: Sequence[LayerShape], session: Session) -> dict[int, list[int]]:
+    """Return the layer indexes by server: whole partitions, with similar numbers of layers."""
+    assigned: dict[int, list[int]] = {index: [] for index in session.server_indexes}
+    # Partitions for more rows are unions of those for fewer, so layers never change servers.
+    for partition in sorted(partition_layers(layers, session.max_row_count), key=len, reverse=True):
+        min(assigned.values(), key=len).extend(partition)
+    return assigned

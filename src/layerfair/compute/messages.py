@@ -1,9 +1,16 @@
 """The requests that the coordinator sends to every server, in the order of a round's stages."""
 
+from base64 import b64decode, b64encode
 from dataclasses import dataclass
+from typing import Annotated
+
+import numpy as np
+from numpy.typing import NDArray
+from pydantic import PlainSerializer, PlainValidator
 
 from layerfair.aggregation import Assessment, RoundPlan, Row
 from layerfair.aggregation.step_rounding import LayerStep
+from layerfair.compute.triangles import get_triangle_size
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 
@@ -11,7 +18,7 @@ GRAM_PATH = "/compute/gram"
 REDUCE_PATH = "/compute/reduce"
 SOLVE_PATH = "/compute/solve"
 COMBINE_PATH = "/compute/combine"
-VERIFY_PATH = "/compute/verify"
+REPLAN_PATH = "/compute/replan"
 ASSEMBLE_PATH = "/compute/assemble"
 RELEASE_PATH = "/compute/release"
 # Between servers, during the reduce and assemble stages.
@@ -23,6 +30,19 @@ OBJECT_LOST_STATUS = 410
 SOURCE_FAILED_STATUS = 424
 SOURCE_TIMEOUT_STATUS = 504  # The same, for a request that exceeded its hedge time.
 STAGE_TIMEOUT_SECONDS = 3600.0
+
+# Vectors travel as base64, which is 2 to 4 times smaller than decimal text.
+_AS_BASE64 = PlainSerializer(lambda vector: b64encode(vector.tobytes()).decode(), str)
+_Float32Vector = Annotated[
+    NDArray[np.float32],
+    PlainValidator(lambda text: np.frombuffer(b64decode(text), np.float32)),
+    _AS_BASE64,
+]
+_Float64Vector = Annotated[
+    NDArray[np.float64],
+    PlainValidator(lambda text: np.frombuffer(b64decode(text), np.float64)),
+    _AS_BASE64,
+]
 
 
 @dataclass(frozen=True)
@@ -45,12 +65,14 @@ class GramRequest:
     owner_indexes: tuple[int, ...]
     """The servers that read rows."""
 
+    @property
+    def new_entry_count(self) -> int:
+        return get_triangle_size(len(self.row_ids)) - get_triangle_size(len(self.kept_positions))
+
 
 @dataclass(frozen=True)
 class ReduceRequest:
     session: Session
-    final_order: tuple[int, ...] | None
-    """The positions of the plan's rows, or None while the round is open."""
 
 
 @dataclass(frozen=True)
@@ -62,6 +84,8 @@ class PartialsRequest:
 @dataclass(frozen=True)
 class SolveRequest:
     session: Session
+    row_order: tuple[int, ...]
+    """The index of each of the plan's rows in the latest pass."""
     plan: RoundPlan
     assessment: Assessment
     bit_counts: tuple[int, ...]
@@ -75,10 +99,20 @@ class JobRequest:
 
 
 @dataclass(frozen=True)
+class LayerSum:
+    """The part of a `LayerStep` that the weighted sum reads."""
+
+    coefficients: _Float32Vector
+    bit_count: int
+    max_scale: float
+    is_verified: bool
+
+
+@dataclass(frozen=True)
 class CombineRequest(JobRequest):
     owner_indexes: tuple[int, ...]
     row_ids: tuple[str, ...]
-    steps: dict[int, LayerStep]
+    steps: dict[int, LayerSum]
     """The layers to sum in this pass."""
 
 
@@ -96,16 +130,17 @@ class Payload:
 class CombineResult:
     payloads: dict[int, Payload | None]
     """By piece index. None if the piece is zero."""
-    products: dict[int, tuple[float, ...]]
+    products: dict[int, _Float64Vector]
     """By unverified layer, this server's part of the argument of `verify_steps`."""
 
 
 @dataclass(frozen=True)
-class VerifyRequest:
+class ReplanRequest:
     session: Session
+    row_order: tuple[int, ...]
     rows: tuple[Row, ...]
     steps: dict[int, LayerStep]
-    products: dict[int, tuple[float, ...]]
+    """The steps that failed verification."""
 
 
 @dataclass(frozen=True)

@@ -2,16 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
+from layerfair._support.serialization import decode_json
 from layerfair.aggregation import (
-    Assessment,
     LayerShape,
-    RoundPlan,
-    Row,
     accumulate_gram,
     combine_rows,
     solve_layers,
@@ -22,15 +22,18 @@ from layerfair.aggregation.step_rounding import (
     LayerStep,
     accumulate_products,
     plan_steps,
-    verify_steps,
+    replan_steps,
 )
 from layerfair.compute.assembly import get_job_path, get_payload_offset
 from layerfair.compute.messages import (
     CombineResult,
+    LayerSum,
     Payload,
+    ReplanRequest,
+    SolveRequest,
 )
 from layerfair.compute.tile_loader import TileLoader
-from layerfair.compute.triangles import Triangle, pack_rows, unpack_triangle
+from layerfair.compute.triangles import Triangle, UnpackedMatrices, pack_rows
 from layerfair.compute.worker import Worker
 from layerfair.tensors.quantization import BLOCK_SIZE
 from layerfair.tensors.step_file import PayloadEncoder
@@ -47,7 +50,8 @@ async def compute_gram_rows(
     """Return by layer the packed Gram rows from `first_new_row` on, summed over these tiles."""
     tiles, row_count = worker.tiling.tiles, len(row_ids)
     last_pieces = {piece.tensor.layer_index: piece for i in tile_indexes for piece in tiles[i]}
-    grams: dict[int, NDArray[np.float64]] = defaultdict(lambda: np.zeros((row_count, row_count)))
+    shape = (row_count - first_new_row, row_count)
+    grams: dict[int, NDArray[np.float64]] = defaultdict(lambda: np.zeros(shape))
     column_count = max(_GRAM_COLUMN_COUNT, _get_column_count(row_count))
     triangles = {}
     with TileLoader(worker, row_ids, tile_indexes) as loader:
@@ -56,9 +60,9 @@ async def compute_gram_rows(
             for piece in tiles[tile_index]:
                 layer_index = piece.tensor.layer_index
                 for block in loader.iterate_blocks(piece, column_count):
-                    accumulate_gram(grams[layer_index], block, first_new_row)
+                    accumulate_gram(grams[layer_index], block)
                 if piece is last_pieces[layer_index]:
-                    triangles[layer_index] = pack_rows(grams.pop(layer_index), first_new_row)
+                    triangles[layer_index] = pack_rows(grams.pop(layer_index))
     return triangles
 
 
@@ -67,40 +71,47 @@ def _get_column_count(row_count: int) -> int:
     return min(MAX_BLOCK_COLUMNS, block_count * BLOCK_SIZE)
 
 
-async def solve_partitions(
-    worker: Worker,
-    plan: RoundPlan,
-    assessment: Assessment,
-    bit_counts: Sequence[int],
-    partitions: Sequence[Mapping[int, tuple[LayerShape, Triangle]]],
-) -> dict[int, LayerStep]:
-    steps: dict[int, LayerStep] = {}
-    for partition in partitions:
-        layers = {index: layer for index, (layer, _) in partition.items()}
-        grams = {index: unpack_triangle(partition[index][1], len(plan.rows)) for index in layers}
-        solutions = solve_layers(plan, assessment, list(layers.values()), list(grams.values()))
-        solution_by_layer = dict(zip(layers, solutions, strict=True))
-        steps |= plan_steps(plan.rows, solution_by_layer, layers, grams, bit_counts)
-    return steps
+@dataclass(frozen=True)
+class Partition:
+    """One range of `partition_layers`, with the shape and the Gram matrix of each layer."""
+
+    layer_indexes: range
+    layers: list[LayerShape]
+    triangles: list[Triangle]
 
 
-async def verify_partition(
-    worker: Worker,
-    rows: Sequence[Row],
-    steps: Mapping[int, LayerStep],
-    products: Mapping[int, NDArray[np.float64]],
-    partition: Mapping[int, tuple[LayerShape, Triangle]],
+@lru_cache(maxsize=1)
+def _decode_solve_request(encoded: bytes) -> SolveRequest:
+    return decode_json(SolveRequest, encoded)
+
+
+async def solve_partition(
+    worker: Worker, partition: Partition, encoded_request: bytes
 ) -> dict[int, LayerStep]:
-    layers = {index: partition[index][0] for index in steps}
-    grams = {index: unpack_triangle(partition[index][1], len(rows)) for index in steps}
-    return verify_steps(rows, steps, layers, grams, products)
+    """Return the first attempt by layer. The request is encoded once for all partitions."""
+    request, indexes = _decode_solve_request(encoded_request), partition.layer_indexes
+    grams = UnpackedMatrices(partition.triangles, request.row_order)
+    solutions = solve_layers(request.plan, request.assessment, partition.layers, grams)
+    layers, bit_counts = dict(enumerate(partition.layers)), request.bit_counts[indexes.start :]
+    steps = plan_steps(request.plan.rows, dict(enumerate(solutions)), layers, grams, bit_counts)
+    return {indexes[offset]: step for offset, step in steps.items()}
+
+
+async def replan_partition(
+    worker: Worker, partition: Partition, request: ReplanRequest
+) -> dict[int, LayerStep]:
+    indexes = partition.layer_indexes
+    failed = {offset: request.steps[i] for offset, i in enumerate(indexes) if i in request.steps}
+    grams = UnpackedMatrices(partition.triangles, request.row_order)
+    steps = replan_steps(request.rows, failed, dict(enumerate(partition.layers)), grams)
+    return {indexes[offset]: step for offset, step in steps.items()}
 
 
 async def combine_tiles(
     worker: Worker,
     job_id: str,
     row_ids: Sequence[str],
-    steps: Mapping[int, LayerStep],
+    steps: Mapping[int, LayerSum],
     tile_indexes: Sequence[int],
 ) -> CombineResult:
     """Sum, quantize and measure the pieces of the layers in `steps`, and write their payloads."""
@@ -108,12 +119,11 @@ async def combine_tiles(
     products: dict[int, NDArray[np.float64]] = defaultdict(lambda: np.zeros(len(row_ids) + 1))
     column_count = _get_column_count(len(row_ids))
 
-    def combine_piece(piece: Piece, step: LayerStep) -> Payload | None:
+    def combine_piece(piece: Piece, step: LayerSum) -> Payload | None:
         bit_count = step.bit_count if piece.is_quantized else EXACT_BIT_COUNT
         encoder, is_zero = PayloadEncoder(bit_count, step.max_scale), True
-        coefficients = step.coefficients.astype(np.float32)
         for block in loader.iterate_blocks(piece, column_count):
-            direction = encoder.append_values(combine_rows(coefficients, block))
+            direction = encoder.append_values(combine_rows(step.coefficients, block))
             is_zero = is_zero and not direction.any()
             if not step.is_verified:
                 accumulate_products(products[piece.tensor.layer_index], block, direction)
@@ -134,7 +144,7 @@ async def combine_tiles(
             for piece in worker.tiling.tiles[tile_index]:
                 if step := steps.get(piece.tensor.layer_index):
                     payloads[piece.index] = combine_piece(piece, step)
-    return CombineResult(payloads, {index: tuple(v.tolist()) for index, v in products.items()})
+    return CombineResult(payloads, dict(products))
 
 
 def merge_results(results: Sequence[CombineResult]) -> CombineResult:
@@ -144,4 +154,4 @@ def merge_results(results: Sequence[CombineResult]) -> CombineResult:
         for index, values in result.products.items():
             products[index] = np.add(values, products.get(index, 0.0))
     payloads = {index: payload for result in results for index, payload in result.payloads.items()}
-    return CombineResult(payloads, {index: tuple(v.tolist()) for index, v in products.items()})
+    return CombineResult(payloads, products)

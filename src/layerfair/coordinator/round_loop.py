@@ -58,7 +58,7 @@ class Coordinator:
         self.last_attempt_error = ""
         self._open_age = _Stopwatch()
         self._published_age = _Stopwatch()
-        self._grams = GramMemory()
+        self._grams = GramMemory(len(term.schema.layers))
         self._guard_check = GuardCheck(term)
         self._precomputer = Precomputer(term, self._create_job)
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from layerfair.aggregation import LayerReport, LayerShape, LayerSolution, RoundPlan
 from layerfair.aggregation.records import FloatArray
-from layerfair.aggregation.step_rounding import StepRounding, plan_steps, verify_steps
+from layerfair.aggregation.step_rounding import StepRounding, plan_steps, replan_steps
 from layerfair.errors import ConfigurationError
 from layerfair.in_process.rows import RowData, RowMatrix, Vector, copy_row
 from layerfair.protocol.encodings import (
@@ -73,9 +73,9 @@ class Encodings:
             for index, step in rounding.pending.items():
                 tensors = [schema.tensor_by_name[n] for n in schema.layers[index].tensor_names]
                 self._round_tensors(schema, tensors, direction, step.bit_count, step.max_scale)
-            steps = rounding.unverified
-            products = matrix.compute_products(steps.keys(), direction)
-            rounding.advance(verify_steps(plan.rows, steps, shapes, gram_by_layer, products))
+            products = matrix.compute_products(rounding.unverified.keys(), direction)
+            failed = rounding.verify_steps(products)
+            rounding.retry_steps(replan_steps(plan.rows, failed, shapes, gram_by_layer))
         return direction, rounding.solutions
 
     def _round_row(self, schema: ModelSchema, row: RowData, encoding: Encoding) -> RowData:

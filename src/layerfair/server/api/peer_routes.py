@@ -122,7 +122,7 @@ def create_control_application(
             create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
             create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
             create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
-            create_route(messages.VERIFY_PATH, messages.VerifyRequest, grams.verify_steps),
+            create_route(messages.REPLAN_PATH, messages.ReplanRequest, grams.replan_steps),
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ],

@@ -1,0 +1,76 @@
+"""Packed Gram matrices, and their computation in passes of bounded size."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.injection import Injector
+from support.members import EVALUATION
+
+from layerfair import Client
+from layerfair.compute.driver import split_passes
+from layerfair.compute.triangles import (
+    GrowingTriangle,
+    build_entry_mask,
+    get_triangle_size,
+    pack_rows,
+    unpack_triangle,
+)
+from layerfair.tensors.quantization import round_values
+
+
+@pytest.mark.parametrize("late_scale", [1, 2.0**70])
+def test_triangle_equals_the_dense_matrix_as_rows_are_replaced(late_scale):
+    """Entries with `late_scale` overflow float32. All entries are exact in their dtype."""
+    generator = np.random.default_rng(0)
+    vectors, triangle = np.empty((0, 5)), GrowingTriangle(900)
+    for number, new_count in enumerate((0, 1, 64, 700, 0, 130, 1)):
+        kept = np.flatnonzero(generator.random(len(vectors)) < 0.9).tolist()
+        new = generator.integers(-9, 9, (new_count, 5)) * (late_scale if number == 5 else 1)
+        vectors = np.vstack([vectors[kept], new])
+        gram = vectors @ vectors.T
+        triangle.replace_rows(build_entry_mask(kept), pack_rows(gram[len(kept) :]))
+        order = generator.permutation(len(vectors))
+        assert np.array_equal(unpack_triangle(triangle.entries, order), gram[np.ix_(order, order)])
+
+
+@pytest.mark.parametrize("layer_count", [1, 40, 1000])
+@pytest.mark.parametrize("kept_count", [0, 3000, 5000])
+def test_partial_sums_of_a_pass_take_at_most_400_megabytes(kept_count, layer_count):
+    counts = split_passes(kept_count, 5000, layer_count)
+    assert counts[-1] == 5000
+    for start, stop in pairwise([kept_count, *counts]):
+        assert 0 <= 4 * layer_count * (get_triangle_size(stop) - get_triangle_size(start)) <= 4e8
+
+
+def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, monkeypatch):
+    constants = {
+        "compute.driver._MAX_PASS_LAYER_ENTRIES": 10,
+        "aggregation.step_rounding._MARGIN_DEVIATIONS": 1e-3,
+    }
+    Injector(tmp_path, monkeypatch, constants=constants)
+    weights = {f"layer{index}.weight": np.zeros(20_000, np.float32) for index in range(4)}
+    generator, member_count = np.random.default_rng(0), 12
+    signs = np.where(np.arange(member_count) % 3, 1, -1)[:, None]
+    shared = generator.standard_normal((len(weights), 1, 20_000))
+    noise = generator.standard_normal((len(weights), member_count, 20_000))
+    deltas = dict(zip(weights, np.float32(signs * shared + noise), strict=True))
+    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "step_encoding": "int4"}
+    with start_cluster(
+        tmp_path, weights, 3, member_count, min_updates=member_count, **settings
+    ) as cluster:
+        for index, kit in enumerate(cluster.member_kits.values()):
+            client = Client(kit, upload_dtype="int4")
+            trained = {name: rows[index] for name, rows in deltas.items()}
+            client.submit_update(client.fetch_model(), trained, EVALUATION)
+        model = client.fetch_model(after_version=0, timeout=120)
+        client.submit_evaluation(model, EVALUATION)
+        report = wait_until(lambda: client.get_report(1))
+        assert any("'replan'" in server.log_path.read_text() for server in cluster.servers)
+    for layer, (name, rows) in zip(report["layers"], deltas.items(), strict=True):
+        decoded = np.array([round_values(row, 4) for row in rows], np.float64)
+        step = model.weights[name].astype(np.float64)
+        cosines = decoded @ step / np.linalg.norm(decoded, axis=1) / np.linalg.norm(step)
+        assert -1e-6 <= cosines.min() < 3 * layer["rounding_margin"] + 1e-3
+        assert layer["min_cosine"] == pytest.approx(cosines.min(), abs=1e-6)
