@@ -197,6 +197,7 @@ def run_soak(arguments, directory):
         round_seconds=0.01,
         evaluation_timeout=0.01,
         min_updates=max(1, arguments.members // 2),
+        retained_versions=20,
         step_encoding="int4",
     )
     member_ids = generate_member_ids(arguments.members)
