@@ -148,3 +148,19 @@ async def test_facts_never_change_and_receipts_match_reports(store, seed):
     ]
     assert sorted(listed) == sorted(committed)
     assert all(report["digest"] == facts["digest", report["version"]] for report in reports)
+
+
+async def test_the_state_is_independent_of_the_previous_state_passed(store):
+    await initialize_deployment(store)
+    generator, states = random.Random(0), {}
+    for _ in range(60):
+        async for transaction in generator.choice([act_as_member, act_as_coordinator])(
+            store, generator
+        ):
+            if transaction:
+                await store.commit(transaction)
+        expected, _ = await read_round_state(store, SETTINGS)
+        states[expected.open_round.number, expected.published.version] = expected
+        for previous in states.values():
+            assert (await read_round_state(store, SETTINGS, previous))[0] == expected
+    assert expected.published.version >= 3

@@ -1,7 +1,7 @@
 """Read the state of the rounds from metadata."""
 
 from layerfair.config import RoundSettings
-from layerfair.metadata import MetadataStore, Snapshot
+from layerfair.metadata import MetadataStore, Range, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     OpenRound,
@@ -16,17 +16,32 @@ from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import STATE_KEYS
 
 
+def _list_count_ranges(round_number: int, version: int) -> list[Range]:
+    return [
+        keys.build_range(keys.ADMISSIONS, round_number, count_only=True),
+        keys.build_range(keys.EVALUATIONS, version, count_only=True),
+    ]
+
+
 async def read_round_state(
-    metadata: MetadataStore, configured: RoundSettings
+    metadata: MetadataStore, configured: RoundSettings, previous: RoundState | None = None
 ) -> tuple[RoundState, Snapshot]:
-    """Return the state, and the snapshot whose revisions a transition from it must compare."""
-    guard_snapshot = await metadata.read(*STATE_KEYS)
+    """Return the state, and the snapshot whose revisions a transition from it must compare.
+
+    This takes one read less if at most one round has closed or been published since `previous`.
+    """
+    prefetched: list[Range] = []
+    if previous:
+        number, version = previous.open_round.number, previous.published.version
+        prefetched += _list_count_ranges(number, version)
+        prefetched += _list_count_ranges(number + 1, version + 1)
+    guard_snapshot = counts = await metadata.read(*STATE_KEYS, *prefetched)
     open_round = get_record(guard_snapshot, keys.OPEN_ROUND, OpenRound)
     published = get_record(guard_snapshot, keys.PUBLISHED, Published)
     committed_version = get_record(guard_snapshot, keys.COMMITTED, int)
-    admissions = keys.build_range(keys.ADMISSIONS, open_round.number, count_only=True)
-    evaluations = keys.build_range(keys.EVALUATIONS, published.version, count_only=True)
-    counts = await metadata.read(admissions, evaluations)
+    admissions, evaluations = _list_count_ranges(open_round.number, published.version)
+    if admissions not in prefetched or evaluations not in prefetched:
+        counts = await metadata.read(admissions, evaluations)
     evaluation_count = counts.count(evaluations.key)
     # The counts are compared first, because they are far cheaper to read than the member IDs.
     have_participants_evaluated = (
