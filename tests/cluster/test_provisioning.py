@@ -92,7 +92,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
     (tmp_path / "members.csv").write_text("Charter\n" + "\n".join(MEMBER_IDS), encoding="utf-8")
     arguments = ["--members", "members.csv", "--id-column", "charter", "--round-seconds", "5"]
     arguments += ["--server", "a.example,b.example", "--server", "c.example:9000"]
-    arguments += ["--layer", "all=fc1.*,fc2.weight", "--buffer", "fc2.bias"]
+    arguments += ["--layer", "all=fc1.*,fc2.weight", "--buffer", "fc2.bias", "--step-encoding=int6"]
     assert run_init(tmp_path, *arguments).returncode == 0
 
     deployment = Deployment(tmp_path / "deployment")
@@ -100,6 +100,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
     assert run_command(tmp_path, "server", "moved", "--check").returncode == 0
     config = load_server_config(tmp_path / "moved")
     assert (config.address.url, config.rounds.round_seconds) == ("https://c.example:9000", 5)
+    assert config.rounds.step_encoding == "int6"
     layers = json.loads(config.schema_path.read_text())["layers"]
     assert [(len(item["tensor_names"]), item["is_buffer"]) for item in layers] == [
         (3, False),
@@ -129,6 +130,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
         (["--server", "a,a"], "are both a:7400"),
         (["--server", ",".join(f"h{index}" for index in range(16))], "16 entries"),
         (["--min-updates", "0"], "min_updates = 0"),
+        (["--step-encoding", "int3"], "step_encoding = 'int3'"),
         (["--buffer", "missing"], "'missing' matches no tensor"),
         (["--model", "absent.pt"], "absent.pt'. From PyTorch, write the file with"),
     ],

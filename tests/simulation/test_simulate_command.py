@@ -36,6 +36,17 @@ def test_table_and_plot_are_written(tmp_path):
     assert (tmp_path / "curves.png").read_bytes().startswith(b"\x89PNG")
 
 
+def test_encodings_round_the_fair_strategy_unless_its_label_overrides_them():
+    completed = run_command(
+        *("--rounds", "4", "--json", "--upload-dtype", "int4", "--step-encoding", "int4"),
+        *("--strategy", "fair", "--strategy", "fair:upload_dtype=float32", "--strategy", "fedavg"),
+    )
+    rounded, overridden, baseline = json.loads(completed.stdout)["strategies"]
+    assert rounded["strategy"] == "fair:upload_dtype=int4,step_encoding=int4"
+    assert rounded["runs"][0]["step_sizes"] != overridden["runs"][0]["step_sizes"]
+    assert baseline["strategy"] == "fedavg"
+
+
 def test_scenarios_are_listed():
     assert list(json.loads(run_command("--list-scenarios", "--json").stdout)) == list(SCENARIOS)
 
@@ -48,6 +59,7 @@ def test_scenarios_are_listed():
         (["--strategy", "fair:momentun=0.5"], "'momentun'"),
         (["--strategy", "fair:momentum=2"], "momentum must be"),
         (["--strategy", "fedavg:step_size=large"], "'large'"),
+        (["--step-encoding", "int3"], "'int3'"),
         (["--plot", "curves.txt"], "curves.txt"),
         (["--plot", "missing/curves.png"], "'missing'"),
     ],

@@ -24,6 +24,7 @@ def initialize_deployment(
     max_staleness: options.MaxStaleness = None,
     retained_versions: options.RetainedVersions = None,
     strategy: options.Strategy = None,
+    step_encoding: options.StepEncoding = None,
 ) -> None:
     """Provision a deployment: certificates, server directories and kits.
 
@@ -38,6 +39,7 @@ def initialize_deployment(
         max_staleness=max_staleness,
         retained_versions=retained_versions,
         strategy=strategy,
+        step_encoding=step_encoding,
     )
     plan = DeploymentPlan(
         model_path=model,

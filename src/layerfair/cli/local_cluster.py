@@ -68,6 +68,7 @@ def run_local_cluster(
     max_staleness: options.MaxStaleness = None,
     retained_versions: options.RetainedVersions = None,
     strategy: options.Strategy = None,
+    step_encoding: options.StepEncoding = None,
 ) -> None:
     """Provision a deployment and run all of its servers on this machine."""
     from layerfair.cluster.local import LocalCluster
@@ -80,6 +81,7 @@ def run_local_cluster(
         max_staleness=max_staleness,
         retained_versions=retained_versions,
         strategy=strategy,
+        step_encoding=step_encoding,
     )
     if Deployment(directory).servers_directory.exists():
         cluster = LocalCluster.open(directory)

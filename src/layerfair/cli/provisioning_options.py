@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, STEP_BIT_COUNTS
 
 if TYPE_CHECKING:
     from layerfair.config import RoundSettings, ServerAddress
@@ -63,6 +64,14 @@ RetainedVersions = Annotated[
 ]
 Strategy = Annotated[
     str | None, typer.Option(help="projected, min-norm or average.", show_default="projected")
+]
+StepEncoding = Annotated[
+    str | None,
+    typer.Option(
+        help=f"Precision of the steps that members download: {', '.join(STEP_BIT_COUNTS)}. "
+        "Each member sets that of its updates with upload_dtype.",
+        show_default=DEFAULT_STEP_ENCODING,
+    ),
 ]
 
 

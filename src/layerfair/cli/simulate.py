@@ -9,6 +9,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.encodings import (
+    BIT_COUNTS,
+    DEFAULT_STEP_ENCODING,
+    DEFAULT_UPLOAD_ENCODING,
+    STEP_BIT_COUNTS,
+)
 
 if TYPE_CHECKING:
     from layerfair.simulation.comparison import StrategyRuns
@@ -34,6 +40,22 @@ def simulate(
             help="Repeatable: fair, fedavg, uniform, loss-weighted, fedfv, fedmgda+, fedlf or "
             "pooled, with options as in fedavg:step_size=4,momentum=0.7.",
             show_default="fair, fedavg, pooled",
+        ),
+    ] = None,
+    upload_dtype: Annotated[
+        str | None,
+        typer.Option(
+            help=f"Round the updates of the fair strategy: {', '.join(BIT_COUNTS)}. "
+            f"Clients default to {DEFAULT_UPLOAD_ENCODING}.",
+            show_default="float32",
+        ),
+    ] = None,
+    step_encoding: Annotated[
+        str | None,
+        typer.Option(
+            help=f"Round the steps of the fair strategy: {', '.join(STEP_BIT_COUNTS)}. "
+            f"Servers default to {DEFAULT_STEP_ENCODING}.",
+            show_default="float32",
         ),
     ] = None,
     rounds: Annotated[
@@ -69,7 +91,10 @@ def simulate(
         _validate_plot_path(plot)
     scenario = get_scenario(scenario_name)
     scenario = replace(scenario, round_count=rounds or scenario.round_count)
-    labels = labels or ["fair", "fedavg", "pooled"]
+    labels = [
+        _add_fair_options(label, upload_dtype=upload_dtype, step_encoding=step_encoding)
+        for label in labels or ["fair", "fedavg", "pooled"]
+    ]
     seed_list = list(range(seed, seed + seeds))
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
@@ -98,6 +123,15 @@ def simulate(
         from layerfair.simulation.plot import write_plot
 
         write_plot(comparison, title, plot)
+
+
+def _add_fair_options(label: str, **options: str | None) -> str:
+    """Add `options` to a label of the fair strategy. The label's own options take precedence."""
+    name, _, own_options = label.partition(":")
+    items = [f"{key}={value}" for key, value in options.items() if value is not None]
+    if name != "fair" or not items:
+        return label
+    return f"{name}:{','.join(filter(None, [*items, own_options]))}"
 
 
 def _validate_plot_path(path: Path) -> None:
