@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from fairness_support.federation import TorchFederation, TorchTask
+from fairness_support.linear import LINEAR_TASKS, LinearTask
 from fairness_support.models import LoraEncoder, Perceptron
 from layerfair.simulation import SCENARIOS, build_federation
 from layerfair.simulation.attacks import Attack
@@ -93,6 +94,7 @@ def create_attack_tasks(name, task):
 TASKS = (
     REAL_TASKS
     | SCENARIOS
+    | LINEAR_TASKS
     | {
         "large": TorchTask(
             "bookings",
@@ -123,4 +125,6 @@ for task_name in ATTACKER_COUNTS:
 def create_federation(task, seed):
     if isinstance(task, TorchTask):
         return TorchFederation(task, seed)
+    if isinstance(task, LinearTask):
+        return task.create_federation(seed)
     return build_federation(task, seed)
