@@ -35,10 +35,10 @@ EXACT_BIT_COUNT = 32
 _BIT_COUNTS = (4, 5, 6, 7, 8, 12)
 # The other half of the tolerance covers the float32 error of the measurement.
 _MIN_MEASURED_COSINE = MIN_COSINE / 2
-# The margin in standard deviations of a cosine. One active constraint in 300,000 exceeds it.
-_MARGIN_DEVIATIONS = 4.5
+# The margin in standard deviations of a cosine. With 4.5, up to a quarter of the layers failed.
+_MARGIN_DEVIATIONS = 6.5
 # A layer that would need more gets more bits. Only small layers do, whose bytes matter little.
-_MAX_MARGIN = 5e-4
+_MAX_MARGIN = 7e-4
 # A margin may move the direction by at most this fraction of its length.
 _MAX_CORRECTION = 0.02
 # After a failure, the margin is this multiple of the measured error.

@@ -23,7 +23,13 @@ from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardWrite
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.model_file import get_model_header
-from layerfair.tensors.quantization import Encoding, encode_values, get_encoded_size, pack_blocks
+from layerfair.tensors.quantization import (
+    Encoding,
+    dequantize_values,
+    encode_values,
+    get_encoded_size,
+    pack_blocks,
+)
 from layerfair.tensors.step_file import (
     StepRecord,
     apply_record,
@@ -112,10 +118,12 @@ async def assemble_tiles(
                 record = sources[piece.index].record
                 step_file.seek(record.payload_offset)
                 step_file.write(payload)
-                direction = decode_payload(record, payload)
                 if record.bit_count <= 8:  # These codes fit in the int8 encoding unchanged.
-                    encoded = pack_blocks(*read_blocks(record, payload), direction_encoding)
+                    codes, scales = read_blocks(record, payload)
+                    direction = dequantize_values(codes, scales, piece.size)
+                    encoded = pack_blocks(codes, scales, direction_encoding)
                 else:
+                    direction = decode_payload(record, payload)
                     encoded = encode_values(direction, piece.get_encoding(direction_encoding))
                 direction_file.seek(
                     piece.tile_index * tile_size + piece.offsets[direction_encoding]

@@ -5,6 +5,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Self
 
 import numpy as np
@@ -25,7 +26,7 @@ _EMPTY_CODEC_HEADER = bytes(CODEC_HEADER_BYTES)
 
 
 class TileLoader:
-    """Reads the tiles in `tile_indexes`. Fetched tiles are kept on disk if there is room."""
+    """Reads the tiles in `tile_indexes`. Fetched tiles are kept if there is room."""
 
     def __init__(self, worker: Worker, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
         self._worker = worker
@@ -37,12 +38,16 @@ class TileLoader:
             self._rows_by_encoding[encoding or "float32"].append(row)
         self._tiles: dict[Encoding, NDArray[np.uint8]] = {}
         self._records: dict[int, memoryview] = {}
-        for encoding, rows in self._rows_by_encoding.items():
+        # The commonest encoding has a slot for every row, so that it decodes to the whole block.
+        groups = sorted(self._rows_by_encoding.items(), key=lambda item: -len(item[1]))
+        for encoding, rows in groups:
             record_size = RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[encoding]
-            records = np.empty((len(rows), record_size), np.uint8)
+            records = np.zeros((len(rows if self._tiles else row_ids), record_size), np.uint8)
+            for index, row in enumerate(rows):
+                self._records[row] = records[index if self._tiles else row].data
             self._tiles[encoding] = records[:, RECORD_PREFIX_BYTES:]
-            self._records.update(zip(rows, (record.data for record in records), strict=True))
-        self._descriptors: dict[tuple[int, int | None], int | None] = {}
+        self._descriptors: dict[tuple[int, int | Path], int | None] = {}
+        self._directories = worker.scratch.list_tile_directories()
         self._reader: ObjectReader | None = None
 
     def __enter__(self) -> Self:
@@ -62,13 +67,12 @@ class TileLoader:
         """Yield a piece of the loaded tile as [rows, columns]. `column_count` is whole blocks."""
         for start in range(0, piece.size, column_count):
             count = min(column_count, piece.size - start)
-            parts = [self._decode_columns(piece, name, start, count) for name in self._tiles]
-            if len(parts) == 1:
-                yield parts[0]
-                continue
-            block = np.empty((len(self._row_ids), count), np.float32)
-            for rows, part in zip(self._rows_by_encoding.values(), parts, strict=True):
-                block[rows] = part
+            commonest, *others = self._tiles
+            block = self._decode_columns(piece, commonest, start, count)
+            for name in others:
+                block[self._rows_by_encoding[name]] = self._decode_columns(
+                    piece, name, start, count
+                )
             yield block
 
     def _decode_columns(
@@ -79,33 +83,35 @@ class TileLoader:
         content = self._tiles[row_encoding][:, offset : offset + get_encoded_size(count, encoding)]
         return decode_values(content, encoding, count)
 
-    def _get_descriptor(self, row: int, shard_index: int | None) -> int | None:
-        """Open a shard of the row, or with `shard_index` None its file of fetched tiles."""
-        if (row, shard_index) not in self._descriptors:
-            self._descriptors[row, shard_index] = None
-            object_id = self._row_ids[row]
-            path = (
-                self._worker.scratch.decoded / object_id
-                if shard_index is None
-                else self._worker.network.local.get_path(object_id, shard_index)
-            )
-            if shard_index is None or self._encodings[row]:  # Shards of format 1 hold no tiles.
-                with suppress(OSError):
-                    self._descriptors[row, shard_index] = os.open(path, os.O_RDONLY)
-        return self._descriptors[row, shard_index]
+    def _get_descriptor(self, row: int, source: int | Path) -> int | None:
+        """Open the row's shard with this index, or its fetched tiles in this directory."""
+        if (row, source) not in self._descriptors:
+            object_id, descriptor = self._row_ids[row], None
+            with suppress(OSError):
+                if isinstance(source, Path):
+                    descriptor = os.open(source / object_id, os.O_RDWR | os.O_CREAT, 0o600)
+                elif self._encodings[row]:  # Shards of format 1 hold no tiles.
+                    path = self._worker.network.local.get_path(object_id, source)
+                    descriptor = os.open(path, os.O_RDONLY)
+            self._descriptors[row, source] = descriptor
+        return self._descriptors[row, source]
 
     def _try_read_local(self, tile_index: int, row: int) -> bool:
         """Return whether the row's record was read and verified. Mark a corrupt shard."""
         record, object_id = self._records[row], self._row_ids[row]
         shard_index, stripe_index, record_index = self._worker.layout.locate_chunk(tile_index)
-        for source, index in ((shard_index, record_index), (None, tile_index)):
+        sources: tuple[int | Path, ...] = (shard_index, *self._directories)
+        for source in sources:
             if (descriptor := self._get_descriptor(row, source)) is None:
                 continue
+            is_shard = source is shard_index
             with suppress(OSError):
-                os.preadv(descriptor, [record], index * len(record))
+                os.preadv(
+                    descriptor, [record], (record_index if is_shard else tile_index) * len(record)
+                )
                 if unwrap_record(object_id, shard_index, stripe_index, record):
                     return True
-            if source is not None:
+            if is_shard:
                 self._worker.network.local.mark_damaged(object_id, shard_index)
         return False
 
@@ -115,11 +121,11 @@ class TileLoader:
         reader = self._reader = self._reader or await open_reader(network, self._row_ids)
         later_tiles = [index for index in self._tile_indexes if index > tile_index]
         tile_bytes = sum(len(self._records[row]) for row in rows)
-        # The margin leaves the uploads' reserve untouched.
-        required_bytes = 2 * worker.reserved_bytes + (len(later_tiles) + 1) * tile_bytes
-        has_room = network.local.get_free_bytes() > required_bytes
+        required_bytes = (len(later_tiles) + 1) * tile_bytes
+        directory = worker.scratch.select_tile_directory(required_bytes, worker.reserved_bytes)
+        self._directories = worker.scratch.list_tile_directories()
         stripes = itertools.groupby(
-            [tile_index, *(later_tiles if has_room else ())],
+            [tile_index, *(later_tiles if directory else ())],
             lambda index: index // worker.layout.data_count,
         )
         pending = list(itertools.product(rows, [list(indexes) for _, indexes in stripes]))
@@ -134,22 +140,20 @@ class TileLoader:
                 for (row, indexes), tiles in zip(batch, results, strict=True):
                     if indexes[0] == tile_index:
                         self._records[row][RECORD_PREFIX_BYTES:] = tiles[0]
-                    if has_room:
+                    if directory:
                         with suppress(OSError):
-                            self._save_tiles(row, indexes, tiles)
+                            self._save_tiles(directory, row, indexes, tiles)
 
         # Two batches at a time, so that one is transferred while the other is decoded.
         await gather_or_cancel(fetch_pending() for _ in range(2))
 
-    def _save_tiles(self, row: int, indexes: Sequence[int], tiles: Sequence[Buffer]) -> None:
+    def _save_tiles(
+        self, directory: Path, row: int, indexes: Sequence[int], tiles: Sequence[Buffer]
+    ) -> None:
         """Write records into a sparse file. A hole fails its checksum, and so reads as absent."""
         object_id = self._row_ids[row]
-        descriptor = os.open(
-            self._worker.scratch.decoded / object_id, os.O_RDWR | os.O_CREAT, 0o600
-        )
-        if (previous := self._descriptors.get((row, None))) is not None:
-            os.close(previous)
-        self._descriptors[row, None] = descriptor
+        if (descriptor := self._get_descriptor(row, directory)) is None:
+            return
         for index, tile in zip(indexes, tiles, strict=True):
             shard_index, stripe_index, _ = self._worker.layout.locate_chunk(index)
             parts = [_EMPTY_CODEC_HEADER, tile]

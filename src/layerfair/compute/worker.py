@@ -1,6 +1,7 @@
 """The pool of worker processes, and the state that each worker keeps between tasks."""
 
 import asyncio
+import os
 import traceback
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -25,6 +26,8 @@ from layerfair.tls.contexts import reload_certificates
 
 P = ParamSpec("P")
 T = TypeVar("T")
+# Acknowledgements and etcd take precedence over Gram rows that are computed while a round is open.
+_NICE_INCREMENT = 5
 
 
 @dataclass(frozen=True)
@@ -51,6 +54,7 @@ async def _serve_tasks(
     config: ServerConfig, schema: ModelSchema, table: PeerTable, parent: Channel
 ) -> None:
     """Run in a worker process: answer each call with its (result, exception)."""
+    os.nice(_NICE_INCREMENT)
     layout = get_tile_layout(schema, table.server_count)
     network = open_shard_network(config, table)
     worker = Worker(config, schema, layout, network, Scratch(config.data_directory))

@@ -25,6 +25,8 @@ from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.state import read_round_state
 
 _MIN_WAIT_SECONDS = 0.02
+_BURST_WAIT_SECONDS = 0.15
+_BURST_COUNT = 20
 _MAX_WAIT_SECONDS = 0.5
 _RETRY_SECONDS = 0.1
 _MAINTENANCE_SECONDS = 1.0
@@ -127,7 +129,12 @@ class Coordinator:
             timers.append(settings.evaluation_timeout - published_seconds)
         timeout = min(seconds for seconds in timers if seconds > 0)
         waits = (self.term.metadata.wait_for_change(p, basis.revision, timeout) for p in prefixes)
-        await asyncio.gather(wait_for_first(waits), asyncio.sleep(_MIN_WAIT_SECONDS))
+        # Every read is a Raft entry, so a burst is followed closely only near its end.
+        awaited_count = settings.min_updates - state.update_count
+        if keys.EVALUATIONS in prefixes:
+            awaited_count = state.published.participant_count - state.evaluation_count
+        interval = _BURST_WAIT_SECONDS if awaited_count > _BURST_COUNT else _MIN_WAIT_SECONDS
+        await asyncio.gather(wait_for_first(waits), asyncio.sleep(interval))
 
     def _create_job(self) -> RoundJob:
         return create_job(self.term.control, self._grams, self.exclusions.list_excluded())

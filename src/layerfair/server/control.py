@@ -8,6 +8,7 @@ from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair.backup.restoration import load_backup
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.election import ELECTION_INTERVAL_SECONDS, Election
 from layerfair.coordinator.round_loop import Coordinator
@@ -163,7 +164,7 @@ class ControlPlane:
         await asyncio.to_thread(evict_partial_uploads, uploads, self._node.reserved_bytes)
         maintainer = self._maintainer
         await maintainer.collect_garbage()
-        # Decoded chunks stand in for absent servers' shards, and for this server's missing ones.
+        # Fetched tiles replace the shards of absent servers, missing ones, and those of format 1.
         table = self._node.table
         are_all_complete = all(
             table.is_up(index) and table.get_health(index).is_complete
@@ -171,6 +172,7 @@ class ControlPlane:
         )
         needed_ids = (
             {r.object_id for r in maintainer.missing or ()}
+            | {object_id for object_id in maintainer.objects if not get_row_encoding(object_id)}
             if are_all_complete
             else maintainer.objects
         )

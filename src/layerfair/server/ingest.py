@@ -89,6 +89,9 @@ class UpdateStream:
             yield await asyncio.to_thread(read_and_hash)
             return
         await self._spool.receive_until(self.file.get_required_size(tile_indexes))
+        if start and self._spool.received_size == self._spool.total_size:
+            yield await asyncio.to_thread(read_and_hash)  # The member waits for this last batch.
+            return
         async with self._slots.acquire(
             -max(stop, self._hashed_size), self._spool.receive_buffered, _TRICKLE_SECONDS
         ):

@@ -92,8 +92,8 @@ class Layout:
         return stripes.start * self.stripe_size, min(self.size, stripes.stop * self.stripe_size)
 
     def list_batches(self) -> list[range]:
-        """Split the stripes into the runs that are transferred in one request."""
-        length = max(1, _BATCH_BYTES // self.stripe_size)
+        """Split the stripes into runs of similar length, each transferred in one request."""
+        length = -(-self.stripe_count // max(1, round(self.size / _BATCH_BYTES)))
         starts = range(0, self.stripe_count, length)
         return [range(start, min(start + length, self.stripe_count)) for start in starts]
 

@@ -18,6 +18,8 @@ SCALE_BYTES = 2
 MIN_QUANTIZED_SIZE = 1024
 # bfloat16 bits of 2^-126. A subnormal scale would decode differently under flush-to-zero.
 _MIN_NORMAL_SCALE = 0x0080
+# This many values stay in a core's cache between the operations that decode them.
+_CACHED_VALUE_COUNT = 1 << 17
 
 
 def count_blocks(value_count: int) -> int:
@@ -68,8 +70,10 @@ def get_code_dtype(bit_count: int) -> np.dtype[np.signedinteger[Any]]:
 def dequantize_values(
     codes: NDArray[np.signedinteger[Any]], scales: NDArray[np.uint16], value_count: int
 ) -> NDArray[np.float32]:
-    """Decode codes [..., blocks, 64] with scales [..., blocks] to values [..., value_count]."""
-    return _multiply_blocks(codes, expand_scales(scales))[..., :value_count]
+    """Decode codes [blocks, 64] with scales [blocks] to a vector."""
+    return _multiply_blocks(codes, expand_scales(scales), np.empty(codes.size, np.float32))[
+        :value_count
+    ]
 
 
 def round_values(
@@ -81,10 +85,14 @@ def round_values(
     return dequantize_values(*quantize_values(values, bit_count, max_scale), len(values))
 
 
-def _multiply_blocks(codes: NDArray[Any], scales: NDArray[np.float32]) -> NDArray[np.float32]:
-    values = codes.astype(np.float32, "C").reshape(-1, BLOCK_SIZE)
-    values *= scales.reshape(-1, 1)
-    return values.reshape(*codes.shape[:-2], codes.shape[-2] * BLOCK_SIZE)
+def _multiply_blocks(
+    codes: NDArray[Any], scales: NDArray[np.float32], out: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Write the products to the contiguous `out`. One mixed-type multiplication is slower."""
+    np.copyto(out.reshape(codes.shape), codes)
+    blocks = out.reshape(-1, BLOCK_SIZE)
+    blocks *= scales.reshape(-1, 1)
+    return out
 
 
 def encode_values(values: NDArray[np.float32], encoding: Encoding) -> NDArray[np.uint8]:
@@ -123,6 +131,17 @@ def decode_values(
     """Invert `encode_values` along the last axis."""
     if encoding == "float32":
         return np.require(content.view(np.float32), requirements=["ALIGNED"])
+    rows = np.atleast_2d(content)
+    values = np.empty((len(rows), count_blocks(value_count) * BLOCK_SIZE), np.float32)
+    batch_length = max(1, _CACHED_VALUE_COUNT // values.shape[1])
+    for start in range(0, len(rows), batch_length):
+        batch = slice(start, start + batch_length)
+        _decode_rows(rows[batch], encoding, values[batch])
+    return values.reshape(*content.shape[:-1], -1)[..., :value_count]
+
+
+def _decode_rows(content: NDArray[np.uint8], encoding: Encoding, out: NDArray[np.float32]) -> None:
+    content = np.ascontiguousarray(content)
     scales = _read_scales(content, encoding)
     if encoding == "int4":
         # Moves each nibble to the top of a byte of its own, which is then 16 times the code.
@@ -133,5 +152,4 @@ def decode_values(
         codes >>= 4
     else:
         codes = content.view(np.int8)
-    codes = codes.reshape(*scales.shape, -1)[..., -BLOCK_SIZE:]
-    return _multiply_blocks(codes, scales)[..., :value_count]
+    _multiply_blocks(codes.reshape(*scales.shape, -1)[..., -BLOCK_SIZE:], scales, out)
