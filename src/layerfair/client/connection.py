@@ -243,6 +243,8 @@ class Connection:
             is_body_sent = True
         with _translate_network_errors():
             self.response = self._http.getresponse()
+        if self.response.length == 0:
+            self.read_body()  # The connection is reusable only after a read, even of no bytes.
         self._is_request_complete = is_body_sent
 
     def read_body(self) -> bytes:
