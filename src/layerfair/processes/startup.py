@@ -9,7 +9,6 @@ import platform
 import resource
 import signal
 import threading
-import time
 from datetime import UTC, datetime
 from functools import cache
 from multiprocessing import forkserver
@@ -46,7 +45,8 @@ def _trim_heap_periodically() -> None:
     """glibc itself releases only the top of the heap, so memory would stay at its highest peak."""
     libc = ctypes.CDLL(None)
     while True:
-        time.sleep(_HEAP_TRIM_INTERVAL_SECONDS)
+        # Under libfaketime, time.sleep raises EINVAL.
+        threading.Event().wait(_HEAP_TRIM_INTERVAL_SECONDS)
         libc.malloc_trim(0)
 
 
