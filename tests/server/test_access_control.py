@@ -48,7 +48,7 @@ def cluster(tmp_path_factory):
 async def list_routes(config):
     """Return the method, path and name of every route that a server registers."""
     schema = decode_json(ModelSchema, config.schema_path.read_bytes())
-    node = open_node(config, schema, PeerTable(len(config.servers)))
+    node = open_node(config, schema, 0, PeerTable(len(config.servers)))
     routes = create_api_application(node).router.routes()
     await node.network.peers.close()
     await node.metadata.close()
