@@ -13,8 +13,11 @@ from support.proxies import ConnectProxy, TcpProxy, copy_kit
 from layerfair import Client, InvalidUpdateError
 from layerfair.client import connection
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
+from layerfair.tensors.quantization import get_encoded_size
 
 MODEL_BYTES = 24_000_000
+UPLOAD_BYTES = get_encoded_size(MODEL_BYTES // 4, DEFAULT_UPLOAD_ENCODING)
 
 
 @pytest.fixture(scope="module")
@@ -50,7 +53,9 @@ def assert_update_was_saved_intact(direct_client, model, receipt):
     direct_client.submit_evaluation(next_model, EVALUATION)
 
 
-def test_cut_transfers_resume(client, proxy, direct_client):
+@pytest.mark.parametrize("upload_dtype", ["float32", DEFAULT_UPLOAD_ENCODING])
+def test_cut_transfers_resume(client, proxy, direct_client, upload_dtype):
+    client.upload_dtype = direct_client.upload_dtype = upload_dtype
     proxy.cut_after_bytes = MODEL_BYTES // 4
     events = []
     client.on_progress = events.append
@@ -62,9 +67,12 @@ def test_cut_transfers_resume(client, proxy, direct_client):
     assert positions == sorted(positions)
     assert positions[-1] == events[-1].total_bytes
 
+    upload_bytes = get_encoded_size(MODEL_BYTES // 4, upload_dtype)
+    proxy.cut_after_bytes = upload_bytes // 4
     receipt = client.submit_update(model, perturb_weights(model), EVALUATION, timeout=120)
     assert proxy.cut_count >= 8
-    assert (events[-1].direction, events[-1].transferred_bytes) == ("upload", positions[-1])
+    assert events[-1].direction == "upload"
+    assert events[-1].transferred_bytes == events[-1].total_bytes > upload_bytes
     assert_update_was_saved_intact(direct_client, model, receipt)
 
 
@@ -77,6 +85,7 @@ def test_a_flaky_two_megabit_link_completes_a_round(tmp_path):
         kit_directory = copy_kit(cluster.member_kits["member-001"], tmp_path / "kit", [proxy.url])
         with Client(kit_directory) as client:
             model = client.fetch_model(timeout=120)
+            proxy.cut_after_bytes = 500_000 * UPLOAD_BYTES // MODEL_BYTES
             receipt = client.submit_update(model, perturb_weights(model), EVALUATION, timeout=120)
         assert proxy.cut_count >= 6
         assert_update_was_saved_intact(direct_client, model, receipt)
@@ -137,7 +146,8 @@ def test_an_upload_that_timed_out_can_be_repeated(client, proxy, direct_client):
 def test_an_early_error_response_ends_a_large_upload(client, proxy):
     model = client.fetch_model()
     proxy.bytes_per_second = MODEL_BYTES / 100
-    wrong_model = replace(model, published_weights={"w": np.zeros(MODEL_BYTES // 4, np.float32)})
+    weights = {"w": np.zeros(MODEL_BYTES // 4, np.float32)}
+    wrong_model = replace(model, published_weights=weights, quantized_names=frozenset())
     with pytest.raises(InvalidUpdateError, match="'w'"):
         client.submit_update(wrong_model, wrong_model.weights, EVALUATION)
     assert proxy.uploaded_bytes < MODEL_BYTES / 2
@@ -146,6 +156,7 @@ def test_an_early_error_response_ends_a_large_upload(client, proxy):
 
 
 def test_a_bad_value_at_the_end_of_a_large_update_is_not_admitted(client, proxy):
+    client.upload_dtype = "float32"  # Quantized tensors are validated before any is sent.
     model = client.fetch_model()
     model.weights["head.bias"][-1] = np.nan
     with pytest.raises(InvalidUpdateError, match=r"head\.bias"):
@@ -171,7 +182,8 @@ def test_https_proxy_and_no_proxy(cluster, monkeypatch, tmp_path):
         monkeypatch.setenv("HTTPS_PROXY", f"http://user:p%40ss@{address}")
         with Client(kit_directory, state_directory=tmp_path) as client:
             publish_next_version(client)
-        assert min(proxy.uploaded_bytes, proxy.downloaded_bytes) > MODEL_BYTES
+        assert proxy.uploaded_bytes > UPLOAD_BYTES
+        assert proxy.downloaded_bytes > MODEL_BYTES
 
         monkeypatch.setenv("HTTPS_PROXY", f"http://user:wrong@{address}")
         connection_count = proxy.connection_count

@@ -2,11 +2,10 @@
 
 import json
 import sqlite3
-from contextlib import closing, contextmanager
+from contextlib import closing
 
 import pytest
-import tomlkit
-from support.cluster import start_cluster, wait_until
+from support.cluster import edit_file, start_cluster, wait_until
 from support.commands import run_command
 from support.injection import wait_until_healthy
 from support.raw_api import connect_members
@@ -27,17 +26,6 @@ def single_server(tmp_path_factory):
     with start_cluster(tmp_path_factory.mktemp("single")) as cluster:
         cluster.servers[0].stop()
         yield cluster.servers[0]
-
-
-@contextmanager
-def edit_file(path, edit_document):
-    original, module = path.read_text(), tomlkit if path.suffix == ".toml" else json
-    edit_document(document := module.loads(original))
-    path.write_text(module.dumps(document))
-    try:
-        yield
-    finally:
-        path.write_text(original)
 
 
 def assert_refused(server, expected_text):

@@ -2,8 +2,11 @@ import ml_dtypes
 import numpy as np
 import pytest
 from support.cluster import start_cluster, wait_until
+from support.steps import assert_same_round
 
 from layerfair import Client, Evaluation, FairAggregator, MemberUpdate
+from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
+from layerfair.verification.steps import bound_rounding_errors, join_tensors, measure_step_error
 
 MEMBER_COUNT = 12
 ROUND_COUNT = 6
@@ -66,21 +69,42 @@ def assert_weights_close(actual, expected):
         )
 
 
+def assert_steps_close(weights, base, result, expected_base, updates):
+    """Quantized steps agree within one level, so the weights can drift apart by one each round."""
+    bit_counts = {layer.tensor_names: layer.step_bit_count for layer in result.layers}
+    bit_counts |= {(name,): 32 for name in weights if name.startswith("norm.")}
+    for names, bit_count in bit_counts.items():
+        error = measure_step_error(
+            join_tensors(weights, names) - join_tensors(base, names),
+            join_tensors(result.weights, names) - join_tensors(expected_base, names),
+            bound_rounding_errors(weights, names),
+            bit_count,
+            [join_tensors(update.delta, names) for update in updates],
+        )
+        assert error <= 1, names
+
+
 @pytest.mark.parametrize(
-    ("server_count", "killed_count", "strategy"),
+    ("server_count", "killed_count", "strategy", "is_exact"),
     [
-        (1, 0, "projected"),
-        (3, 0, "projected"),
-        (3, 1, "projected"),
-        (5, 0, "projected"),
-        (5, 1, "projected"),
-        (5, 2, "projected"),
-        (3, 1, "min-norm"),
+        (1, 0, "projected", True),
+        (3, 0, "projected", True),
+        (3, 1, "projected", True),
+        (5, 0, "projected", True),
+        (5, 1, "projected", True),
+        (5, 2, "projected", True),
+        (3, 1, "min-norm", True),
+        (1, 0, "projected", False),
+        (5, 2, "projected", False),
+        (3, 1, "min-norm", False),
     ],
 )
-def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_count, strategy):
+def test_cluster_model_equals_fair_aggregator(
+    tmp_path, server_count, killed_count, strategy, is_exact
+):
+    encodings = EXACT_ENCODINGS if is_exact else Encodings()
     initial = create_weights()
-    aggregator = FairAggregator(initial, strategy=strategy)
+    aggregator = FairAggregator(initial, strategy=strategy, encodings=encodings)
     settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": LIVE_COUNT}
     with start_cluster(
         tmp_path,
@@ -88,10 +112,12 @@ def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_cou
         server_count,
         MEMBER_COUNT,
         strategy=strategy,
+        step_encoding=encodings.step_encoding,
         report_visibility="named",
         **settings,
     ) as cluster:
-        clients = [Client(kit) for kit in cluster.member_kits.values()]
+        kits = cluster.member_kits.values()
+        clients = [Client(kit, upload_dtype=encodings.upload_dtype) for kit in kits]
         model, history_shares = clients[0].fetch_model(), []
         for round_number in range(1, ROUND_COUNT + 1):
             updates = []
@@ -109,6 +135,7 @@ def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_cou
                     for name, array in model.weights.items()
                 }
                 updates.append(MemberUpdate(clients[index].member_id, delta, evaluation.loss, 100))
+            base, expected_base = model.weights, aggregator.weights
             model = clients[0].fetch_model(after_version=model.version, timeout=120)
             clients[0].submit_evaluation(
                 model, Evaluation(1 / (1.1 + 0.1 * round_number), 0.5, 100)
@@ -117,7 +144,13 @@ def test_cluster_model_equals_fair_aggregator(tmp_path, server_count, killed_cou
             evaluations = {key: Evaluation(**value) for key, value in report["evaluations"].items()}
             result = aggregator.aggregate(updates, evaluations)
             assert model.version == result.version == round_number
-            assert_weights_close(model.weights, result.weights)
+            if is_exact:
+                assert_weights_close(model.weights, result.weights)
+            else:
+                assert_steps_close(model.weights, base, result, expected_base, updates)
+                bit_counts = [layer["step_bit_count"] for layer in report["layers"]]
+                assert bit_counts == [layer.step_bit_count for layer in result.layers]
+                assert min(bit_counts) <= 8
             assert model.weights["frozen.weight"].tobytes() == initial["frozen.weight"].tobytes()
             assert (
                 model.weights["head.weight"].tobytes()
@@ -149,4 +182,5 @@ def test_gram_rows_computed_while_the_round_is_open_give_the_same_model(tmp_path
         for index in (0, 70, member_count - 1):
             submit_update(index, seed=member_count + index)
         actual = clients[0].fetch_model(after_version=0, timeout=120).weights
-    assert_weights_close(actual, FairAggregator(initial).aggregate(updates.values()).weights)
+    expected = FairAggregator(initial, encodings=Encodings()).aggregate(updates.values())
+    assert_same_round(actual, expected, initial)

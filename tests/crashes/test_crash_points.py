@@ -4,6 +4,7 @@ import os
 from contextlib import contextmanager
 
 import pytest
+from faults.testbed import assert_compact_rounds, create_weights
 from support.cluster import start_cluster, wait_until
 from support.injection import Injector, check_directory, wait_until_healthy
 from support.metadata_cluster import read_metadata
@@ -26,6 +27,7 @@ POINTS_BY_OPERATION = {
         "after_declare_model",
         "before_sync_model",
         "after_store_model",
+        "after_store_step",
         "after_store_direction",
         "after_store_checkpoint",
         *list_points("publish"),
@@ -58,13 +60,14 @@ def has_exactly_home_shards(cluster):
 def run_checked_workload(directory, monkeypatch, server_count):
     injector = Injector(directory, monkeypatch, constants=CONSTANTS)
     settings = {"round_seconds": 0.2, "evaluation_timeout": 0.2, "retained_versions": 4}
-    with start_cluster(directory, None, server_count, member_count=8, **settings) as cluster:
+    with start_cluster(directory, create_weights(), server_count, 8, **settings) as cluster:
         with Workload(cluster.member_kits.values(), directory / "history", seed=1) as workload:
             workload.wait_for_rounds(2)
             yield cluster, injector, workload
             workload.wait_for_rounds(2)
         result = check_directory(directory / "history")
         assert result.violations == []
+        assert_compact_rounds(result)
         assert result.replayed_round_count >= workload.latest_version
         wait_until(lambda: has_exactly_home_shards(cluster), interval=0.5)
         assert_no_unexpected_errors(cluster)

@@ -19,9 +19,11 @@ from pathlib import Path
 from faults import namespaces
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
 from faults.summary import RESULT_FILE_NAME, format_summary
-from faults.testbed import get_name, start_testbed
+from faults.testbed import assert_compact_rounds, get_name, start_testbed
 
 from layerfair.verification import Fault, Workload, check_history, load_history
+
+MAX_STALL_SECONDS = 15
 
 
 def parse_arguments():
@@ -60,9 +62,8 @@ def run_trial(kind, scenario, trial):
         failed_urls = tuple(server.url for server in trial.failed_servers)
         isolated_urls = tuple(server.url for server in trial.isolated_servers)
         end = writer.get_time()
-        writer.write_fault(
-            Fault(kind, start, end, failed_urls, isolated_urls, trial.isolation_interval)
-        )
+        intervals = (trial.isolation_interval, trial.outage_interval)
+        writer.write_fault(Fault(kind, start, end, failed_urls, isolated_urls, *intervals))
         names = [get_name(server) for server in trial.failed_servers]
         started_at = time.strftime("%H:%M:%S", time.gmtime(start))
         print(f"{started_at} {kind} {names} {end - start:.1f} s", *trial.notes, *trial.stalls)
@@ -111,7 +112,14 @@ def run_campaign(arguments):
     for version, digest in testbed.exported_digests:
         if version in history.final_reports and history.final_reports[version]["digest"] != digest:
             failures.append(f"the export of version {version} has the SHA-256 {digest}")
-    result = asdict(check_history(history))
+    checked = check_history(history)
+    assert_compact_rounds(checked)
+    failures += [
+        f"fault {index} ({gap.fault.kind}): {gap.stall_seconds:.1f} s without progress"
+        for index, gap in enumerate(checked.fault_gaps)
+        if gap.stall_seconds > MAX_STALL_SECONDS
+    ]
+    result = asdict(checked)
     result["fault_gaps"] = result["fault_gaps"][:completed_count]
     result |= {"seed": arguments.seed, "server_count": arguments.servers, "failures": failures}
     (directory / RESULT_FILE_NAME).write_text(json.dumps(result))

@@ -10,6 +10,7 @@ from functools import partial
 import numpy as np
 from faults import injectors
 from faults.deposed_leader import depose_etcd_leader
+from faults.mismatches import inject_mismatch
 from faults.namespaces import find_libfaketime
 from faults.testbed import Testbed, create_weights
 from support.cluster import wait_until
@@ -24,7 +25,6 @@ from layerfair.verification import Workload
 
 PROGRESS_TIMEOUT_SECONDS = 60
 _OUTAGE_SECONDS = 3
-MAX_STALL_SECONDS = 15
 
 PORTABLE_INJECTORS = {
     "kill": injectors.inject_kill,
@@ -52,6 +52,7 @@ class Trial:
     failed_servers: list = field(default_factory=list)
     isolated_servers: list = field(default_factory=list)
     isolation_interval: tuple | None = None
+    outage_interval: tuple | None = None
     stalls: list = field(default_factory=list)
     notes: list = field(default_factory=list)
 
@@ -79,10 +80,10 @@ class Trial:
             stack.enter_context(injector(self.testbed, server, self.generator))
         return stack
 
-    def expect_progress(self):
-        """Three versions, so that at least one round began and committed during the fault."""
+    def expect_progress(self, version_count=3):
+        """With three versions, at least one round began and committed during the fault."""
         try:
-            self.workload.wait_for_rounds(3, PROGRESS_TIMEOUT_SECONDS)
+            self.workload.wait_for_rounds(version_count, PROGRESS_TIMEOUT_SECONDS)
         except TimeoutError as error:
             statuses = [
                 self.testbed.get_document(server, "/v1/status")
@@ -103,6 +104,20 @@ class Trial:
         wait()
         self.isolated_servers = servers
         self.isolation_interval = (start, self.workload.writer.get_time())
+
+    @contextmanager
+    def record_outage(self):
+        """Record that no majority is healthy in the block, and until restarted servers listen."""
+        start = self.workload.writer.get_time()
+        yield
+
+        def has_running_majority():
+            running = [server for server in self.testbed.servers if server.is_running()]
+            responses = [self.testbed.send_admin_request(server, "/healthz") for server in running]
+            return all(responses) and len(running) > self.testbed.minority_count
+
+        wait_until(has_running_majority)
+        self.outage_interval = (start, self.workload.writer.get_time())
 
     def expect_outage(self):
         self.expect_isolation(self.testbed.servers, partial(time.sleep, _OUTAGE_SECONDS))
@@ -131,16 +146,9 @@ def fail_one_server(injector, trial):
 
 
 def fail_components(injector, trial):
-    """Fail one process or port on each server of a minority, and limit the wait for a version."""
-    stall_seconds = 0
+    """Fail a part of each server of a minority, always until four more versions exist."""
     with trial.inject_faults(injector, trial.choose_minority()):
-        for _ in range(4):
-            started_at = time.monotonic()
-            trial.workload.wait_for_rounds(1, PROGRESS_TIMEOUT_SECONDS)
-            stall_seconds = max(stall_seconds, time.monotonic() - started_at)
-    trial.notes.append(f"longest wait for a version: {stall_seconds:.1f} s")
-    if stall_seconds > MAX_STALL_SECONDS:
-        trial.stalls.append(f"no version for {stall_seconds:.1f} s with a healthy majority")
+        trial.expect_progress(4)
 
 
 def fail_minority_differently(trial):
@@ -162,13 +170,34 @@ def pause_coordinator(trial):
         trial.expect_progress()
 
 
+def request_rollback(trial, version):
+    arguments = ["model", "rollback", str(version), "--kit", str(trial.testbed.cluster.admin_kit)]
+    assert CliRunner().invoke(app, arguments, catch_exceptions=False).exit_code == 0
+
+
+def send_extreme_values(member_count, trial):
+    """Members send legal but extreme deltas and evaluations, in half of the cases during a kill.
+
+    A majority of members can ruin the model, so the operator then rolls back.
+    """
+    version = trial.workload.latest_version - 1
+    servers = trial.choose_minority() if trial.generator.random() < 0.5 else []
+    with (
+        trial.workload.send_extreme_values(member_count),
+        trial.inject_faults(injectors.inject_kill, servers),
+    ):
+        trial.expect_progress(6)
+    if member_count is None:
+        request_rollback(trial, version)
+    trial.expect_progress(6)
+
+
 def roll_back_and_kill_coordinator(trial):
     """An acknowledged rollback takes effect exactly once. The replay checks its weights."""
     [coordinator] = trial.choose_servers(1, includes_coordinator=True)
     observer = trial.list_other_servers([coordinator])[0]
     version = trial.workload.latest_version - 1
-    arguments = ["model", "rollback", str(version), "--kit", str(trial.testbed.cluster.admin_kit)]
-    assert CliRunner().invoke(app, arguments, catch_exceptions=False).exit_code == 0
+    request_rollback(trial, version)
     time.sleep(trial.generator.uniform(0, 0.2))
     with trial.inject_faults(injectors.inject_kill, [coordinator]):
         trial.expect_progress()
@@ -185,7 +214,9 @@ def request_replacement(trial):
     """Request a model of another shape. After the block, exactly one version must have it."""
     seed = trial.generator.getrandbits(32)
     weights = create_weights(trial.generator.randrange(10_000, 30_000))
-    weights[f"adapter-{seed}.weight"] = np.random.default_rng(seed).standard_normal(50, np.float32)
+    weights[f"adapter-{seed}.weight"] = np.random.default_rng(seed).standard_normal(
+        1100, np.float32
+    )
     write_model(weights, path := trial.testbed.directory / "replacement.safetensors")
     with open_session(trial.testbed.cluster.admin_kit, PROGRESS_TIMEOUT_SECONDS) as session:
         version = upload_model(session, path, {})["new_version"]
@@ -234,16 +265,18 @@ def cut_link_bypassing_coordinator(trial):
 def fail_majority(injector, trial):
     servers = trial.testbed.servers
     count = trial.generator.randint(trial.testbed.minority_count + 1, len(servers) - 1)
-    with trial.inject_faults(injector, trial.choose_servers(count)):
+    failed_servers = trial.choose_servers(count)
+    with trial.record_outage(), trial.inject_faults(injector, failed_servers):
         trial.expect_outage()
 
 
 def fail_all_servers(injector, trial):
     servers = trial.choose_servers(len(trial.testbed.servers))
-    for server in servers:
-        server.pause()  # So that all fail at the same step.
-    with trial.inject_faults(injector, servers):
-        trial.expect_outage()
+    with trial.record_outage():
+        for server in servers:
+            server.pause()  # So that all fail at the same step.
+        with trial.inject_faults(injector, servers):
+            trial.expect_outage()
 
 
 def exhaust_all_disks(trial):
@@ -255,7 +288,7 @@ def exhaust_all_disks(trial):
         return trial.workload.acknowledgement_count == count
 
     servers = trial.choose_servers(len(trial.testbed.servers))
-    with trial.inject_faults(injectors.inject_low_disk, servers):
+    with trial.record_outage(), trial.inject_faults(injectors.inject_low_disk, servers):
         wait_until(has_stopped_acknowledging)
 
 
@@ -292,12 +325,6 @@ def replay_lost_write(is_disk_empty, trial):
     for server in lagging:
         injectors.kill_running_server(server)
     trial.expect_progress()
-    for server in [*informed, forgetful]:
-        injectors.kill_running_server(server)
-    if is_disk_empty:
-        injectors.wipe_server(forgetful)
-    else:
-        injectors.restore_data_directory(forgetful, copy)
 
     def run_false_majority():
         for server in [forgetful, *lagging]:
@@ -306,9 +333,16 @@ def replay_lost_write(is_disk_empty, trial):
             wait_until(partial(trial.testbed.send_admin_request, server, "/healthz"))
         time.sleep(8)  # Several election timeouts.
 
-    trial.expect_isolation(trial.testbed.servers, run_false_majority)
-    for server in informed:
-        server.start()
+    with trial.record_outage():
+        for server in [*informed, forgetful]:
+            injectors.kill_running_server(server)
+        if is_disk_empty:
+            injectors.wipe_server(forgetful)
+        else:
+            injectors.restore_data_directory(forgetful, copy)
+        trial.expect_isolation(trial.testbed.servers, run_false_majority)
+        for server in informed:
+            server.start()
 
 
 def list_scenarios(use_namespaces):
@@ -320,6 +354,9 @@ def list_scenarios(use_namespaces):
         "rollback_then_kill": roll_back_and_kill_coordinator,
         "model_replaced_during_fault": replace_model_during_fault,
         "model_replaced_then_fault": replace_model_before_fault,
+        "mismatched_configuration": partial(fail_components, inject_mismatch),
+        "extreme_member": partial(send_extreme_values, 1),
+        "extreme_majority": partial(send_extreme_values, None),
         "majority_killed": partial(fail_majority, injectors.inject_kill),
         "majority_paused": partial(fail_majority, injectors.inject_pause),
         "cluster_restart": partial(fail_all_servers, injectors.inject_kill),

@@ -8,6 +8,11 @@ from pathlib import Path
 
 RESULT_FILE_NAME = "result.json"
 _EXAMPLE_COUNT = 10
+_LABEL_BY_FIELD = {
+    "stall_seconds": "stall (s)",
+    "seconds": "no acknowledgement",
+    "survivor_seconds": "on one survivor",
+}
 
 
 def format_summary(results):
@@ -24,14 +29,17 @@ def format_summary(results):
                 gaps_by_kind[kind].append(gap)
                 counts[kind, result["server_count"]] += 1
     header = "".join(f"{f'N={count}':>6}" for count in server_counts)
-    lines = [f"{'fault':24}{header}  gap (s): median   max  on the worst survivor: median   max"]
+    header += "".join(f"  {label}: median   max" for label in _LABEL_BY_FIELD.values())
+    lines = [f"{'fault':28}{header}"]
     for kind in sorted(gaps_by_kind, key=lambda kind: (kind == "total", kind)):
-        line = f"{kind:24}" + "".join(f"{counts[kind, count]:6}" for count in server_counts)
-        for field, width in (("seconds", 17), ("survivor_seconds", 31)):
+        line = f"{kind:28}" + "".join(f"{counts[kind, count]:6}" for count in server_counts)
+        for field, label in _LABEL_BY_FIELD.items():
             values = [gap[field] for gap in gaps_by_kind[kind]]
-            line += f"{statistics.median(values):{width}.1f}{max(values):6.1f}"
+            line += f"{statistics.median(values):{len(label) + 10}.1f}{max(values):6.1f}"
         lines.append(line)
     lines.append(", ".join(f"{name}: {count}" for name, count in totals.items()))
+    encodings = sum((Counter(result["encoding_counts"]) for result in results), Counter())
+    lines.append(", ".join(f"{name}: {count}" for name, count in sorted(encodings.items())))
     max_error = max(result["max_replay_error"] for result in results)
     lines.append(f"largest replay error: {max_error:.2g} of the tolerance")
     for result in results:

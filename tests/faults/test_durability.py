@@ -1,13 +1,14 @@
 """Acknowledged data survives the destruction of any minority of servers."""
 
-import numpy as np
 import pytest
 from faults.injectors import kill_running_server, list_shards, wipe_server
 from faults.testbed import Testbed, create_weights
 from support.cluster import start_cluster, wait_until
 from support.members import EVALUATION, perturb_weights
+from support.steps import assert_same_round
 
 from layerfair import Client, FairAggregator, MemberUpdate
+from layerfair.in_process import Encodings
 
 SETTINGS = {"min_updates": 2, "report_visibility": "named"}
 
@@ -24,9 +25,11 @@ def submit_update(client, model, seed):
 
 def assert_round_completes(client, initial_model, updates):
     model = client.fetch_model(after_version=0, timeout=120)
-    expected = FairAggregator(initial_model.published_weights).aggregate(updates).weights
-    for name, array in expected.items():
-        np.testing.assert_allclose(model.published_weights[name], array, rtol=0, atol=1e-5)
+    initial = initial_model.published_weights
+    expected = FairAggregator(initial, encodings=Encodings()).aggregate(updates)
+    for layer in expected.layers:
+        assert set(layer.tensor_names) <= model.quantized_names
+    assert_same_round(model.published_weights, expected, initial)
     client.submit_evaluation(model, EVALUATION)
     report = wait_until(lambda: client.get_report(1))
     assert sorted(entry["update_id"] for entry in report["updates"]) == ["update-1", "update-2"]

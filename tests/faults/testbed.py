@@ -7,6 +7,7 @@ import asyncio
 import hashlib
 import json
 import shutil
+from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -26,9 +27,11 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
+from layerfair.protocol.encodings import BIT_COUNTS
 from layerfair.protocol.kit import load_kit
 from layerfair.storage.catalog import INTENT_PREFIX
 from layerfair.tensors.model_file import write_model
+from layerfair.tensors.quantization import MIN_QUANTIZED_SIZE
 from layerfair.tls.contexts import create_peer_client_context
 
 RECOVERY_TIMEOUT_SECONDS = 120
@@ -38,19 +41,28 @@ ROUND_SETTINGS = RoundSettings(round_seconds=0.4, evaluation_timeout=0.3, retain
 LIMITS = Limits(reserved_disk_bytes=RESERVED_DISK_BYTES, scrub_interval_seconds=5)
 
 
-def create_weights(parameter_count):
-    """Return uneven layers and BatchNorm buffers. One embedding holds most of the parameters."""
+def create_weights(parameter_count=6000):
+    """Return uneven layers and BatchNorm buffers. Every trainable tensor is quantized."""
     generator = np.random.default_rng(0)
     shapes = {
         "embedding.weight": (parameter_count // 50, 40),
-        "hidden.weight": (parameter_count // 200, 40),
-        "hidden.bias": (40,),
-        "head.weight": (2, 40),
-        "head.bias": (2,),
+        "hidden.weight": (max(26, parameter_count // 200), 40),
+        "hidden.bias": (MIN_QUANTIZED_SIZE,),
+        "head.weight": (2, 515),
         "norm.running_mean": (40,),
     }
     weights = {name: generator.standard_normal(shape, np.float32) for name, shape in shapes.items()}
     return weights | {"norm.num_batches_tracked": np.array(0, np.int64)}
+
+
+def assert_compact_rounds(result):
+    """The checked history quantized every trainable tensor, and has every form of transfer."""
+    counts = Counter(result.encoding_counts)
+    assert counts["exact trainable tensor"] == 0, counts
+    names = ["round of mixed encodings", "download whole", "download one step"]
+    assert all(counts[name] for name in names + [f"update {name}" for name in BIT_COUNTS]), counts
+    quantized_count = sum(counts[f"layer step of {bit_count} bits"] for bit_count in range(32))
+    assert quantized_count > counts["layer step of 32 bits"], counts
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """The checker reports each planted bug, and nothing in the same scenario without the bug."""
 
 import pytest
+from faults.testbed import assert_compact_rounds, create_weights
 from support.cluster import start_cluster, wait_until
 from support.injection import Injector, check_directory
 
@@ -47,6 +48,10 @@ def run_without_faults(cluster, injector, workload):
     workload.wait_for_rounds(3)
 
 
+def run_many_rounds(cluster, injector, workload):
+    workload.wait_for_rounds(12)
+
+
 def destroy_a_server_after_degraded_writes(cluster, injector, workload):
     absent, destroyed, _ = cluster.servers
     absent.kill()
@@ -63,6 +68,8 @@ SCENARIOS = {
     "unfenced_coordinator": (pause_coordinator_before_publication, "P4.fork"),
     "stale_read": (isolate_one_server, "P2.stale_read"),
     "report_of_another_version": (run_without_faults, "P5.accuracy"),
+    "unguarded_rounding": (run_many_rounds, "fairness.conflict"),
+    "incomplete_step_chain": (run_many_rounds, "P2.content"),
     "insufficient_parity": (destroy_a_server_after_degraded_writes, "run.incomplete"),
 }
 
@@ -74,7 +81,7 @@ def test_checker_reports_exactly_the_planted_runs(tmp_path, monkeypatch, bug_nam
     injector = Injector(tmp_path, monkeypatch, bug_name if is_planted else "")
     settings = {"round_seconds": 0.2, "evaluation_timeout": 0.2}
     with (
-        start_cluster(tmp_path, server_count=3, member_count=10, **settings) as cluster,
+        start_cluster(tmp_path, create_weights(), 3, member_count=10, **settings) as cluster,
         Workload(
             cluster.member_kits.values(),
             tmp_path / "history",
@@ -90,4 +97,5 @@ def test_checker_reports_exactly_the_planted_runs(tmp_path, monkeypatch, bug_nam
         assert expected_check in {violation.check for violation in result.violations}
     else:
         assert result.violations == []
+        assert_compact_rounds(result)
         assert result.replayed_round_count >= workload.latest_version

@@ -63,8 +63,10 @@ def test_model_of_one_large_tensor_trains_in_bounded_memory(tmp_path, size_mib):
         shutil.rmtree(tmp_path)
     print(f"idle {idle_memory >> 20} MiB, peak {peak_memory.result() >> 20} MiB")
     assert peak_memory.result() - idle_memory < MAX_GROWTH_BYTES
-    change = published["head.weight"] - row
-    assert change.min() > 0.01
+    change = published["embedding.weight"][0, 0]
+    assert change > 0.01
+    # The head is exact. The embedding's scales are rounded in the update and in the step.
+    np.testing.assert_allclose(published["head.weight"] - row, change, rtol=2**-6)
     for reduce in (np.min, np.max):
         actual = reduce(published["embedding.weight"], axis=0)
         np.testing.assert_allclose(actual, row + change, rtol=0, atol=1e-3)

@@ -5,10 +5,13 @@ with start_cluster(tmp_path, weights, server_count=3, round_seconds=0.5) as clus
     Client(cluster.member_kits["member-001"])
 """
 
+import json
 import shutil
 import time
+from contextlib import contextmanager
 
 import numpy as np
+import tomlkit
 
 from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.member_list import generate_member_ids
@@ -43,6 +46,17 @@ def copy_deployment(cluster, directory):
     """Return the operator's copy, which the running servers do not read."""
     shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data", "logs"))
     return Deployment(directory)
+
+
+@contextmanager
+def edit_file(path, edit_document):
+    original, module = path.read_text(), tomlkit if path.suffix == ".toml" else json
+    edit_document(document := module.loads(original))
+    path.write_text(module.dumps(document))
+    try:
+        yield
+    finally:
+        path.write_text(original)
 
 
 def restart_server(server):

@@ -1,16 +1,20 @@
 """Each check fails on a real history into which one anomaly is written."""
 
 import copy
+import json
 import shutil
 from dataclasses import replace
 
+import ml_dtypes
 import numpy as np
 import pytest
-from faults.testbed import create_weights
+from faults.testbed import assert_compact_rounds, create_weights
 from support.cluster import start_cluster, wait_until
 
 from layerfair.client import Transport
-from layerfair.tensors.model_file import write_model
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
+from layerfair.tensors.model_file import FROZEN_METADATA_KEY, map_weights, write_model
 from layerfair.verification import Event, Fault, Workload, check_history, load_history
 from layerfair.verification.gaps import measure_gaps
 
@@ -23,7 +27,7 @@ def recorded_history(tmp_path_factory):
     directory = tmp_path_factory.mktemp("verification")
     settings = {"round_seconds": 0.3, "evaluation_timeout": 0.2, "min_updates": 3}
     with (
-        start_cluster(directory, create_weights(2000), member_count=8, **settings) as cluster,
+        start_cluster(directory, create_weights(), member_count=8, **settings) as cluster,
         Workload(cluster.member_kits.values(), directory / "history", interval=0.1) as workload,
     ):
         workload.wait_for_rounds(ROUND_COUNT)
@@ -124,7 +128,7 @@ def resume_superseded_download(editor):
     event = editor.find_event("model", version=2)
     editor.append_event(editor.find_event("model", version=max(editor.reports)))
     member_id = editor.history.events[-1].member_id
-    request = {"digest": event.response["digest"]}
+    request = {"digest": event.response["digest"], "first_server_url": event.server_url}
     resumed = replace(event, kind="resume", status=206, member_id=member_id, request=request)
     editor.append_event(resumed)
 
@@ -160,6 +164,24 @@ def lose_evaluation(editor):
     editor.edit_reports(remove_accuracies)
 
 
+def restore_version_within_chain(editor):
+    version = editor.find_event("model", step_count=1).response["version"]
+    editor.edit_reports(lambda report: report.update(restored_version=0), version)
+
+
+def overstate_cosines(editor):
+    for event in editor.history.events:
+        for layer in event.response.get("layers", []):
+            layer["min_cosine"] += 1e-4
+
+
+def decode_update_with_other_encoding(editor):
+    """The history says that the int4 updates were exact, as if the servers had rounded them."""
+    for event in editor.history.events:
+        if event.request.get("encoding") == "int4":
+            event.request["encoding"] = "float32"
+
+
 ANOMALIES = [
     ("P1.lost", lambda e: e.append_event(e.receipt, 404, "update_not_found")),
     ("P1.lost", lambda e: e.edit_reports(lambda r: r["updates"].pop(0))),
@@ -175,6 +197,7 @@ ANOMALIES = [
     ("P1.phantom", lambda e: e.edit_reports(lambda r: r["updates"][0].update(update_id="x"))),
     ("P1.phantom", lambda e: e.append_event(e.receipt, request={"update_id": "x"})),
     ("P1.inputs", lambda e: e.edit_reports(lambda r: r["updates"][0].update(loss=9.0))),
+    ("P1.inputs", lambda e: e.edit_reports(lambda r: r["updates"][0].update(encoding="int2"))),
     ("P1.deduplication", lambda e: e.append_event(e.upload, 409, "stale_update")),
     ("P1.conflict", lambda e: e.append_event(e.upload, request={"seed": -1})),
     ("P1.invalid_admitted", lambda e: e.append_new_update(is_valid=False)),
@@ -193,6 +216,8 @@ ANOMALIES = [
     ),
     ("P2.after_version", lambda e: e.find_event("model").request.update(after_version=99)),
     ("P2.content", lambda e: e.find_event("model").response.update(sha256=OTHER_DIGEST)),
+    ("P2.step_chain", lambda e: e.find_event("model", step_count=1).response.update(model_size=1)),
+    ("P2.step_chain", restore_version_within_chain),
     ("P2.resume", resume_superseded_download),
     ("P3.report_lost", lambda e: e.append_report(404, "report_not_found")),
     ("P3.report_stale", lambda e: e.append_report(request={"round_number": None})),
@@ -235,6 +260,8 @@ ANOMALIES = [
         lambda e: e.find_event("anonymous_report").response.update(x=[*e.reports[5]["members"]]),
     ),
     ("fairness.layer", lambda e: e.edit_reports(lambda r: r["layers"][0].update(min_cosine=-0.1))),
+    ("fairness.reported_cosine", overstate_cosines),
+    ("replay.weights", decode_update_with_other_encoding),
     ("replay.weights", lambda e: e.edit_reports(lambda r: r["updates"].pop())),
     (
         "replay.rejections",
@@ -251,6 +278,7 @@ def test_recorded_history_has_no_violation(recorded_history):
     assert result.violations == []
     assert result.replayed_round_count == len(recorded_history.final_reports) >= ROUND_COUNT
     assert result.receipt_counts["committed"] >= 3 * ROUND_COUNT
+    assert_compact_rounds(result)
     assert Editor(recorded_history).list_checks() == set()
 
 
@@ -261,23 +289,52 @@ def test_anomaly_is_detected(recorded_history, check, write_anomaly):
     assert check in editor.list_checks()
 
 
-@pytest.mark.parametrize("step_factor", [2, 1.01, 0.99, np.nan])
-def test_wrong_step_is_detected(recorded_history, tmp_path, step_factor):
-    """A round that is applied twice doubles the step, though every receipt and report is right."""
+@pytest.mark.parametrize(
+    ("change_step", "expected_check"),
+    [
+        pytest.param(lambda step: 2 * step, "replay.weights", id="applied_twice"),
+        pytest.param(lambda step: 1.003 * step, "replay.weights", id="longer"),
+        pytest.param(lambda step: 0.997 * step, "replay.weights", id="shorter"),
+        pytest.param(lambda step: np.nan * step, "replay.weights", id="nan"),
+        pytest.param(lambda step: step * (step < step.max()), "replay.weights", id="lost_value"),
+        pytest.param(lambda step: -step, "fairness.conflict", id="reversed"),
+    ],
+)
+def test_wrong_step_is_detected(recorded_history, tmp_path, change_step, expected_check):
+    """The weights are wrong, although every receipt and report is right."""
     directory = shutil.copytree(recorded_history.directory, tmp_path / "history")
-    history = replace(recorded_history, directory=directory)
-    base, weights = (history.load_weights(history.final_reports[n]["digest"]) for n in (4, 5))
-    name = "hidden.weight"
-    weights[name] = base[name] + np.float32(step_factor) * (weights[name] - base[name])
-    write_model(weights, directory / "models" / f"{history.final_reports[5]['digest']}.safetensors")
-    [violation] = check_history(history).violations
-    assert violation.check == "replay.weights"
-    assert violation.detail.startswith(f"round 5 changes {name}")
+    history, name = replace(recorded_history, directory=directory), "embedding.weight"
+    base, model = history.load_model(4).weights[name], history.load_model(5)
+    path = directory / "models" / f"{model.digest}.safetensors"
+    weights = model.weights | {name: base + change_step(model.weights[name] - base)}
+    write_model(weights, path, map_weights(path)[1].metadata)
+    (directory / "steps" / "5.safetensors").unlink(missing_ok=True)
+    violation = next(v for v in check_history(history).violations if v.check == expected_check)
+    assert "round 5 " in violation.detail
+    assert name in violation.detail
+
+
+def test_frozen_tensors_and_narrow_dtypes_are_replayed(tmp_path):
+    weights = create_weights() | {"attention.mask": np.full(2000, -np.inf, np.float32)}
+    weights["head.weight"] = weights["head.weight"].astype(ml_dtypes.bfloat16)
+    frozen_names = ["attention.mask", "hidden.bias"]
+    write_model(weights, tmp_path / "model", {FROZEN_METADATA_KEY: json.dumps(frozen_names)})
+    settings = RoundSettings(round_seconds=0.2, evaluation_timeout=0.2)
+    with (
+        LocalCluster.create(
+            tmp_path, tmp_path / "model", 1, list("abcd"), settings, cpu_count=2
+        ) as cluster,
+        Workload(cluster.member_kits.values(), tmp_path / "history", interval=0.1) as workload,
+    ):
+        workload.wait_for_rounds(5)
+    history = load_history(tmp_path / "history")
+    assert history.load_model(5).frozen_names == set(frozen_names)
+    assert check_history(history).violations == []
 
 
 def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path):
     with (
-        start_cluster(tmp_path, member_count=4, round_seconds=0.2) as cluster,
+        start_cluster(tmp_path, create_weights(), member_count=4, round_seconds=0.2) as cluster,
         Transport(cluster.admin_kit) as admin,
         Workload(cluster.member_kits.values(), tmp_path / "history", interval=0.5) as workload,
     ):
@@ -305,3 +362,17 @@ def test_gaps_count_only_first_acknowledgements(recorded_history):
     )
     longest_gap, [gap] = measure_gaps(history)
     assert (longest_gap, gap.seconds, gap.survivor_seconds) == (5, 5, 8)
+
+
+@pytest.mark.parametrize(("outage_interval", "expected_seconds"), [(None, 20), ((8, 18), 7)])
+def test_stall_counts_only_versions_that_apply_updates(
+    recorded_history, outage_interval, expected_seconds
+):
+    events = [Event("update", "m", "x", t, t, {"update_id": str(t)}, 200) for t in range(30)]
+    for version, (time, updates) in enumerate([(5, ["a"]), (15, []), (25, ["b"])]):
+        report = {"round_number": version, "revision": 1, "updates": updates}
+        events.append(Event("model", "m", "x", time, time, {}, 200, "", {"version": version}))
+        events.append(Event("report", "m", "x", time, time, {}, 200, "", report))
+    fault = Fault("kill", start=0, end=30, outage_interval=outage_interval)
+    _, [gap] = measure_gaps(replace(recorded_history, events=events, faults=[fault]))
+    assert gap.stall_seconds == expected_seconds

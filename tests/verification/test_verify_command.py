@@ -32,8 +32,8 @@ def test_verify_records_and_rechecks_a_history(tmp_path):
 
 
 def test_unknown_history_format_is_refused(tmp_path):
-    (tmp_path / "history.jsonl").write_text('{"format_version": 2}\n')
-    with pytest.raises(ConfigurationError, match="format_version is 2; expected 1"):
+    (tmp_path / "history.jsonl").write_text('{"format_version": 3}\n')
+    with pytest.raises(ConfigurationError, match="format_version is 3; expected 2"):
         load_history(tmp_path)
 
 

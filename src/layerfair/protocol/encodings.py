@@ -16,8 +16,8 @@ STEP_BIT_COUNTS: dict[StepEncoding, int] = {
     "int5": 5,
     "int4": 4,
 }
-DEFAULT_UPLOAD_ENCODING: Encoding = "float32"
-DEFAULT_STEP_ENCODING: StepEncoding = "float32"
+DEFAULT_UPLOAD_ENCODING: Encoding = "int4"
+DEFAULT_STEP_ENCODING: StepEncoding = "int4"
 
 ENCODING_METADATA_KEY = "layerfair.encoding"
 # Maps the name of a tensor that the file omits to that of a tensor with the same bytes.

@@ -22,9 +22,10 @@ _FROZEN_FIELDS = (
     "strategy",
     "policy_settings",
     "policy_version",
+    "step_encoding",
     "layers",
 )
-_MIN_COSINE = -1e-6
+MIN_COSINE = -1e-6
 _MAX_HISTORY_SHARE = 0.5
 
 
@@ -97,7 +98,7 @@ def check_report_statistics(history: History) -> Iterator[Violation]:
         if not get_evaluated_members(report) and not precedes_rollback(history, report["version"]):
             yield Violation("P5.unevaluated", f"{name} was committed without an evaluation")
         for layer in report["layers"]:
-            if layer["min_cosine"] < _MIN_COSINE or layer["history_share"] >= _MAX_HISTORY_SHARE:
+            if layer["min_cosine"] < MIN_COSINE or layer["history_share"] >= _MAX_HISTORY_SHARE:
                 yield Violation("fairness.layer", f"{name} has the layer {layer}")
 
 

@@ -11,6 +11,8 @@ from layerfair.verification.timeline import (
 )
 from layerfair.verification.updates import UpdateTrace, build_update_traces, get_entry_key
 
+_REPORTED_FIELDS = ("base_version", "encoding", "loss", "sample_count")
+
 
 def check_receipts(history: History) -> Iterator[Violation]:
     published = build_published_watermark(history)
@@ -55,7 +57,7 @@ def check_round_membership(history: History) -> Iterator[Violation]:
                 yield Violation("P1.phantom", f"round {round_number} lists the unsent {entry}")
                 continue
             sent = trace.content | trace.content["evaluation"]
-            if any(entry[name] != sent[name] for name in ("base_version", "loss", "sample_count")):
+            if any(entry[name] != sent[name] for name in _REPORTED_FIELDS):
                 yield Violation("P1.inputs", f"round {round_number} lists {entry}; sent {sent}")
     for key, round_numbers in applied_rounds.items():
         if len(round_numbers) > 1:

@@ -53,6 +53,21 @@ def check_resumed_downloads(history: History) -> Iterator[Violation]:
             )
 
 
+def check_step_chains(history: History) -> Iterator[Violation]:
+    """Steps are sent only if they are smaller than the model, and cross no restored version."""
+    snapshot_versions = [
+        number
+        for number, report in history.final_reports.items()
+        if report["restored_version"] is not None or report["is_replacement"]
+    ]
+    for event in history.select_events("model", 200):
+        response = event.response
+        if step_count := response.get("step_count"):
+            is_crossing = any(0 <= response["version"] - v < step_count for v in snapshot_versions)
+            if is_crossing or response["body_size"] >= response["model_size"]:
+                yield Violation("P2.step_chain", f"{response} in the {event.describe()}")
+
+
 def check_digests(history: History) -> Iterator[Violation]:
     events_by_version: dict[int, dict[str, Event]] = defaultdict(dict)
     for event, version, digest in iterate_published_versions(history):

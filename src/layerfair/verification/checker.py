@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from layerfair.verification import (
+    check_conflicts,
     check_evaluations,
     check_reports,
     check_responses,
@@ -11,6 +12,7 @@ from layerfair.verification import (
     check_versions,
     check_visibility,
 )
+from layerfair.verification.coverage import count_encodings
 from layerfair.verification.gaps import FaultGap, measure_gaps
 from layerfair.verification.history import History, Violation
 from layerfair.verification.replay import replay_rounds
@@ -22,6 +24,7 @@ _CHECKS = (
     check_updates.check_round_membership,
     check_versions.check_downloads,
     check_versions.check_resumed_downloads,
+    check_versions.check_step_chains,
     check_versions.check_digests,
     check_versions.check_isolated_servers,
     check_reports.check_report_permanence,
@@ -30,6 +33,7 @@ _CHECKS = (
     check_evaluations.check_evaluation_responses,
     check_evaluations.check_reported_evaluations,
     check_visibility.check_anonymous_reports,
+    check_conflicts.check_step_conflicts,
     check_responses.check_errors,
     check_responses.check_completion,
 )
@@ -44,6 +48,7 @@ class CheckResult:
     max_replay_error: float
     receipt_counts: dict[str, int]
     response_counts: dict[str, int]
+    encoding_counts: dict[str, int]
     longest_gap_seconds: float
     fault_gaps: list[FaultGap]
 
@@ -61,5 +66,6 @@ def check_history(history: History) -> CheckResult:
         replay.max_error,
         dict(Counter(receipt["state"] for receipt in receipts if receipt)),
         dict(Counter(responses)),
+        count_encodings(history),
         *measure_gaps(history),
     )

@@ -8,8 +8,14 @@ from layerfair.client.errors import ApiError
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.kit import Kit, derive_directory_name
-from layerfair.verification.content import ReceivedModel, Update
-from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter
+from layerfair.verification.content import Update
+from layerfair.verification.history import (
+    UNKNOWN_OUTCOME,
+    Document,
+    Event,
+    HistoryWriter,
+    ReceivedModel,
+)
 
 _TIMEOUT_SECONDS = 10.0
 _LONG_POLL_SECONDS = 0.5
@@ -30,17 +36,25 @@ class ClientSession:
             timeout = _TIMEOUT_SECONDS if after_version is None else _LONG_POLL_SECONDS
             model = self._client.fetch_model(after_version, timeout)
             weights = dict(model.published_weights)
-            received = ReceivedModel(model.version, model.digest, weights, model)
+            received = ReceivedModel(
+                model.version,
+                model.digest,
+                weights,
+                model.frozen_names,
+                model.quantized_names,
+                model,
+            )
             return {"version": model.version, "digest": model.digest}
 
         self._record("model", {"after_version": after_version}, call)
         if received:
-            self._writer.write_weights(received.digest, received.weights)
+            self._writer.write_model(received)
         return received
 
     def submit_update(self, update: Update) -> Event:
         model, evaluation = _convert_arguments(update.base, update.evaluation)
         trained = update.create_trained_weights()
+        self._client.upload_dtype = update.encoding
 
         def call() -> Document:
             submit = self._client.submit_update

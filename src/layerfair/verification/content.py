@@ -1,14 +1,25 @@
 """Synthetic updates and evaluations. A history stores an update's seed instead of its values."""
 
+import json
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
 
 from layerfair.client import Model
+from layerfair.client.delta_file import create_delta_file
+from layerfair.protocol.encodings import ALIASES_METADATA_KEY, Encoding
+from layerfair.protocol.evaluation import MAX_LOSS, MAX_SAMPLE_COUNT
 from layerfair.tensors import Weights
-from layerfair.verification.history import Document
+from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE
+from layerfair.tensors.model_file import view_weights
+from layerfair.tensors.quantization import decode_values
+from layerfair.verification.history import Document, ReceivedModel
 
+# Zero, subnormal, with squares that underflow, and up to the largest legal change after rounding.
+EXTREME_MAGNITUDES = (0.0, 1e-42, 1e-25, 1e-16, 1e-7, 1e6, 0.99 * MAX_DELTA_MAGNITUDE)
 _DELTA_SCALE = np.float32(0.05)
 _VERSIONS_PER_DIRECTION = 16
 _LOSS_PERIOD = 6
@@ -16,53 +27,89 @@ _REGRESSION_PERIOD = 53
 
 
 @dataclass(frozen=True)
-class ReceivedModel:
-    version: int
-    digest: str
-    weights: Weights = field(repr=False)
-    client_model: Model | None = field(default=None, repr=False)
-
-
-@dataclass(frozen=True)
 class Update:
-    """`is_valid=False` puts a NaN into the trained weights."""
+    """`is_valid=False` puts NaN into the trained weights, and needs the float32 encoding.
+
+    `magnitude` makes the delta extreme, with this largest value in each tensor.
+    """
 
     update_id: str
     base: ReceivedModel
     seed: int
     evaluation: Document
     is_valid: bool = True
+    encoding: Encoding = "float32"
+    magnitude: float | None = None
 
     def describe(self) -> Document:
-        return {
-            "update_id": self.update_id,
-            "base_version": self.base.version,
-            "seed": self.seed,
-            "evaluation": self.evaluation,
-            "is_valid": self.is_valid,
-        }
+        fields = {name: value for name, value in vars(self).items() if name != "base"}
+        return fields | {"base_version": self.base.version}
 
     def create_trained_weights(self) -> Weights:
-        trained = train_weights(self.base.weights, self.base.version, self.seed)
-        if not self.is_valid:
-            name = max(trained, key=lambda name: trained[name].size)
-            trained[name] = np.full(trained[name].shape, np.nan, np.float32)
+        trained = dict(self.base.weights)
+        for name, change in _create_changes(self.base, self.seed).items():
+            if trained[name].dtype.kind not in "iub":
+                trained[name] = np.asarray(trained[name] + change).astype(trained[name].dtype)
+            if not self.is_valid:
+                trained[name] = np.full(change.shape, np.nan, np.float32)
         return trained
 
+    def encode_delta(self) -> bytes:
+        """Return the body of an upload."""
+        delta = self._create_delta()
+        if self.encoding == "float32":
+            return safetensors.numpy.save(delta)
+        zeros = {name: np.zeros_like(array) for name, array in delta.items()}
+        model = Model(
+            self.base.version, self.base.digest, zeros, quantized_names=self.base.quantized_names
+        )
+        return b"".join(create_delta_file(model, delta, self.encoding).iterate_blocks())
 
-def train_weights(base: Weights, base_version: int, seed: int) -> Weights:
-    """Add noise and a shared direction, which a quarter of the seeds oppose to cause conflicts."""
-    shared_generator = np.random.default_rng([0, base_version // _VERSIONS_PER_DIRECTION])
+    def create_decoded_delta(self) -> Weights:
+        """Return the values that the servers must aggregate, with zeros for frozen tensors."""
+        sent, header = view_weights(np.frombuffer(self.encode_delta(), np.uint8))
+        aliases = json.loads(header.metadata.get(ALIASES_METADATA_KEY, "{}"))
+        delta = {}
+        for name, array in self.base.weights.items():
+            values = sent.get(aliases.get(name, name), np.zeros(array.shape, np.float32))
+            if values.dtype == np.uint8:
+                values = decode_values(values.ravel(), self.encoding, array.size)
+            delta[name] = values.reshape(array.shape)
+        return delta
+
+    def has_other_values(self, other: "Update") -> bool:
+        first, second = self.create_decoded_delta(), other.create_decoded_delta()
+        return any(not np.array_equal(first[name], second[name]) for name in first)
+
+    def _create_delta(self) -> Weights:
+        if self.magnitude is None:
+            trained = self.create_trained_weights()
+            unfrozen = {name: trained[name] for name in trained.keys() - self.base.frozen_names}
+            return subtract_weights(unfrozen, self.base.weights)
+        return {
+            name: np.asarray(_normalize_change(change, self.seed) * self.magnitude, np.float32)
+            for name, change in _create_changes(self.base, self.seed).items()
+        }
+
+
+def _create_changes(base: ReceivedModel, seed: int) -> Weights:
+    """Return noise plus a shared direction, which a quarter of the seeds oppose."""
+    shared_generator = np.random.default_rng([0, base.version // _VERSIONS_PER_DIRECTION])
     own_generator = np.random.default_rng([1, seed])
     shared_factor = np.float32(-0.5 if seed % 4 == 0 else 0.7)
-    trained = {}
-    for name, array in sorted(base.items()):
-        shared = shared_generator.random(array.shape, np.float32) - np.float32(0.5)
-        noise = own_generator.random(array.shape, np.float32) - np.float32(0.5)
-        change = _DELTA_SCALE * (shared_factor * shared + noise)
-        is_integer = array.dtype.kind in "iub"
-        trained[name] = array if is_integer else np.asarray(array + change).astype(array.dtype)
-    return trained
+    changes = {}
+    for name in sorted(base.weights.keys() - base.frozen_names):
+        shared = shared_generator.random(base.weights[name].shape, np.float32) - np.float32(0.5)
+        noise = own_generator.random(base.weights[name].shape, np.float32) - np.float32(0.5)
+        changes[name] = _DELTA_SCALE * (shared_factor * shared + noise)
+    return changes
+
+
+def _normalize_change(change: NDArray[np.float32], seed: int) -> NDArray[np.float64]:
+    """Scale to a largest magnitude of 1. `seed` selects signs, heavy tails or a single value."""
+    magnitudes = np.abs(change, dtype=np.float64)
+    exponent = (0, 1, 20, np.inf)[seed // 4 % 4]
+    return np.asarray(np.sign(change) * (magnitudes / magnitudes.max(initial=1e-30)) ** exponent)
 
 
 def subtract_weights(left: Weights, right: Weights) -> Weights:
@@ -89,3 +136,13 @@ def create_evaluation(member_id: str, model: ReceivedModel, variant: int = 0) ->
         "accuracy": generator.uniform(0.5, 1.0),
         "sample_count": generator.randrange(50, 5000),
     }
+
+
+def draw_extreme_values(generator: random.Random) -> Document:
+    """Return legal but extreme replacements for some fields of an evaluation."""
+    choices: dict[str, list[float | None]] = {
+        "loss": [None, -MAX_LOSS, -1.0, 0.0, 1e-300, MAX_LOSS],
+        "accuracy": [None, 0.0, 1e-300, 1.0],
+        "sample_count": [0, 1, MAX_SAMPLE_COUNT],
+    }
+    return {name: generator.choice(choices[name]) for name in choices if generator.random() < 0.5}

@@ -1,4 +1,4 @@
-"""The record of a run: `history.jsonl`, and one file in `models/` for each digest received."""
+"""The record of a run: `history.jsonl`, and the received tensors in `models/` and `steps/`."""
 
 import json
 import threading
@@ -12,15 +12,27 @@ from typing import Any
 
 import numpy as np
 
+from layerfair.client import Model
 from layerfair.errors import ConfigurationError
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import view_weights, write_model
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 UNKNOWN_OUTCOME = 0
 _EVENTS_FILE_NAME = "history.jsonl"
+_NAMES_KEY = "frozen_and_quantized_names"
 
 Document = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class ReceivedModel:
+    version: int
+    digest: str
+    weights: Weights = field(repr=False)
+    frozen_names: frozenset[str] = field(repr=False)
+    quantized_names: frozenset[str] = field(repr=False)
+    client_model: Model | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)
@@ -53,6 +65,7 @@ class Fault:
     """A fault that was injected at `start`, and that the servers had recovered from at `end`.
 
     The servers in `isolated_urls` could not reach a majority during `isolation_interval`.
+    No majority was healthy during `outage_interval`.
     """
 
     kind: str
@@ -61,6 +74,7 @@ class Fault:
     failed_urls: tuple[str, ...] = ()
     isolated_urls: tuple[str, ...] = ()
     isolation_interval: tuple[float, float] | None = None
+    outage_interval: tuple[float, float] | None = None
 
 
 @dataclass(frozen=True)
@@ -103,8 +117,24 @@ class History:
         """The versions with which an administrator replaced the model, in order."""
         return [n for n, report in self.final_reports.items() if report.get("is_replacement")]
 
-    def load_weights(self, digest: str) -> Weights | None:
-        path = _get_model_path(self.directory, digest)
+    @cached_property
+    def received_digests(self) -> dict[int, str]:
+        """The digest of each version that a member downloaded."""
+        responses = [event.response for event in self.select_events("model", 200)]
+        return {response["version"]: response["digest"] for response in responses}
+
+    def load_model(self, version: int) -> ReceivedModel | None:
+        """Return None if no member received `version` intact."""
+        path = _get_model_path(self.directory, digest := self.received_digests.get(version, ""))
+        if not path.exists():
+            return None
+        weights, header = view_weights(np.fromfile(path, np.uint8))
+        frozen_names, quantized_names = map(frozenset, json.loads(header.metadata[_NAMES_KEY]))
+        return ReceivedModel(version, digest, weights, frozen_names, quantized_names)
+
+    def load_direction(self, version: int) -> Weights | None:
+        """Return the direction in the step file of `version`, or None if no member received it."""
+        path = _get_step_path(self.directory, version)
         return view_weights(np.fromfile(path, np.uint8))[0] if path.exists() else None
 
 
@@ -114,7 +144,8 @@ class HistoryWriter:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         try:
-            (directory / "models").mkdir(parents=True, exist_ok=True)
+            for name in ("models", "steps"):
+                (directory / name).mkdir(parents=True, exist_ok=True)
             self._file = (directory / _EVENTS_FILE_NAME).open("x", buffering=1, encoding="utf-8")
         except OSError as error:
             raise ConfigurationError(f"cannot start a history in {directory}: {error}") from error
@@ -135,14 +166,21 @@ class HistoryWriter:
     def write_fault(self, fault: Fault) -> None:
         self._write_line({"fault": vars(fault)})
 
-    def write_weights(self, digest: str, weights: Weights) -> None:
-        path = _get_model_path(self.directory, digest)
-        with self._lock:
-            if not path.exists():
-                write_model(weights, path)
+    def write_model(self, model: ReceivedModel) -> None:
+        names = json.dumps([sorted(model.frozen_names), sorted(model.quantized_names)])
+        path = _get_model_path(self.directory, model.digest)
+        self._write_tensors(path, model.weights, {_NAMES_KEY: names})
+
+    def write_direction(self, version: int, direction: Weights) -> None:
+        self._write_tensors(_get_step_path(self.directory, version), direction, {})
 
     def close(self) -> None:
         self._file.close()
+
+    def _write_tensors(self, path: Path, tensors: Weights, metadata: dict[str, str]) -> None:
+        with self._lock:
+            if not path.exists():
+                write_model(tensors, path, metadata)
 
     def _write_line(self, document: Document) -> None:
         line = json.dumps(document, separators=(",", ":")) + "\n"
@@ -168,6 +206,10 @@ def _parse_history(directory: Path, documents: Iterable[Document]) -> History:
     events = [Event(**record["event"]) for record in records if "event" in record]
     faults = [Fault(**record["fault"]) for record in records if "fault" in record]
     return History(directory, header, events, faults)
+
+
+def _get_step_path(directory: Path, version: int) -> Path:
+    return directory / "steps" / f"{version}.safetensors"
 
 
 def _get_model_path(directory: Path, digest: str) -> Path:

@@ -6,22 +6,27 @@ import json
 import random
 import ssl
 import time
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from urllib.parse import quote, urlsplit
-
-import numpy as np
-import safetensors.numpy
+from urllib.parse import quote, urlencode, urlsplit
 
 from layerfair.protocol.kit import Kit
-from layerfair.tensors.model_file import view_weights
-from layerfair.verification.content import ReceivedModel, Update, subtract_weights
-from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter
+from layerfair.verification.content import Update
+from layerfair.verification.downloads import Download
+from layerfair.verification.history import (
+    UNKNOWN_OUTCOME,
+    Document,
+    Event,
+    HistoryWriter,
+    ReceivedModel,
+)
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _READ_TIMEOUT_SECONDS = 10.0
 _LONG_POLL_SECONDS = 0.5
 _AVOID_FAILED_SERVER_SECONDS = 3.0
+_RETAINED_DOWNLOAD_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -48,45 +53,50 @@ class HttpSession:
         self._generator = generator
         self._connections: dict[str, http.client.HTTPSConnection] = {}
         self._avoided_until: dict[str, float] = {}
-        self._earlier_downloads: list[tuple[str, bytes]] = []
+        self._downloads: deque[Download] = deque(maxlen=_RETAINED_DOWNLOAD_COUNT)
 
     def fetch_model(
         self, after_version: int | None = None, server_url: str | None = None
     ) -> ReceivedModel | None:
-        query = f"?after_version={after_version}&wait={_LONG_POLL_SECONDS}"
-        path = "/v1/model" + ("" if after_version is None else query)
-        reply = self._send("GET", path, server_url=server_url)
+        """Usually request the steps from the last model, else from an older one or from none."""
+        contents = [download.content for download in self._downloads] or [b""]
+        choices = [contents[-1], self._generator.choice(contents), b""]
+        held_content = self._generator.choices(choices, [15, 3, 2])[0]
         request = {"after_version": after_version}
+        query = {} if after_version is None else request | {"wait": _LONG_POLL_SECONDS}
+        reply = self._send("GET", _build_model_path(held_content, query), server_url=server_url)
         if reply.status != 200:
             self._record("model", request, reply)
             return None
-        response = _describe_download(reply, reply.body)
-        self._record("model", request, reply, response)
+        download = Download(reply.server_url, reply.headers, reply.body, held_content)
+        response = self._record("model", request, reply, download.describe()).response
         if response["sha256"] != response["digest"]:
             return None
-        if response["digest"] not in dict(self._earlier_downloads):
-            download = (response["digest"], reply.body)
-            self._earlier_downloads = [*self._earlier_downloads[-1:], download]
-        weights = view_weights(np.frombuffer(reply.body, np.uint8))[0]
-        self._writer.write_weights(response["digest"], weights)
-        return ReceivedModel(response["version"], response["digest"], weights)
+        if download.body:
+            self._downloads.append(download)
+        self._writer.write_model(model := download.decode_model())
+        for age, step_file in enumerate(reversed(download.step_files)):
+            self._writer.write_direction(model.version - age, download.decode_direction(step_file))
+        return model
 
     def resume_download(self) -> None:
-        """Request the remainder of the latest download, or of the superseded one before it."""
-        if not self._earlier_downloads:
+        """Request the remainder of the latest download, or of an earlier one, from any server."""
+        if not self._downloads:
             return
-        digest, content = self._generator.choice(self._earlier_downloads)
-        offset = self._generator.randrange(1, len(content))
-        headers = {"Range": f"bytes={offset}-", "If-Match": f'"{digest}"'}
-        reply = self._send("GET", "/v1/model", headers)
-        is_partial = reply.status == 206
-        response = _describe_download(reply, content[:offset] + reply.body) if is_partial else None
-        self._record("resume", {"digest": digest, "offset": offset}, reply, response)
+        first = self._generator.choice(
+            [self._downloads[-1], self._generator.choice(self._downloads)]
+        )
+        offset = self._generator.randrange(1, len(first.body))
+        headers = {"Range": f"bytes={offset}-", "If-Match": first.headers["ETag"]}
+        reply = self._send("GET", _build_model_path(first.held_content, {}), headers)
+        body = first.body[:offset] + reply.body
+        joined = Download(reply.server_url, reply.headers, body, first.held_content)
+        request = first.describe() | {"offset": offset, "first_server_url": first.server_url}
+        self._record("resume", request, reply, joined.describe() if reply.status == 206 else None)
 
     def submit_update(self, update: Update) -> Event:
         """Upload whole, or close the connection before the reply or in the middle of the body."""
-        delta = subtract_weights(update.create_trained_weights(), update.base.weights)
-        body = safetensors.numpy.save(delta)
+        body = update.encode_delta()
         path = f"/v1/updates/{quote(update.update_id, safe='')}"
         headers = {
             "Layerfair-Base-Version": str(update.base.version),
@@ -190,9 +200,7 @@ class HttpSession:
         return self._writer.write_event(event)
 
 
-def _describe_download(reply: Reply, content: bytes) -> Document:
-    return {
-        "version": int(reply.headers["Layerfair-Version"]),
-        "digest": reply.headers["Layerfair-Digest"],
-        "sha256": hashlib.sha256(content).hexdigest(),
-    }
+def _build_model_path(held_content: bytes, query: Document) -> str:
+    if held_content:
+        query = query | {"held_digest": hashlib.sha256(held_content).hexdigest()}
+    return f"/v1/model?{urlencode(query)}".removesuffix("?")

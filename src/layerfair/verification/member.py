@@ -6,15 +6,22 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 
+from layerfair.protocol.encodings import BIT_COUNTS, DEFAULT_UPLOAD_ENCODING
 from layerfair.verification.client_session import ClientSession
-from layerfair.verification.content import ReceivedModel, Update, create_evaluation
-from layerfair.verification.history import Event
+from layerfair.verification.content import (
+    EXTREME_MAGNITUDES,
+    Update,
+    create_evaluation,
+    draw_extreme_values,
+)
+from layerfair.verification.history import Document, Event, ReceivedModel
 from layerfair.verification.http_session import HttpSession
 
 _RETAINED_MODEL_COUNT = 12
 _RETAINED_UPDATE_COUNT = 8
 _RETRY_DELAY_SECONDS = 0.1
 _MAX_ATTEMPT_COUNT = 12
+_ENCODINGS = (DEFAULT_UPLOAD_ENCODING, *BIT_COUNTS)
 
 
 def is_retryable(event: Event) -> bool:
@@ -36,6 +43,8 @@ class Member:
         self.update_ids: list[str] = []
         self.evaluated_versions: set[int] = set()
         self.acknowledgement_count = 0
+        # Needs an HttpSession, because `Client` derives a delta from rounded trained weights.
+        self.sends_extreme_values = False
         self._generator = generator
         self._stop_event = stop_event
         self._models: deque[ReceivedModel] = deque(maxlen=_RETAINED_MODEL_COUNT)
@@ -96,8 +105,16 @@ class Member:
         # All members use the same IDs, which the servers must scope to the member.
         update_id = f"update {len(self.update_ids)}/é"
         self.update_ids.append(update_id)
-        evaluation = create_evaluation(self.session.member_id, base)
-        update = Update(update_id, base, self._generator.getrandbits(48), evaluation, is_valid)
+        choose = self._generator.choice
+        update = Update(
+            update_id,
+            base,
+            self._generator.getrandbits(48),
+            self._create_evaluation(base),
+            is_valid,
+            choose(_ENCODINGS) if is_valid and base.quantized_names else "float32",
+            choose(EXTREME_MAGNITUDES) if is_valid and self.sends_extreme_values else None,
+        )
         for _ in range(_MAX_ATTEMPT_COUNT):
             event = self.session.submit_update(update)
             if not is_retryable(event) or self._stop_event.wait(_RETRY_DELAY_SECONDS):
@@ -111,6 +128,10 @@ class Member:
         self.session.close()
         if self.admin_session:
             self.admin_session.close()
+
+    def _create_evaluation(self, model: ReceivedModel, variant: int = 0) -> Document:
+        extreme_values = draw_extreme_values(self._generator) if self.sends_extreme_values else {}
+        return create_evaluation(self.session.member_id, model, variant) | extreme_values
 
     def _remember_update(self, update: Update) -> None:
         self._last_update = update
@@ -132,14 +153,14 @@ class Member:
             return
         update = self._generator.choice([self._last_update, *self._old_updates])
         other_evaluation = create_evaluation(self.session.member_id, update.base, variant=2)
-        conflicts = [
-            replace(update, seed=update.seed + 1),
-            replace(update, evaluation=other_evaluation),
-        ]
+        conflicts = [replace(update, evaluation=other_evaluation)]
+        # Two seeds give the same values if the magnitude is zero or is lost to rounding.
+        if (other := replace(update, seed=update.seed + 1)).has_other_values(update):
+            conflicts.append(other)
         self.session.submit_update(self._generator.choice(conflicts))
 
     def _evaluate_model(self, model: ReceivedModel, variant: int = 0) -> None:
-        evaluation = create_evaluation(self.session.member_id, model, variant)
+        evaluation = self._create_evaluation(model, variant)
         if self.session.submit_evaluation(model, evaluation).status == 204:
             self.evaluated_versions.add(model.version)
 

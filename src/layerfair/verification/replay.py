@@ -1,28 +1,27 @@
 """Replays each report's inputs through `FairAggregator` and compares the published weights.
 
 Steps are compared, not weights: each replayed version has its own rounding errors, and their sum
-over hundreds of rounds would need a tolerance that hides a missing update.
+over hundreds of rounds would need a tolerance that hides a missing update. For the same reason,
+each round's momentum is the published direction, not the replayed one.
 """
 
 import glob
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
-import ml_dtypes
 import numpy as np
+from numpy.typing import NDArray
 
-from layerfair.in_process import AggregationResult, FairAggregator, MemberUpdate
+from layerfair.aggregation import LayerReport
+from layerfair.in_process import AggregationResult, Encodings, FairAggregator, MemberUpdate
+from layerfair.protocol.encodings import BIT_COUNTS
 from layerfair.protocol.evaluation import Evaluation
-from layerfair.tensors import Weights
+from layerfair.tensors import ModelSchema, Weights
 from layerfair.verification.check_reports import precedes_rollback
-from layerfair.verification.content import subtract_weights, train_weights
-from layerfair.verification.history import Document, History, Violation
-from layerfair.verification.timeline import iterate_published_versions
+from layerfair.verification.history import Document, History, ReceivedModel, Violation
+from layerfair.verification.steps import bound_rounding_errors, join_tensors, measure_step_error
 from layerfair.verification.updates import UpdateTrace, build_update_traces, get_entry_key
-
-# Of the step's norm. journal/history-checker.md has the errors of correct and of faulty rounds.
-RELATIVE_TOLERANCE = 1e-3
 
 
 @dataclass(frozen=True)
@@ -38,45 +37,65 @@ class _ReplayError(Exception):
     """The arguments are those of a Violation."""
 
 
+@dataclass(frozen=True)
+class _ReplayEncodings(Encodings):
+    """Stores `published_direction`, if a member received it, as the next round's momentum."""
+
+    published_direction: Weights | None = None
+
+    def round_momentum(
+        self, schema: ModelSchema, direction: NDArray[np.float32], reports: Sequence[LayerReport]
+    ) -> None:
+        if self.published_direction:
+            direction[:] = join_tensors(self.published_direction, list(schema.tensor_by_name))
+        super().round_momentum(schema, direction, reports)
+
+
 def replay_rounds(history: History) -> ReplayResult:
     """Stop at the first violation, because every later round depends on that round's state."""
     if 1 not in history.final_reports:
         return ReplayResult(0, 0.0, None)
-    digests = {version: digest for _, version, digest in iterate_published_versions(history)}
-    traces = build_update_traces(history)
+    traces, find_model = build_update_traces(history), lru_cache(maxsize=16)(history.load_model)
 
-    @lru_cache(maxsize=16)
-    def load_published(version: int) -> Weights:
-        if (weights := history.load_weights(digests.get(version, ""))) is None:
+    def load_model(version: int) -> ReceivedModel:
+        if (model := find_model(version)) is None:
             raise _ReplayError("P5.unevaluated", f"no member received version {version}")
-        return weights
+        return model
 
     def is_skipped(version: int) -> bool:
         """Return whether a rollback replaced `version` before any member downloaded it."""
-        return (
-            precedes_rollback(history, version) and history.load_weights(digests[version]) is None
-        )
+        return precedes_rollback(history, version) and find_model(version) is None
 
     # The regression guard's good version is retained at any age.
     restored_versions = {report["restored_version"] for report in history.final_reports.values()}
     round_count, max_error = 0, 0.0
+    latest_deltas: dict[str, Weights] = {}
     try:
-        aggregator = _create_aggregator(load_published(0), history, 0)
-        replayed = {0: load_published(0)}
+        aggregator, replayed = (
+            _create_aggregator(load_model(0), history),
+            {0: load_model(0).weights},
+        )
         while report := history.final_reports.get(round_count + 1):
-            if report.get("is_replacement"):
+            if report["is_replacement"]:
                 round_count += 1
-                replayed = {round_count: load_published(round_count)}
-                aggregator = _create_aggregator(replayed[round_count], history, round_count)
+                replayed, latest_deltas = {round_count: load_model(round_count).weights}, {}
+                aggregator = _create_aggregator(load_model(round_count), history)
                 continue
             entries = report["updates"] + report["rejected_updates"]
-            updates = [
-                _rebuild_update(traces.get(get_entry_key(e)), load_published) for e in entries
-            ]
+            updates = [_rebuild_update(traces.get(get_entry_key(e)), load_model) for e in entries]
+            latest_deltas |= {update.member_id: dict(update.delta) for update in updates}
+            aggregator.encodings = _ReplayEncodings(
+                "float32",  # The updates are already decoded.
+                report["step_encoding"],
+                published_direction=history.load_direction(round_count + 1),
+            )
             result = _replay_round(aggregator, report, updates)
             replayed[result.version] = result.weights
             if not any(map(is_skipped, (result.version, result.base_version))):
-                max_error = max(max_error, _compare_steps(result, replayed, load_published))
+                error = _compare_steps(
+                    result, replayed[result.base_version], load_model, latest_deltas.values()
+                )
+                max_error = max(max_error, error)
             round_count += 1
             expired_version = round_count - history.header["settings"]["retained_versions"] - 1
             if expired_version not in restored_versions:
@@ -86,21 +105,22 @@ def replay_rounds(history: History) -> ReplayResult:
     return ReplayResult(round_count, max_error, None)
 
 
-def _create_aggregator(initial_weights: Weights, history: History, version: int) -> FairAggregator:
+def _create_aggregator(model: ReceivedModel, history: History) -> FairAggregator:
     """The next report shows the operator's layers; a tensor in none of them is a buffer."""
-    layers = history.final_reports.get(version + 1, {}).get("layers", [])
+    layers = history.final_reports.get(model.version + 1, {}).get("layers", [])
     trainable_names = {name for layer in layers for name in layer["tensor_names"]}
     return FairAggregator(
-        initial_weights,
+        model.weights,
         layers={
             layer["layer_names"][0]: [glob.escape(name) for name in layer["tensor_names"]]
             for layer in layers
             if len(layer["layer_names"]) == 1
         },
         buffers=[
-            glob.escape(name) for name in initial_weights if layers and name not in trainable_names
+            glob.escape(name) for name in model.weights if layers and name not in trainable_names
         ],
-        initial_version=version,
+        frozen=[glob.escape(name) for name in model.frozen_names],
+        initial_version=model.version,
         # Staleness is checked at admission, when the latest version may have been one lower.
         max_staleness=history.header["settings"]["max_staleness"] + 1,
         retained_version_count=history.header["settings"]["retained_versions"] + 1,
@@ -109,13 +129,12 @@ def _create_aggregator(initial_weights: Weights, history: History, version: int)
 
 
 def _rebuild_update(
-    trace: UpdateTrace | None, load_published: Callable[[int], Weights]
+    trace: UpdateTrace | None, load_model: Callable[[int], ReceivedModel]
 ) -> MemberUpdate:
     if trace is None or not trace.uploads:
         raise _ReplayError("replay.weights", "a report lists an update that was never sent")
     base_version, evaluation = trace.content["base_version"], trace.content["evaluation"]
-    base = load_published(base_version)
-    delta = subtract_weights(train_weights(base, base_version, trace.content["seed"]), base)
+    delta = trace.create_decoded_delta(load_model(base_version))
     loss, sample_count = evaluation["loss"], evaluation["sample_count"]
     return MemberUpdate(trace.member_id, delta, loss, sample_count, base_version)
 
@@ -143,26 +162,34 @@ def _replay_round(
 
 def _compare_steps(
     result: AggregationResult,
-    replayed: dict[int, Weights],
-    load_published: Callable[[int], Weights],
+    replayed_base: Weights,
+    load_model: Callable[[int], ReceivedModel],
+    deltas: Iterable[Weights],
 ) -> float:
-    """Return the largest deviation of the published step, as a fraction of its tolerance."""
-    published, published_base = load_published(result.version), load_published(result.base_version)
-    steps = subtract_weights(published, published_base)
-    expected_steps = subtract_weights(result.weights, replayed[result.base_version])
+    """Return the largest deviation of a layer's or buffer's step, relative to its tolerance."""
+    model, base = load_model(result.version), load_model(result.base_version)
+    for name in model.frozen_names:
+        if model.weights[name].tobytes() != base.weights[name].tobytes():
+            raise _ReplayError(
+                "replay.weights", f"round {result.version} changes the frozen {name}"
+            )
+    bit_counts = {layer.tensor_names: layer.step_bit_count for layer in result.layers}
+    buffer_names = set(model.weights).difference(model.frozen_names, *bit_counts)
+    bit_counts |= {(name,): BIT_COUNTS["float32"] for name in sorted(buffer_names)}
     max_error = 0.0
-    for name, expected_step in expected_steps.items():
-        array = published[name]
-        epsilon = 0.0 if array.dtype.kind in "iub" else float(ml_dtypes.finfo(array.dtype).eps)
-        step_norm = float(np.linalg.norm(expected_step))
-        rounding = epsilon * float(np.linalg.norm(array.astype(np.float64)))
-        tolerance = RELATIVE_TOLERANCE * step_norm + rounding
-        deviation = float(np.linalg.norm(steps[name] - expected_step))
-        if not deviation <= tolerance:
+    for names, bit_count in bit_counts.items():
+        error = measure_step_error(
+            join_tensors(model.weights, names) - join_tensors(base.weights, names),
+            join_tensors(result.weights, names) - join_tensors(replayed_base, names),
+            bound_rounding_errors(model.weights, names),
+            bit_count,
+            (join_tensors(delta, names) for delta in deltas),
+        )
+        if not error <= 1:
             raise _ReplayError(
                 "replay.weights",
-                f"round {result.version} changes {name} by a step that is {deviation:.3g} from "
-                f"the replayed step of norm {step_norm:.3g}; the tolerance is {tolerance:.3g}",
+                f"round {result.version} changes {', '.join(names)} by a step whose deviation "
+                f"from the replayed step is {error:.3g} times the tolerance",
             )
-        max_error = max(max_error, deviation / tolerance if deviation else 0.0)
+        max_error = max(max_error, error)
     return max_error

@@ -1,10 +1,12 @@
 """Groups a history's requests by member and update ID."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from functools import cached_property
 
-from layerfair.verification.history import Document, Event, History
+from layerfair.tensors import Weights
+from layerfair.verification.content import Update
+from layerfair.verification.history import Document, Event, History, ReceivedModel
 
 UpdateKey = tuple[str, str]
 
@@ -36,8 +38,12 @@ class UpdateTrace:
         return self.receipts[-1].response if self.receipts else None
 
     def has_original_content(self, upload: Event) -> bool:
-        fields = ("base_version", "seed", "evaluation")
-        return all(upload.request[field] == self.content[field] for field in fields)
+        names = ("base_version", "seed", "evaluation")
+        return all(upload.request[name] == self.content[name] for name in names)
+
+    def create_decoded_delta(self, base: ReceivedModel) -> Weights:
+        values: Document = self.content | {"base": base}
+        return Update(*(values[field.name] for field in fields(Update))).create_decoded_delta()
 
     def describe(self) -> str:
         return f"update {self.update_id!r} of {self.member_id}"

@@ -3,8 +3,9 @@
 import random
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -84,6 +85,18 @@ class Workload:
                     f"expected {expected_version}"
                 )
             time.sleep(0.05)
+
+    @contextmanager
+    def send_extreme_values(self, member_count: int | None = None) -> Iterator[None]:
+        """Have this many of the raw HTTP members, or all, send legal but extreme values."""
+        members = [m for m in self._members if isinstance(m.session, HttpSession)][:member_count]
+        for member in members:
+            member.sends_extreme_values = True
+        try:
+            yield
+        finally:
+            for member in members:
+                member.sends_extreme_values = False
 
     def __enter__(self) -> Self:
         for index, member in enumerate(self._members):

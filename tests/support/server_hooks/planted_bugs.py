@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from fault_points import name_transaction, wrap_attribute
 
+from layerfair.aggregation import step_rounding
 from layerfair.archive.lookup import Ledger
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator import publication
@@ -108,6 +109,23 @@ def plant_report_of_another_version():
         previous = {one.member_id: one for one in (await get_round(ledger, 2)).evaluations}
         evaluations = tuple(previous.get(one.member_id, one) for one in committed.evaluations)
         return replace(committed, evaluations=evaluations)
+
+
+def plant_unguarded_rounding():
+    """A step is quantized without a margin, and the report has the cosines before rounding."""
+
+    @wrap_attribute(step_rounding, "_plan_attempt")
+    def plan_without_margin(plan_attempt, *arguments):
+        return replace(plan_attempt(*arguments), correction=(), is_verified=True)
+
+
+def plant_incomplete_step_chain():
+    """A member that is several versions behind receives only the last step."""
+
+    @wrap_attribute(Offer, "find_steps")
+    def find_last_step(find_steps, offer, held_digest):
+        files = find_steps(offer, held_digest)
+        return files and files[-1:]
 
 
 def plant_insufficient_parity():
