@@ -58,6 +58,19 @@ def test_solver_meets_the_kkt_conditions_at_any_rank(row_count, rank, seed):
     check_kkt_conditions(problem, solve_box_qp(problem, np.zeros(row_count)))
 
 
+def test_working_set_needs_room_only_for_the_free_variables(monkeypatch):
+    constant = "layerfair.aggregation.solvers.box_qp._MAX_WORKING_SET_SIZE"
+    problem, initial = create_box_problem(200, 500, seed=0), np.zeros(200)
+    problem.linear[:100], problem.upper_bounds[:100] = -10, 0.01
+    values = solve_box_qp(problem, initial).values
+    free_count = np.count_nonzero((values > 0) & (values < problem.upper_bounds))
+    assert np.count_nonzero(values) > free_count + 20
+    monkeypatch.setattr(constant, free_count + 20)
+    check_kkt_conditions(problem, solve_by_working_sets(problem, initial))
+    monkeypatch.setattr(constant, free_count - 1)
+    assert not solve_by_working_sets(problem, initial).is_optimal
+
+
 @pytest.mark.parametrize("solve", [solve_by_pivoting, solve_by_working_sets])
 def test_solver_reports_infeasible_margins(solve):
     hessian = np.array([[1.0, -1.0], [-1.0, 1.0]])

@@ -20,6 +20,8 @@ _MAX_STALLED_ITERATIONS = 4
 _MIN_RELEASE_COUNT = 128
 _MAX_WORKING_SETS = 16
 _MIN_WORKING_SET_GROWTH = 32
+# DAQP takes about a second at this size, and minutes at 5,000.
+_MAX_WORKING_SET_SIZE = 1024
 _DAQP_ITERATIONS_PER_VARIABLE = 5
 _DAQP_INFINITY = 1e30
 
@@ -105,17 +107,22 @@ def solve_by_working_sets(problem: BoxProblem, initial: FloatArray) -> BoxSoluti
         gradient = problem.compute_gradient(values)
         if values @ (gradient + problem.linear) / 2 < problem.objective_floor:
             return BoxSolution(values, is_below_floor=True)
-        descent = np.where((problem.upper_bounds > 0) & ~is_selected, -gradient, 0.0)
+        descent = np.where(values > 0, gradient, -gradient)  # Unselected values are at a bound.
+        descent *= (problem.upper_bounds > 0) & ~is_selected
         violating = np.flatnonzero(descent > _GRADIENT_TOLERANCE)
         if not len(violating) and (iteration or not is_selected.any()):
             return BoxSolution(values, is_optimal=True)
         growth = max(_MIN_WORKING_SET_GROWTH, int(is_selected.sum()) // 2)
+        if is_selected.sum() + min(growth, len(violating)) > _MAX_WORKING_SET_SIZE:
+            is_selected = (values > 0) & (values < problem.upper_bounds)
+            if (growth := min(growth, _MAX_WORKING_SET_SIZE - int(is_selected.sum()))) <= 0:
+                break
         is_selected[violating[np.argsort(-descent[violating])[:growth]]] = True
         upper_bounds = problem.upper_bounds[is_selected]
         count = len(upper_bounds)
         selected_values, _, exit_flag, _ = daqp.solve(
             problem.extract_hessian(is_selected),
-            problem.linear[is_selected],
+            problem.compute_gradient(values * ~is_selected)[is_selected],
             np.zeros((0, count)),
             np.minimum(upper_bounds, _DAQP_INFINITY),
             np.zeros(count),
