@@ -8,7 +8,7 @@ from layerfair.aggregation import LayerShape, accumulate_gram, combine_rows, par
 def test_gram_of_a_strided_block_is_added_to_the_new_rows(first_new_row):
     block = np.random.default_rng(0).standard_normal((20, 900), np.float32)[:, 7:700]
     gram, expected = np.ones((20, 20)), np.ones((20, 20))
-    accumulate_gram(gram[first_new_row:], block)
+    accumulate_gram(gram[first_new_row:].T, block)
     expected[first_new_row:] += block[first_new_row:].astype(np.float64) @ block.T
     np.testing.assert_allclose(gram, expected, atol=1e-3)
 

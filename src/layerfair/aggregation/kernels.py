@@ -11,16 +11,17 @@ from layerfair.aggregation.records import FloatArray
 MAX_BLOCK_COLUMNS = 16384
 
 
-def accumulate_gram(gram_rows: FloatArray, block: NDArray[np.float32]) -> None:
-    """Add the last `len(gram_rows)` rows of `block @ block.T` to `gram_rows`."""
+def accumulate_gram(gram_columns: FloatArray, block: NDArray[np.float32]) -> None:
+    """Add the last `gram_columns.shape[1]` columns of `block @ block.T` to `gram_columns`."""
     if block.shape[1] > MAX_BLOCK_COLUMNS:
         raise ValueError(f"block has {block.shape[1]} columns, maximum is {MAX_BLOCK_COLUMNS}")
-    first_new_row = len(block) - len(gram_rows)
-    new_rows = block[first_new_row:]
+    old_count = len(block) - gram_columns.shape[1]
+    new_rows = block[old_count:]
     # NumPy calls syrk, at half the cost of gemm, when both operands are views of one matrix.
-    gram_rows[:, first_new_row:] += new_rows @ new_rows.T
-    if first_new_row:
-        gram_rows[:, :first_new_row] += new_rows @ block[:first_new_row].T
+    gram_columns[old_count:] += new_rows @ new_rows.T
+    if old_count:
+        # OpenBLAS is about 25% slower for the transpose of this product.
+        gram_columns[:old_count] += block[:old_count] @ new_rows.T
 
 
 def combine_rows(

@@ -39,9 +39,10 @@ from layerfair.tensors.quantization import BLOCK_SIZE
 from layerfair.tensors.step_file import PayloadEncoder
 from layerfair.tensors.tiles import Piece
 
-# Columns decoded at a time. The weighted sum reads each block twice, from the processor's cache.
-_GRAM_COLUMN_COUNT = 2048
+# Values decoded at a time. The weighted sum reads each block twice, from the processor's cache.
 _COMBINE_VALUE_COUNT = 1 << 19
+# A larger block would be mapped and unmapped by the allocator each time.
+_MAX_GRAM_VALUE_COUNT = 4_000_000
 
 
 async def compute_gram_rows(
@@ -50,9 +51,9 @@ async def compute_gram_rows(
     """Return by layer the packed Gram rows from `first_new_row` on, summed over these tiles."""
     tiles, row_count = worker.tiling.tiles, len(row_ids)
     last_pieces = {piece.tensor.layer_index: piece for i in tile_indexes for piece in tiles[i]}
-    shape = (row_count - first_new_row, row_count)
+    shape = (row_count, row_count - first_new_row)
     grams: dict[int, NDArray[np.float64]] = defaultdict(lambda: np.zeros(shape))
-    column_count = max(_GRAM_COLUMN_COUNT, _get_column_count(row_count))
+    column_count = _get_gram_column_count(*shape)
     triangles = {}
     with TileLoader(worker, row_ids, tile_indexes) as loader:
         for tile_index in tile_indexes:
@@ -62,13 +63,19 @@ async def compute_gram_rows(
                 for block in loader.iterate_blocks(piece, column_count):
                     accumulate_gram(grams[layer_index], block)
                 if piece is last_pieces[layer_index]:
-                    triangles[layer_index] = pack_rows(grams.pop(layer_index))
+                    triangles[layer_index] = pack_rows(grams.pop(layer_index).T)
     return triangles
 
 
 def _get_column_count(row_count: int) -> int:
     block_count = max(1, _COMBINE_VALUE_COUNT // (row_count * BLOCK_SIZE))
     return min(MAX_BLOCK_COLUMNS, block_count * BLOCK_SIZE)
+
+
+def _get_gram_column_count(row_count: int, new_count: int) -> int:
+    """Return a block width: narrow if decoding dominates, wide if accumulating products does."""
+    block_count = min(max(8, new_count // 8), 64, _MAX_GRAM_VALUE_COUNT // (row_count * BLOCK_SIZE))
+    return max(block_count * BLOCK_SIZE, _get_column_count(row_count))
 
 
 @dataclass(frozen=True)
