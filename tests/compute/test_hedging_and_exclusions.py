@@ -5,11 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerfair.compute.driver import StageError
+from layerfair.compute.driver import GramMemory, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
 from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
 from layerfair.errors import UnavailableError
-from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, gather_with_hedge
+from layerfair.protocol.status import ServerProblem
+from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, ServerHealth, gather_with_hedge
 from layerfair.rpc.hedging import call_with_duplicate
 
 SERVERS = (0, 1, 2)
@@ -135,3 +136,11 @@ def test_excluded_server_that_completes_a_round_is_readmitted(exclusions):
         exclusions.record_failure(create_failure(1))
     exclusions.record_success(SERVERS)
     assert not exclusions.list_excluded()
+
+
+def test_server_that_reaches_no_majority_gets_no_part_of_a_round():
+    table = PeerTable(len(SERVERS))
+    for index in SERVERS:
+        problems = (ServerProblem(code="no_majority", detail=""),) if index == 1 else ()
+        table.set_health(index, ServerHealth(problems=problems))
+    assert create_job(SimpleNamespace(table=table), GramMemory(1), ()).server_indexes == (0, 2)

@@ -1,6 +1,7 @@
 import asyncio
 
 from layerfair.coordinator.election import Election
+from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerTable, ServerHealth
 
 
@@ -41,3 +42,21 @@ async def test_server_that_sees_no_majority_does_not_coordinate(store):
 
     await run_steps(create_election(store, 0, coordinate, up_indexes=[0]), 2)
     assert term_revisions == []
+
+
+async def test_holder_that_answers_but_reaches_no_majority_has_the_short_lease(store, monkeypatch):
+    monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS", float("inf"))
+    monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS_WHEN_DOWN", 0)
+    term_revisions = []
+
+    async def coordinate(term_revision):
+        term_revisions.append(term_revision)
+
+    await run_steps(create_election(store, 0, coordinate), 1)
+    successor = create_election(store, 1, coordinate)
+    await run_steps(successor, 2)
+    assert len(term_revisions) == 1
+    problem = ServerProblem(code="no_majority", detail="")
+    successor.table.set_health(0, ServerHealth(problems=(problem,)))
+    await run_steps(successor, 1)
+    assert len(term_revisions) == 2

@@ -224,10 +224,10 @@ def _extend_summary(
 
 
 def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) -> RoundJob:
-    """Use the servers that are up. While a majority remains, omit `excluded` and failing disks."""
+    """Use the servers that are up. While a majority remains, omit `excluded` and failing ones."""
     table = control.table
     servers = table.list_up()
-    failing = [index for index in servers if table.get_health(index).has_problem("disk_failing")]
+    failing = [index for index in servers if not table.get_health(index).can_run_rounds]
     for index in (*excluded, *failing):
         if index in servers and len(servers) > table.majority_count:
             servers.remove(index)

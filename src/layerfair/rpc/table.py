@@ -40,6 +40,11 @@ class ServerHealth:
     def has_problem(self, code: ProblemCode) -> bool:
         return any(problem.code == code for problem in self.problems)
 
+    @property
+    def can_run_rounds(self) -> bool:
+        """A server that answers heartbeats may still be unable to reach the others."""
+        return not (self.has_problem("no_majority") or self.has_problem("disk_failing"))
+
 
 class _Row(ctypes.Structure):
     """The health is double-buffered JSON, so that a stopped writer never blocks a reader."""
