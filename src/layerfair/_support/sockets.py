@@ -27,6 +27,14 @@ def limit_unsent_bytes(connection: socket.socket) -> None:
             connection.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
 
 
+def configure_peer_socket(connection: socket.socket) -> socket.socket:
+    """Use CUBIC between servers. BBR paces each burst at the rate of the previous, slower ones."""
+    limit_retransmission_timeout(connection)
+    with suppress(OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    return connection
+
+
 def limit_receive_buffer(connection: socket.socket, size: int) -> None:
     """Do nothing where net.core.rmem_max is lower: any setting would end the kernel's tuning."""
     with socket.socket() as probe:

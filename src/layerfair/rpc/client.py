@@ -1,11 +1,13 @@
 """HTTP requests to other servers over mutual TLS."""
 
 import asyncio
+import socket
 from collections.abc import Mapping
 from typing import Literal
 
 import aiohttp
 
+from layerfair._support.sockets import configure_peer_socket
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
@@ -47,7 +49,12 @@ class PeerClient:
         self._handshake = Handshake(config, schema_version)
         tls = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=tls, limit=0, keepalive_timeout=60),
+            connector=aiohttp.TCPConnector(
+                ssl=tls,
+                limit=0,
+                keepalive_timeout=60,
+                socket_factory=lambda address: configure_peer_socket(socket.socket(*address[:3])),
+            ),
             timeout=aiohttp.ClientTimeout(total=None),
             read_bufsize=_READ_BUFFER_BYTES,
             cookie_jar=aiohttp.DummyCookieJar(),

@@ -55,7 +55,7 @@ _MAX_SLOT_COUNT = 64
 _DISK_THREAD_COUNT = 32
 _API_READ_BUFFER_BYTES = 256 * 1024
 # Whatever is buffered when a member has sent its last byte still delays its receipt.
-_API_SOCKET_BUFFER_BYTES = 1 << 20
+_API_SOCKET_BUFFER_BYTES = 512 * 1024
 _PEER_READ_BUFFER_BYTES = 2 << 20
 
 

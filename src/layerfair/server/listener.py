@@ -7,6 +7,7 @@ from typing import Any
 from aiohttp import web
 
 from layerfair._support.sockets import (
+    configure_peer_socket,
     limit_receive_buffer,
     limit_retransmission_timeout,
     listen_on_port,
@@ -48,6 +49,8 @@ async def start_listener(
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error
     limit_retransmission_timeout(listener)  # Accepted connections inherit the options.
+    if tls.verify_mode == ssl.CERT_REQUIRED:
+        configure_peer_socket(listener)
     if receive_buffer_bytes:
         limit_receive_buffer(listener, receive_buffer_bytes)
     listener.listen(_BACKLOG)
