@@ -27,9 +27,10 @@ def run_rounds_with_losses(losses_by_round, member_count=40):
     return runner, records
 
 
-def test_member_with_a_higher_loss_gets_more_weight():
-    direction = RoundRunner([3]).run_round(np.eye(3), losses=[0.2, 0.4, 0.8]).direction
-    assert 0 < direction[0] < direction[1] < direction[2]
+@pytest.mark.parametrize("offset", [0, -0.3, -5])
+def test_member_with_a_loss_above_the_median_gets_more_weight(offset):
+    direction = RoundRunner([3]).run_round(np.eye(3), np.add([0.2, 0.4, 0.8], offset)).direction
+    assert 0 < direction[0] == direction[1] < direction[2]
 
 
 def test_late_update_is_a_constraint_with_faded_priority():
@@ -51,30 +52,15 @@ def test_history_fades_with_age_and_expires():
     assert "0009" not in runner.state.stored_member_ids
 
 
-def test_history_fades_faster_when_returning_members_disagree_with_it():
-    fades = []
-    for sign in (1, -1):
-        runner = RoundRunner([SIZE])
-        runner.run_round(generate_aligned_deltas(100))
-        for seed in range(1, 6):
-            runner.run_round(generate_aligned_deltas(60, seed))
-        record = runner.run_round(sign * generate_aligned_deltas(60, seed=6))
-        stored_ids = {row.member_id for row in record.plan.rows if row.kind == "stored"}
-        assert len(stored_ids & {update.member_id for update in record.plan.updates}) <= 32
-        fades.append(sum(record.assessment.fades))
-    assert fades[1] < fades[0]
-
-
-def test_history_from_before_a_jump_of_many_losses_expires():
+@pytest.mark.parametrize(("jump_count", "has_shifted"), [(1, False), (3, True)])
+def test_jump_of_many_losses_resets_the_step_limit_and_expires_history(jump_count, has_shifted):
     runner = RoundRunner([SIZE])
     runner.run_round(generate_aligned_deltas(30), 0.2)
-    runner.run_round(generate_aligned_deltas(10, seed=1), [0.2] * 9 + [0.9])
-    assert len(runner.state.stored_member_ids) == 30
-    record = runner.run_round(generate_aligned_deltas(10, seed=2), [0.9] * 3 + [0.2] * 7)
-    assert not any(record.assessment.fades)
-    assert len(runner.state.stored_member_ids) == 10
-    report = runner.run_round(-generate_aligned_deltas(5, seed=3), 0.2).outcome.layers[0]
-    assert 0 < report.history_share < 0.01
+    for seed in range(20):
+        runner.run_round(generate_aligned_deltas(10, seed), 0.2)
+    runner.run_round(generate_aligned_deltas(10), np.where(np.arange(10) < jump_count, 0.9, 0.2))
+    assert (runner.state.step.limit_share == 1) == has_shifted
+    assert len(runner.state.stored_member_ids) == (10 if has_shifted else 30)
 
 
 def test_group_that_returns_with_a_higher_loss_is_no_shift():
@@ -99,12 +85,20 @@ def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
     assert max(step_sizes[-1][1:]) < 0.5
 
 
-@pytest.mark.parametrize(("rising_count", "is_limited"), [(40, True), (28, False)])
-def test_step_size_falls_to_one_while_nearly_all_losses_rise(rising_count, is_limited):
-    rates = np.where(np.arange(40) < rising_count, 1.05, 0.95)
-    _, records = run_rounds_with_losses([0.5 * rates**index for index in range(16)])
+@pytest.mark.parametrize("first_loss", [0.5, -0.5])
+@pytest.mark.parametrize("is_falling", [False, True])
+def test_step_size_falls_to_one_unless_the_losses_keep_falling(first_loss, is_falling):
+    _, records = run_rounds_with_losses(first_loss - 0.003 * is_falling * np.arange(70))
     assert records[3].outcome.step_size > 2
-    assert (records[-1].outcome.step_size == 1) == is_limited
+    assert records[-1].outcome.step_size == pytest.approx(3.35 if is_falling else 1, abs=0.05)
+
+
+@pytest.mark.parametrize("rate", [0.5, 2.0])
+def test_false_losses_of_a_few_members_do_not_steer_the_step_limit(rate):
+    rates = np.where(np.arange(40) < 2, rate, 1.0)
+    expected, _ = run_rounds_with_losses([0.5] * 20)
+    actual, _ = run_rounds_with_losses([0.5 * rates**index for index in range(20)])
+    assert actual.state.step.limit_share == expected.state.step.limit_share < 1
 
 
 def test_late_updates_do_not_change_the_step_size():
@@ -118,7 +112,7 @@ def test_step_is_shorter_while_a_group_is_overdue():
     runner.run_round(generate_aligned_deltas(40))
     for seed in range(1, 20):
         runner.run_round(generate_aligned_deltas(20, seed))
-    assert runner.state.step.applied_size < 0.6 * runner.state.step.base_size
+    assert runner.state.step.applied_size < 0.75 * runner.state.step.base_size
     runner.run_round(generate_aligned_deltas(40, seed=20))
     assert runner.state.step.applied_size == runner.state.step.base_size
 
@@ -134,19 +128,21 @@ def test_veto_by_a_known_member_is_relaxed_once_it_repeats():
     assert outlier_ids == [(), ("0039",), ("0039",)]
 
 
-def test_member_whose_loss_stays_above_its_first_value_loses_priority():
+def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_progress_ends():
     # Members 0-3 rise to 0.9 and members 4-7 fall to it, while the others improve.
     first, later = [0.7] * 4 + [1.5] * 4 + [0.7] * 32, [0.9] * 8 + [0.3] * 32
-    priorities = run_rounds_with_losses([first] + [later] * 40)[1][-1].assessment.priorities
-    assert priorities[8] <= priorities[0] < priorities[4] / 4
+    records = run_rounds_with_losses([first] + [later] * 120)[1]
+    early, late = (records[index].assessment.priorities for index in (10, -1))
+    assert early[0] == early[4] > 8 * early[8]
+    assert late[8] <= late[0] < late[4] / 3
 
 
-def test_few_members_gain_no_influence_from_scaled_updates_and_inflated_losses():
+def test_few_members_cannot_dominate_with_scaled_updates_and_inflated_losses():
     deltas = generate_aligned_deltas(100)
     deltas[:3] *= 100
     assessment = RoundRunner([SIZE]).run_round(deltas, [1.2] * 3 + [0.3] * 97).assessment
     influences = np.linalg.norm(deltas, axis=1) * assessment.norm_scales * assessment.priorities
-    assert influences[:3].max() < np.median(influences)
+    assert influences[:3].sum() < influences.sum() / 3
 
 
 @pytest.mark.parametrize("is_colluding", [False, True])
@@ -248,7 +244,7 @@ def test_unknown_state_format_is_refused():
         ("momentum", float("nan")),
         ("momentum", "0.5"),
         ("max_history_age", 1.5),
-        ("min_step_size", 999),
+        ("min_step_size", 9999),
     ],
 )
 def test_invalid_setting_is_named_with_its_value(name, value):

@@ -9,15 +9,24 @@ from layerfair.aggregation.policies.history import (
     advance_history,
     select_stored_members,
 )
+from layerfair.aggregation.policies.losses import (
+    RECENT_ROUND_COUNT,
+    Reports,
+    measure_trend,
+    record_losses,
+)
 from layerfair.aggregation.policies.outliers import record_alignments
-from layerfair.aggregation.policies.priorities import clamp_loss, record_losses
 from layerfair.aggregation.policies.regression import (
     discard_versions,
     is_discarded,
     judge_version,
 )
-from layerfair.aggregation.policies.shifts import apply_shift, limit_share_during_recovery
-from layerfair.aggregation.policies.step_size import shrink_step_size, start_step_state
+from layerfair.aggregation.policies.step_size import (
+    adapt_limit,
+    choose_step,
+    shrink_step,
+    start_step_state,
+)
 from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
@@ -48,20 +57,10 @@ def plan_round(
         else:
             updates.append(update)
 
-    all_reports = _collect_reports(state, updates, inputs)
-    reports = {
-        member_id: (version, clamp_loss(loss))
-        for member_id, (version, loss) in all_reports.items()
-        if loss is not None
-    }
-    latest_losses = {
-        member_id: loss
-        for member_id, (version, loss) in reports.items()
-        if version == state.version
-    }
-    state, regression = judge_version(settings, state, all_reports)
+    reports = _collect_reports(state, updates, inputs)
+    state, regression = judge_version(settings, state, reports)
     if regression and state.step:
-        state = replace(state, step=shrink_step_size(settings, state.step))
+        state = replace(state, step=shrink_step(state.step))
 
     if inputs.restore_version is not None:
         base_version = inputs.restore_version
@@ -69,11 +68,7 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.last_good_version, regression
     else:
-        state = replace(
-            apply_shift(state, latest_losses),
-            losses=record_losses(state.losses, reports),
-        )
-        settings = limit_share_during_recovery(settings, state)
+        state = _apply_losses(state, reports)
         rows = _select_rows(settings, state, updates)
         return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
 
@@ -87,14 +82,9 @@ def finish_round(
 ) -> RoundOutcome:
     """Conclude the round. `solutions` has one entry per layer of the model, in order."""
     version = plan.state.version + 1
-    step = assessment.step or plan.state.step or start_step_state(plan.settings)
     lengths = {solution.report: solution.length for solution in solutions if solution.report}
-    length = math.hypot(*lengths.values())
-    max_length = plan.settings.max_step_ratio * assessment.typical_norm
-    if plan.settings.strategy == "average":
-        step = replace(step, applied_size=1.0)
-    elif step.applied_size * length > max_length:
-        step = replace(step, applied_size=max_length / length)
+    step = plan.state.step or start_step_state(plan.settings)
+    step = choose_step(plan.settings, step, assessment, math.hypot(*lengths.values()))
     buffer_norms = dict(plan.state.buffer_norms)
     outlier_ids = set(assessment.outlier_member_ids)
     for solution in solutions:
@@ -109,7 +99,6 @@ def finish_round(
         step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
-        typical_agreement=assessment.typical_agreement,
         has_suspected_veto=assessment.has_suspected_veto,
         suspects=record_alignments(assessment.suspects, solutions),
     )
@@ -134,7 +123,7 @@ def _validate_inputs(state: AggregatorState, inputs: RoundInputs) -> None:
 
 def _collect_reports(
     state: AggregatorState, updates: Sequence[UpdateSummary], inputs: RoundInputs
-) -> dict[str, tuple[int, float | None]]:
+) -> Reports:
     """Return each member's newest (version, loss), without those measured on zero rows."""
     reports = {
         update.member_id: (update.base_version, update.loss)
@@ -145,6 +134,30 @@ def _collect_reports(
         if evaluation.sample_count and member_id not in inputs.removed_member_ids:
             reports[member_id] = (state.version, evaluation.loss)
     return reports
+
+
+def _apply_losses(state: AggregatorState, reports: Reports) -> AggregatorState:
+    """Record `reports`, and adapt the step limit to their trend.
+
+    A shift of the data resets the limit. It also expires the stored updates of overdue members,
+    which describe the old data and will not be replaced soon.
+    """
+    losses = record_losses(state.losses, reports)
+    if state.step is None:
+        return replace(state, losses=losses)
+    trend = measure_trend(state.losses, losses)
+    if not trend.has_shifted:
+        return replace(state, losses=losses, step=adapt_limit(state.step, trend.progress))
+    return replace(
+        state,
+        losses={member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()},
+        step=replace(state.step, limit_share=1.0),
+        history={
+            member_id: stored
+            for member_id, stored in state.history.items()
+            if state.version - stored.base_version <= RECENT_ROUND_COUNT
+        },
+    )
 
 
 def _remove_members(state: AggregatorState, removed_ids: set[str]) -> AggregatorState:

@@ -21,3 +21,10 @@ def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
 def get_lower_median(values: FloatArray) -> float:
     """Return the largest value that more than half of `values` reach, or 0 if there are none."""
     return get_ranked_value(values, len(values) // 2) if len(values) else 0.0
+
+
+def compute_winsorized_mean(values: FloatArray, max_clipped_count: int) -> float:
+    """Return the mean of `values` after clipping up to `max_clipped_count` at either end."""
+    count = min(max_clipped_count, (len(values) - 1) // 2)
+    limits = -get_ranked_value(-values, count), get_ranked_value(values, count)
+    return float(np.clip(values, *limits).mean())

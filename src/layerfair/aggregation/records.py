@@ -1,11 +1,13 @@
 """Inputs, intermediate results and state of a round. Every record round-trips through JSON."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
+from pydantic import model_validator
 
+from layerfair.aggregation.migration import migrate_state
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.errors import ConfigurationError
 
@@ -57,16 +59,13 @@ class RoundInputs:
 
 @dataclass(frozen=True)
 class MemberLoss:
-    """`latest` was measured on `version`. `smoothed` is a moving average over all reports."""
+    """`latest` was measured on `version`. `smoothed` is a moving average since the last shift."""
 
     latest: float
-    smoothed: float
+    smoothed: float | None
     version: int
-    # The first report, and the minimum of `smoothed` since.
     first: float = 1.0
     lowest: float = 1.0
-    # Moving average in [0, 1] of whether the loss was no better than at the start.
-    stagnation: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -85,25 +84,19 @@ class GuardReport:
 
 @dataclass(frozen=True)
 class StepState:
-    """`applied_size` is `base_size` after the round's limits. Zero means no observation yet."""
+    """`applied_size` is `base_size` after the reduction for overdue members."""
 
     base_size: float
-    peak_size: float
     applied_size: float
-    signal_count: int = 0
-    mean_square_alignment: float = 0.0
-    typical_attendance: float = 0.0
-    typical_norm: float = 0.0
-    # Moving average in [0, 1] of whether nearly all members' losses were high and still rising.
-    overfitting: float = 0.0
+    # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
+    limit_share: float = 1.0
 
 
 @dataclass(frozen=True)
 class StoredUpdate:
-    """A member's last committed update. Evidence of drift lowers `retention` from 1 toward 0."""
+    """A member's last committed update."""
 
     base_version: int
-    retention: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -132,10 +125,6 @@ class AggregatorState:
     has_direction: bool = False
     losses: dict[str, MemberLoss] = field(default_factory=dict)
     history: dict[str, StoredUpdate] = field(default_factory=dict)
-    # Moving average of the cosine between members' live and stored updates.
-    typical_agreement: float | None = None
-    # Rounds until history regains its full share after a shift of the data.
-    recovery_round_count: int = 0
     # Whether a few updates blocked the last round, with no proof yet that they are outliers.
     has_suspected_veto: bool = False
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
@@ -149,14 +138,12 @@ class AggregatorState:
     buffer_norms: dict[str, float] = field(default_factory=dict)
     suspects: dict[str, Suspect] = field(default_factory=dict)
 
+    @model_validator(mode="before")
+    @classmethod
+    def _migrate_fields(cls, fields: Any) -> Any:
+        return migrate_state(fields)
+
     def __post_init__(self) -> None:
-        if self.format_version == 1:
-            reports = {
-                member_id: GuardReport(loss.version, loss.latest, loss.latest, is_comparable=False)
-                for member_id, loss in self.losses.items()
-            }
-            object.__setattr__(self, "guard_reports", reports)
-            object.__setattr__(self, "format_version", STATE_FORMAT_VERSION)
         if self.format_version != STATE_FORMAT_VERSION:
             raise ConfigurationError(
                 f"aggregator state has format_version={self.format_version!r}, "
@@ -201,23 +188,22 @@ class Assessment:
 
     # Clipped loss relative to the live median. Zero for rows that take no part.
     loss_ratios: tuple[float, ...] = ()
-    # Weight in the fair mean, faded by age. Zero for outliers, drift probes and the direction.
+    # Weight in the fair mean, faded by age. Zero for outliers, probes and the direction.
     priorities: tuple[float, ...] = ()
     # Strength of an absent member's constraint. Zero for every other row.
     fades: tuple[float, ...] = ()
     # Factor that clips the whole-model norm of the row.
     norm_scales: tuple[float, ...] = ()
     outlier_member_ids: tuple[str, ...] = ()
-    # Factor applied to the retention of every stored update.
-    history_retention: float = 1.0
-    typical_agreement: float | None = None
     has_suspected_veto: bool = False
     suspects: dict[str, Suspect] = field(default_factory=dict)
     # The next value of `AggregatorState.update_norms`, and the norm that bounds the step.
     update_norms: dict[str, float] = field(default_factory=dict)
     typical_norm: float = 0.0
-    # None when the round has no rows.
-    step: StepState | None = None
+    # Cosine between the mean fresh update and the previous direction, if both are nonzero.
+    alignment: float | None = None
+    # The live members' share of the priority of the live and the overdue members.
+    coverage: float = 1.0
 
 
 @dataclass(frozen=True)

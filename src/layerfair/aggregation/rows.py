@@ -5,10 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_cosines, compute_norms
+from layerfair.aggregation.policies.losses import LossScale
 from layerfair.aggregation.ranks import compute_outlier_limit, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss, RoundPlan
 
-_DIRECTION_LOSS = MemberLoss(1.0, 1.0, 0)
+_UNIT_LOSS = MemberLoss(1.0, None, 0)
+# Relative to the median first loss. Honest losses that a confident model gets wrong stay below it.
 INFLATED_LOSS_RATIO = 5.0
 
 
@@ -18,8 +20,9 @@ class RowSummary:
 
     norms: FloatArray
     cosines: FloatArray
+    # On the scale of `LossScale.to_positive`. A member that measured none has the median one's.
     losses: list[MemberLoss]
-    # The smoothed loss relative to the highest plausible loss. A value above 1 is inflated.
+    # The latest loss relative to the highest plausible loss. A value above 1 is inflated.
     loss_inflation: FloatArray
     is_update: BoolArray
     is_absent: BoolArray
@@ -27,7 +30,7 @@ class RowSummary:
     # Versions between the row's base version and the latest.
     ages: FloatArray
     outlier_limit: int
-    # (live row index, stored row index) of each drift probe.
+    # (live row index, stored row index) of each probe.
     probe_pairs: list[tuple[int, int]]
 
     def get_agreements(self, is_included: BoolArray) -> FloatArray:
@@ -44,17 +47,26 @@ class RowSummary:
 def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     state = plan.state
     live_indices = {update.member_id: index for index, update in enumerate(plan.updates)}
-    known_losses = sorted(state.losses.values(), key=lambda loss: loss.smoothed) or [
-        _DIRECTION_LOSS
-    ]
+    scale = LossScale.from_losses(state.losses)
+    positive_losses = {
+        member_id: MemberLoss(
+            scale.to_positive(loss.latest),
+            None,
+            loss.version,
+            scale.to_positive(loss.first),
+            scale.to_positive(loss.lowest),
+        )
+        for member_id, loss in sorted(state.losses.items())
+    }
+    known_losses = sorted(positive_losses.values(), key=lambda loss: loss.latest) or [_UNIT_LOSS]
     median_loss = known_losses[len(known_losses) // 2]
     losses, base_versions = [], []
     for row in plan.rows:
         if row.member_id is None:
-            losses.append(_DIRECTION_LOSS)
+            losses.append(median_loss)
             base_versions.append(state.version)
             continue
-        losses.append(state.losses.get(row.member_id, median_loss))
+        losses.append(positive_losses.get(row.member_id, median_loss))
         if row.kind == "live":
             base_versions.append(plan.updates[live_indices[row.member_id]].base_version)
         else:
@@ -64,14 +76,14 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     # has more than `outlier_limit` peers.
     max_plausible_loss = INFLATED_LOSS_RATIO * max(
         float(np.median([loss.first for loss in known_losses])),
-        get_ranked_value(np.array([loss.smoothed for loss in known_losses]), outlier_limit),
+        get_ranked_value(np.array([loss.latest for loss in known_losses]), outlier_limit),
     )
     norms = compute_norms(gram, size=1)
     return RowSummary(
         norms=norms,
         cosines=compute_cosines(gram, norms),
         losses=losses,
-        loss_inflation=np.array([loss.smoothed for loss in losses]) / max_plausible_loss,
+        loss_inflation=np.array([loss.latest for loss in losses]) / max_plausible_loss,
         is_update=np.array([row.kind == "live" for row in plan.rows]),
         is_absent=np.array(
             [row.kind == "stored" and row.member_id not in live_indices for row in plan.rows]

@@ -32,18 +32,19 @@ class AggregationSettings:
     """Half-lives and ages are in rounds."""
 
     strategy: Strategy = "projected"
-    initial_step_size: float = 1.0
-    # The step size adapts within these bounds. Equal bounds fix it.
-    min_step_size: float = 0.01
-    max_step_size: float = 300.0
+    # The step size starts at 1 and adapts. These override that for experiments: equal bounds fix
+    # it, at a cost of up to 11 points (journal/step-size.md). `max_step_ratio` still applies.
+    initial_step_size: float | None = None
+    min_step_size: float | None = None
+    max_step_size: float | None = None
     # Upper bound on the length of a step, relative to the typical norm of the members' updates.
     max_step_ratio: float = POLICY_SETTINGS["max_step_ratio"].default
     # Weight of the previous direction in the target of the `projected` strategy.
     momentum: float = 0.7
     # priority = (loss / median live loss) ** priority_exponent
     priority_exponent: float = POLICY_SETTINGS["priority_exponent"].default
-    # Upper bound on a priority, relative to the mean live priority.
-    max_priority_ratio: float = 10.0
+    # Upper bound on a priority, relative to the median member's. It bounds what a false loss gains.
+    max_priority_ratio: float = 25.0
     # Upper bound on the norm of a row, relative to the median norm.
     max_norm_ratio: float = 10.0
     staleness_half_life: float = 3.0
@@ -61,6 +62,8 @@ class AggregationSettings:
             )
         for name, (minimum, maximum) in _RANGES.items():
             value = getattr(self, name)
+            if value is None and name.endswith("_step_size"):
+                continue
             is_number = isinstance(value, Real) and not isinstance(value, bool)
             if not (is_number and minimum <= value <= maximum):
                 raise ConfigurationError(
@@ -70,7 +73,7 @@ class AggregationSettings:
             raise ConfigurationError(
                 f"max_history_age must be an integer, received {self.max_history_age!r}"
             )
-        if self.min_step_size > self.max_step_size:
+        if self.min_step_size and self.max_step_size and self.min_step_size > self.max_step_size:
             raise ConfigurationError(
                 f"min_step_size={self.min_step_size} exceeds max_step_size={self.max_step_size}"
             )

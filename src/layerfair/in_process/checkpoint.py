@@ -1,6 +1,6 @@
 """The state of a `FairAggregator` as one safetensors file."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
@@ -8,6 +8,7 @@ from pydantic import TypeAdapter
 
 from layerfair._support.files import stage_file
 from layerfair.aggregation import AggregationSettings, AggregatorState
+from layerfair.aggregation.migration import migrate_settings
 from layerfair.errors import InvalidModelError
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.tensors import ModelSchema, Weights
@@ -44,4 +45,6 @@ def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
         header = TypeAdapter(CheckpointHeader).validate_json(file_header.metadata[_METADATA_KEY])
     except ValueError as error:
         raise InvalidModelError(f"cannot load aggregator checkpoint {path}: {error}") from error
+    if header.format_version == 1:
+        header = replace(header, settings=migrate_settings(header.settings))
     return header, arrays

@@ -1,4 +1,4 @@
-"""Reported losses, and a logarithmic scale on which any two finite losses can be compared."""
+"""Reported losses: a scale on which any two can be compared, their trend, and abrupt shifts."""
 
 import math
 from collections.abc import Mapping
@@ -6,11 +6,19 @@ from dataclasses import dataclass
 from statistics import median_low
 from typing import Self
 
+import numpy as np
+
+from layerfair.aggregation.ranks import compute_outlier_limit, compute_winsorized_mean
 from layerfair.aggregation.records import MemberLoss
 
 # Member ID -> (version, loss). The loss is None if the evaluation failed.
 Reports = Mapping[str, tuple[int, float | None]]
 
+# The time constant of a member's smoothed loss, and the age up to which a member counts as present.
+# It spans a few gaps between ordinary attendances.
+RECENT_ROUND_COUNT = 10
+# Steps change a loss by less than this factor, and new labels by more.
+_SHIFT_LOSS_RATIO = 1.5
 # Losses below this share of the median first loss often double by chance.
 _LINEAR_SHARE = 0.05
 # These keep the scale finite when losses are 0 or extreme.
@@ -32,5 +40,59 @@ class LossScale:
     def to_log(self, loss: float) -> float:
         return math.asinh(loss / self.unit)
 
+    def to_positive(self, loss: float) -> float:
+        """Return a positive number that increases with `loss`, in proportion above `unit`."""
+        return math.exp(self.to_log(loss))
+
     def from_log(self, value: float) -> float:
         return self.unit * math.sinh(min(max(value, -_MAX_LOG), _MAX_LOG))
+
+
+def record_losses(losses: Mapping[str, MemberLoss], reports: Reports) -> dict[str, MemberLoss]:
+    """Return `losses` with the finite `reports`. A member counts once per version."""
+    recorded = dict(losses)
+    for member_id, (version, loss) in reports.items():
+        if loss is not None and member_id not in losses:
+            recorded[member_id] = MemberLoss(loss, loss, version, first=loss, lowest=loss)
+        elif loss is not None and version > (previous := losses[member_id]).version:
+            smoothed = loss
+            if previous.smoothed is not None:
+                weight = math.exp((previous.version - version) / RECENT_ROUND_COUNT)
+                smoothed += weight * (previous.smoothed - loss)
+            lowest = min(previous.lowest, loss)
+            recorded[member_id] = MemberLoss(loss, smoothed, version, previous.first, lowest)
+    return recorded
+
+
+@dataclass(frozen=True)
+class LossTrend:
+    # How far the mean of the new losses is below that of the smoothed ones, as a share in [-1, 1].
+    progress: float = 0.0
+    # Whether more members' losses jumped than could be dishonest. Noisy losses fall as often.
+    has_shifted: bool = False
+
+
+def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLoss]) -> LossTrend:
+    """Compare each loss that `record_losses` added in `after` with the same member's average."""
+    scale = LossScale.from_losses(before)
+    values = [
+        [scale.to_positive(value) for value in (old.smoothed, new.smoothed, new.latest)]
+        for member_id, old in sorted(before.items())
+        if (new := after[member_id]).version > old.version
+        and old.smoothed is not None
+        and new.smoothed is not None
+    ]
+    if not values:
+        return LossTrend()
+    previous, smoothed, latest = np.array(values).T
+    outlier_limit = compute_outlier_limit(len(before))
+    clipped_count = min(outlier_limit, (len(values) - 1) // 3)
+    decrease = compute_winsorized_mean(previous - latest, clipped_count)
+    # `smoothed` has decayed toward `latest` for a member that returns from a long absence. It may
+    # only have been forgotten, so it is no evidence of a shift.
+    jump_count = np.count_nonzero(latest > _SHIFT_LOSS_RATIO * smoothed)
+    fall_count = np.count_nonzero(smoothed > _SHIFT_LOSS_RATIO * latest)
+    return LossTrend(
+        progress=max(-1.0, decrease / compute_winsorized_mean(previous, clipped_count)),
+        has_shifted=bool(jump_count - fall_count > outlier_limit),
+    )

@@ -1,6 +1,6 @@
 """The typical update norm, which bounds each row and the step.
 
-It is a median over the latest update of every known member, so members that are alone in a round
+It is taken over the latest update of every known member, so members that are alone in a round
 are not their own reference, however many rounds they are alone for.
 """
 
@@ -8,6 +8,11 @@ import numpy as np
 
 from layerfair.aggregation.ranks import get_lower_median
 from layerfair.aggregation.records import FloatArray, RoundPlan
+from layerfair.aggregation.settings import AggregationSettings
+
+# A norm grows with the number of local steps, so larger ones would let row counts buy weight. Up to
+# this multiple of the median, it mostly shows how much the member has left to learn.
+_MAX_WEIGHTED_NORM_RATIO = 2.0
 
 
 def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
@@ -22,9 +27,23 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
             (live if row.kind == "live" else stored)[row.member_id] = norm
     # State of format 1 has stored updates but no norms.
     earlier = stored | plan.state.update_norms
-    limit = plan.settings.max_norm_ratio * get_median_norm(earlier or live)
+    limit = plan.settings.max_norm_ratio * _get_median_norm(earlier or live)
     return earlier | {member_id: min(norm, limit) for member_id, norm in live.items()}
 
 
-def get_median_norm(update_norms: dict[str, float]) -> float:
+def equalize_norms(
+    settings: AggregationSettings, norms: FloatArray, update_norms: dict[str, float]
+) -> FloatArray:
+    """Return the norms with which the rows enter the mean update."""
+    ratio = min(_MAX_WEIGHTED_NORM_RATIO, settings.max_norm_ratio)
+    return np.minimum(norms, ratio * _get_median_norm(update_norms))
+
+
+def compute_typical_norm(settings: AggregationSettings, update_norms: dict[str, float]) -> float:
+    """Return the mean of `update_norms`, each clipped to `max_norm_ratio` times their median."""
+    limit = settings.max_norm_ratio * _get_median_norm(update_norms)
+    return float(np.minimum(sorted(update_norms.values()), limit).mean()) if limit else 0.0
+
+
+def _get_median_norm(update_norms: dict[str, float]) -> float:
     return get_lower_median(np.array(list(update_norms.values())))

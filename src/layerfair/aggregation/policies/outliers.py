@@ -102,8 +102,9 @@ def detect_outliers(
     if not rows.norms[:live_count].any():
         return np.zeros_like(rows.is_update), False
     max_count = min(rows.outlier_limit, (live_count - 1) // 3)
-    # An outlier's update is not stored, so these members are new or were outliers last time.
-    is_unproven = np.array([row.member_id not in plan.state.history for row in plan.rows])
+    # An outlier's update and norm are not kept, so the others are new or were outliers last time.
+    proven_ids = plan.state.update_norms.keys() | plan.state.history.keys()
+    is_unproven = np.array([row.member_id not in proven_ids for row in plan.rows])
     contradicting_ids = {key for key, item in suspects.items() if item.score >= _OUTLIER_SCORE}
     is_candidate = _detect_inflated_opponents(rows, is_unproven)
     is_candidate |= rows.is_update & [row.member_id in contradicting_ids for row in plan.rows]

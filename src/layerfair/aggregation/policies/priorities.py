@@ -1,91 +1,49 @@
 """Priority policy: members with a higher loss get more weight (as in q-FFL), within bounds.
 
-Measurements: journal/priorities-and-outliers.md.
+Measurements: journal/policy-redesign.md.
 """
-
-from collections.abc import Mapping
-from statistics import median
 
 import numpy as np
 
-from layerfair.aggregation.ranks import get_ranked_value
-from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss
+from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
+from layerfair.aggregation.records import BoolArray, FloatArray
 from layerfair.aggregation.rows import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 
-_LOSS_SMOOTHING = 0.5
-_MAX_LOSS_RATIO = 5.0
-# The next three ratios are relative to a member's first loss. Above this one, a loss is stagnant.
-_STAGNANT_LOSS_RATIO = 1.1
-# A loss that once fell below this one is known to respond to training.
-_RESPONSIVE_LOSS_RATIO = 0.7
-# Stagnation counts only while the median member is below this one.
-_PROGRESS_LOSS_RATIO = 0.9
-_STAGNATION_SMOOTHING = 0.9
-# Below 1, so that an honest member that is misjudged keeps enough priority to recover.
-_MAX_STAGNATION_PENALTY = 0.8
-_MAX_INFLUENCE_RATIO = 1.5
+# A loss 1.5 times its ceiling counts as a fifth of itself, which takes members with wrong labels
+# back to the median priority.
+_EXCESS_LOSS_EXPONENT = 4.0
 
 
-def clamp_loss(loss: float) -> float:
-    """Keep every ratio of two losses finite and positive."""
-    return min(max(float(loss), 1e-12), 1e30)
+def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, limit_share: float) -> FloatArray:
+    """Return losses relative to the live median, without the excess that priority cannot remove.
 
-
-def record_losses(
-    losses: Mapping[str, MemberLoss], reports: Mapping[str, tuple[int, float]]
-) -> dict[str, MemberLoss]:
-    """Apply `reports`, member ID -> (version, loss). A member counts once per version."""
-    recorded = dict(losses)
-    median_first = median(loss.first for loss in losses.values()) if losses else 0.0
-    for member_id, (version, loss) in reports.items():
-        previous = losses.get(member_id)
-        if previous is None:
-            recorded[member_id] = MemberLoss(loss, loss, version, first=loss, lowest=loss)
-        elif version > previous.version:
-            smoothed = _LOSS_SMOOTHING * previous.smoothed + (1 - _LOSS_SMOOTHING) * loss
-            lowest = min(previous.lowest, smoothed)
-            is_stagnant = (
-                smoothed > _STAGNANT_LOSS_RATIO * max(previous.first, median_first)
-                and lowest > _RESPONSIVE_LOSS_RATIO * previous.first
-            )
-            stagnation = is_stagnant + _STAGNATION_SMOOTHING * (previous.stagnation - is_stagnant)
-            recorded[member_id] = MemberLoss(
-                loss, smoothed, version, previous.first, lowest, stagnation
-            )
-    return recorded
-
-
-def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
-    """Return clipped losses relative to the live median, without excess that priority cannot fix.
-
-    A loss that stays above its first value while the others fall comes from wrong labels, and an
-    inflated one from a false report. More priority would only make the model worse for the others.
+    An inflated loss comes from a false report. A loss that is still above the member's first one
+    when progress has ended (`limit_share` near 0) comes from labels that no model can fit.
     """
-    smoothed, first, stagnation = np.array(
-        [(loss.smoothed, loss.first, loss.stagnation) for loss in rows.losses]
-    ).T
-    ratios = np.clip(smoothed / np.median(smoothed[is_live]), 1 / _MAX_LOSS_RATIO, _MAX_LOSS_RATIO)
-    credited = np.maximum(ratios / np.maximum(rows.loss_inflation, 1), 1)
-    if np.median((smoothed / first)[is_live]) < _PROGRESS_LOSS_RATIO:
-        credited **= 1 - _MAX_STAGNATION_PENALTY * stagnation**2
-    return np.asarray(np.minimum(ratios, credited))
+    latest, first, lowest = np.array([(x.latest, x.first, x.lowest) for x in rows.losses]).T
+    median = np.median(latest[is_live])
+    # A loss that once fell is known to respond to training, so a later rise keeps its priority.
+    ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)
+    reducible = latest / np.maximum(rows.loss_inflation, 1) ** _EXCESS_LOSS_EXPONENT
+    reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * (1 - limit_share))
+    return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
 
 
 def compute_priorities(
-    settings: AggregationSettings, loss_ratios: FloatArray, norms: FloatArray, is_live: BoolArray
+    settings: AggregationSettings, loss_ratios: FloatArray, norms: FloatArray
 ) -> FloatArray:
-    """Return priorities before fading. Sample counts are unverifiable, so they are not used.
+    """Return priorities from 1, for a loss up to the median, to `max_priority_ratio`.
 
-    A member's influence is its priority times its clipped norm. The 5% of members with the most
-    are limited by the next member's, and the further one exceeds that limit, the less it keeps.
+    A low loss may only mean easy labels, so it never lowers a priority. Sample counts are
+    unverifiable, so they are not used. A member's influence is its priority times its norm. The 5%
+    with the most get at most `max_norm_ratio` times that of the next member.
     """
-    priorities = loss_ratios**settings.priority_exponent * (loss_ratios > 0)
-    limit = settings.max_priority_ratio * float(priorities[is_live].mean())
-    priorities = np.minimum(priorities, limit)
+    logarithms = settings.priority_exponent * np.log(np.maximum(loss_ratios, 1))
+    priorities = np.exp(np.minimum(logarithms, np.log(settings.max_priority_ratio)))
+    priorities *= loss_ratios > 0
     influences = priorities * norms
-    positive = influences[influences > 0]
-    if len(positive):
-        max_influence = _MAX_INFLUENCE_RATIO * get_ranked_value(positive, len(positive) // 20)
-        priorities *= (max_influence / np.maximum(influences, max_influence)) ** 2
+    if count := int(np.count_nonzero(influences)):
+        limit = settings.max_norm_ratio * get_ranked_value(influences, count // MEMBERS_PER_OUTLIER)
+        priorities *= limit / np.maximum(influences, limit)
     return np.asarray(priorities)

@@ -10,16 +10,17 @@ from dataclasses import replace
 
 import numpy as np
 
-from layerfair.aggregation.policies.losses import LossScale, Reports
-from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, LossScale, Reports
+from layerfair.aggregation.ranks import (
+    compute_outlier_limit,
+    compute_winsorized_mean,
+    get_lower_median,
+)
 from layerfair.aggregation.records import AggregatorState, FloatArray, GuardReport
 from layerfair.aggregation.settings import AggregationSettings
 
 # The smallest number of reports whose median one member cannot choose.
 _QUORUM = 3
-# A member that is silent for this many rounds stops counting toward the quorum, so that the guard
-# keeps working when only one or two members remain.
-_ACTIVE_ROUND_COUNT = 10
 # Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
 _TOLERATED_SHARE = 0.25
 # A good version of this age yields to any version within the tolerance: the data may have changed
@@ -66,7 +67,7 @@ def judge_version(
     skipped_count = compute_outlier_limit(len(state.guard_reports))
     if all(
         get_lower_median(values) <= tolerance
-        and _compute_winsorized_mean(values[np.isfinite(values)], skipped_count) <= allowance
+        and compute_winsorized_mean(values[np.isfinite(values)], skipped_count) <= allowance
         for values in (changes, changes[is_latest])
     ):
         state = _accept_version(state, scale, get_lower_median(changes[is_latest]))
@@ -94,12 +95,13 @@ def _record_reports(state: AggregatorState, reports: Reports) -> dict[str, Guard
 def _select_panel(state: AggregatorState) -> list[GuardReport]:
     """Return the reports on the latest version, and as many earlier ones as a quorum needs.
 
-    The result is empty if the latest version cannot be judged.
+    The result is empty if the latest version cannot be judged. Only members that reported recently
+    count toward the quorum, so the guard keeps working when only one or two members remain.
     """
     active = [
         report
         for _, report in sorted(state.guard_reports.items())
-        if report.version > state.version - _ACTIVE_ROUND_COUNT and not report.fails_on_good_version
+        if report.version > state.version - RECENT_ROUND_COUNT and not report.fails_on_good_version
     ]
     quorum = min(_QUORUM, len(active) // 2 + 1)
     comparable = [report for report in active if report.is_comparable]
@@ -118,12 +120,6 @@ def _compute_changes(scale: LossScale, panel: list[GuardReport]) -> FloatArray:
         for report in panel
     ]
     return np.array(changes)
-
-
-def _compute_winsorized_mean(values: FloatArray, skipped_count: int) -> float:
-    count = min(skipped_count, (len(values) - 1) // 2)
-    limits = -get_ranked_value(-values, count), get_ranked_value(values, count)
-    return float(np.clip(values, *limits).mean())
 
 
 def _accept_version(state: AggregatorState, scale: LossScale, change: float) -> AggregatorState:

@@ -1,0 +1,53 @@
+"""Converts format-1 aggregator settings and state to the current format."""
+
+from dataclasses import replace
+from typing import Any
+
+from layerfair.aggregation.settings import AggregationSettings
+
+_CHANGED_DEFAULTS = {
+    "initial_step_size": 1.0,
+    "min_step_size": 0.01,
+    "max_step_size": 300.0,
+    "max_priority_ratio": 10.0,
+}
+
+
+def migrate_settings(settings: AggregationSettings) -> AggregationSettings:
+    """Replace the values that were defaults in format 1 by the current defaults."""
+    names = [name for name, value in _CHANGED_DEFAULTS.items() if getattr(settings, name) == value]
+    return replace(settings, **{name: getattr(AggregationSettings(), name) for name in names})
+
+
+def migrate_state(fields: Any) -> Any:
+    """Convert the decoded JSON of a format-1 `AggregatorState`. Return other values unchanged."""
+    if not isinstance(fields, dict) or fields.get("format_version") != 1:
+        return fields
+    step = fields["step"]
+    return _remove_fields(fields, "typical_agreement", "recovery_round_count") | {
+        "format_version": 2,
+        # The stored size may have run away. It restarts at 1, and grows only if losses fall.
+        "step": step
+        and {"base_size": 1.0, "applied_size": step["applied_size"], "limit_share": 0.0},
+        "losses": {
+            member_id: _remove_fields(loss, "stagnation")
+            for member_id, loss in fields["losses"].items()
+        },
+        "history": {
+            member_id: _remove_fields(stored, "retention")
+            for member_id, stored in fields["history"].items()
+        },
+        "guard_reports": {
+            member_id: {
+                "version": loss["version"],
+                "loss": loss["latest"],
+                "good_loss": loss["latest"],
+                "is_comparable": False,
+            }
+            for member_id, loss in fields["losses"].items()
+        },
+    }
+
+
+def _remove_fields(fields: dict[str, Any], *names: str) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if name not in names}
