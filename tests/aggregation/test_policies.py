@@ -52,7 +52,7 @@ def test_history_fades_with_age_and_expires():
     assert "0009" not in runner.state.stored_member_ids
 
 
-@pytest.mark.parametrize(("jump_count", "has_shifted"), [(1, False), (3, True)])
+@pytest.mark.parametrize(("jump_count", "has_shifted"), [(1, False), (2, False), (4, True)])
 def test_jump_of_many_losses_resets_the_step_limit_and_expires_history(jump_count, has_shifted):
     runner = RoundRunner([SIZE])
     runner.run_round(generate_aligned_deltas(30), 0.2)

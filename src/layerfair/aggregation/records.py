@@ -90,6 +90,8 @@ class StepState:
     applied_size: float
     # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
     limit_share: float = 1.0
+    # Moving average of `LossTrend.progress`. It starts high: nothing has been learned yet.
+    progress: float = 1.0
 
 
 @dataclass(frozen=True)

@@ -68,7 +68,7 @@ def record_losses(losses: Mapping[str, MemberLoss], reports: Reports) -> dict[st
 class LossTrend:
     # How far the mean of the new losses is below that of the smoothed ones, as a share in [-1, 1].
     progress: float = 0.0
-    # Whether more members' losses jumped than could be dishonest. Noisy losses fall as often.
+    # Whether jumps of losses outnumber falls by more than dishonesty or chance can explain.
     has_shifted: bool = False
 
 
@@ -94,5 +94,5 @@ def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLo
     fall_count = np.count_nonzero(smoothed > _SHIFT_LOSS_RATIO * latest)
     return LossTrend(
         progress=max(-1.0, decrease / compute_winsorized_mean(previous, clipped_count)),
-        has_shifted=bool(jump_count - fall_count > outlier_limit),
+        has_shifted=bool(jump_count - fall_count > max(outlier_limit, math.sqrt(len(values)))),
     )

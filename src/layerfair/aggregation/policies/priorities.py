@@ -13,20 +13,23 @@ from layerfair.aggregation.settings import AggregationSettings
 # A loss 1.5 times its ceiling counts as a fifth of itself, which takes members with wrong labels
 # back to the median priority.
 _EXCESS_LOSS_EXPONENT = 4.0
+# While losses fall faster than this, a member above its ceiling may just not be fitted yet.
+_FAST_PROGRESS = 0.1
 
 
-def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, limit_share: float) -> FloatArray:
+def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -> FloatArray:
     """Return losses relative to the live median, without the excess that priority cannot remove.
 
     An inflated loss comes from a false report. A loss that is still above the member's first one
-    when progress has ended (`limit_share` near 0) comes from labels that no model can fit.
+    when `progress` has slowed comes from labels that no model can fit.
     """
     latest, first, lowest = np.array([(x.latest, x.first, x.lowest) for x in rows.losses]).T
     median = np.median(latest[is_live])
     # A loss that once fell is known to respond to training, so a later rise keeps its priority.
     ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)
     reducible = latest / np.maximum(rows.loss_inflation, 1) ** _EXCESS_LOSS_EXPONENT
-    reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * (1 - limit_share))
+    stagnation = np.clip(1 - progress / _FAST_PROGRESS, 0, 1)
+    reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * stagnation)
     return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
 
 

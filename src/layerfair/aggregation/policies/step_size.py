@@ -9,12 +9,13 @@ unless the members' losses keep falling. Measurements: journal/policy-redesign.m
 import math
 from dataclasses import replace
 
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
 
 # Pulls the logarithm of the step size toward 0. Without it the size settles where the alignment is
 # 0, at the edge of stability. A fixed positive setpoint is out of reach for noisy updates.
-_SIZE_DECAY = 0.02
+_SIZE_DECAY = 0.015
 # The relative fall of the losses per `RECENT_ROUND_COUNT` rounds that keeps the limit constant.
 # Without any progress the limit halves in 28 rounds, which anneals the noise of attendance.
 _REQUIRED_PROGRESS = 0.025
@@ -28,13 +29,14 @@ def start_step_state(settings: AggregationSettings) -> StepState:
 def adapt_limit(state: StepState, progress: float) -> StepState:
     """Scale the limit by `progress`, which is `LossTrend.progress`."""
     share = state.limit_share * math.exp(progress - _REQUIRED_PROGRESS)
-    return replace(state, limit_share=min(1.0, share))
+    average = state.progress + (progress - state.progress) / RECENT_ROUND_COUNT
+    return replace(state, limit_share=min(1.0, share), progress=average)
 
 
 def shrink_step(state: StepState) -> StepState:
     """Respond to a discarded version as to the lowest possible alignment and progress."""
     size = min(1.0, state.base_size) / math.e
-    return StepState(size, size, state.limit_share / math.e)
+    return StepState(size, size, state.limit_share / math.e, state.progress)
 
 
 def choose_step(
@@ -58,4 +60,5 @@ def choose_step(
         return min(bounded, settings.max_step_size or math.inf, max_size)
 
     # The sampling error of the mean update grows with the inverse square root of the coverage.
-    return StepState(clamp_size(size), clamp_size(size * math.sqrt(assessment.coverage)), share)
+    applied_size = size * math.sqrt(assessment.coverage)
+    return StepState(clamp_size(size), clamp_size(applied_size), share, state.progress)
