@@ -41,8 +41,14 @@ def test_quantized_step_conflicts_with_no_decoded_update(step_encoding, member_c
     assert any(layer.conflict_count and layer.step_bit_count < 32 for layer in layers)
 
 
+def test_first_attempt_suffices_where_codes_cannot_reach_the_largest_values():
+    for seed in range(8):
+        layer, _ = run_round(create_conflicting_deltas(30, 100_000, seed), "int8")
+        assert layer.step_bit_count == 8
+
+
 def test_layer_that_admits_no_margin_is_sent_exactly():
-    deltas = np.random.default_rng(0).standard_normal((3, 2000), np.float32)
+    deltas = np.random.default_rng(0).choice(np.float32([-7, -2, 3, 7]), (3, 2000))
     deltas[1] = -deltas[0]
     layer, cosines = run_round(deltas, "int4")
     assert layer.step_bit_count == 32
@@ -51,6 +57,7 @@ def test_layer_that_admits_no_margin_is_sent_exactly():
 
 def test_layer_whose_rounding_errors_exceed_the_margin_is_summed_again(monkeypatch):
     monkeypatch.setattr("layerfair.aggregation.step_rounding._MARGIN_DEVIATIONS", 1e-3)
-    layer, cosines = run_round(create_conflicting_deltas(30, 20_000, 0), "int4")
-    assert 4 < layer.step_bit_count < 32
-    assert cosines.min() >= -1e-6
+    rounds = [run_round(create_conflicting_deltas(30, 20_000, seed), "int4") for seed in range(8)]
+    # Without a margin, each active constraint is violated with probability 1/2.
+    assert sum(4 < layer.step_bit_count < 32 for layer, _ in rounds) >= 3
+    assert min(cosines.min() for _, cosines in rounds) >= -1e-6

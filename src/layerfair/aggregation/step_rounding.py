@@ -39,6 +39,9 @@ _MIN_MEASURED_COSINE = MIN_COSINE / 2
 _MARGIN_DEVIATIONS = 6.5
 # A layer that would need more gets more bits. Only small layers do, whose bytes matter little.
 _MAX_MARGIN = 7e-4
+# With more bits, one-byte codes cannot reach a large block's values at the capped level. Such blocks
+# get coarser levels, whose mean square is still at most that of this bit count.
+_MAX_CAPPED_BIT_COUNT = 6
 # A margin may move the direction by at most this fraction of its length.
 _MAX_CORRECTION = 0.02
 # After a failure, the margin is this multiple of the measured error.
@@ -209,6 +212,8 @@ def _plan_attempt(
         margin = _MARGIN_DEVIATIONS * max_scale / math.sqrt(12) / solution.length
         if margin > _MAX_MARGIN:
             continue
+        if _MAX_CAPPED_BIT_COUNT < bit_count <= 8:
+            margin = min(_MAX_MARGIN, margin * 2 ** (bit_count - _MAX_CAPPED_BIT_COUNT))
         step = LayerStep(solution, bit_count, False, max_scale, inverse_norms=inverse_norms)
         if not _has_guarantee(group.report):
             return step
