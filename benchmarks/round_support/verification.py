@@ -32,6 +32,8 @@ _STEP_TOLERANCE = 2e-4
 _SMALL_LAYER_STEP_TOLERANCE = 1e-2
 _MIN_COSINE = -1e-6
 _MIN_QUANTIZED_SIZE = 1024
+_DITHER_KEYS = np.frombuffer(hashlib.shake_128(b"layerfair").digest(65536), "<u4")
+_DITHER = np.tile((_DITHER_KEYS.argsort(kind="stable") - 8191.5) / 16384, 2).astype(np.float32)
 
 
 def _compute_block_maxima(values: NDArray) -> NDArray:
@@ -69,7 +71,11 @@ class _Row:
         fractions, exponents = np.frexp(_compute_block_maxima(values)[::64] / max_code)
         scales = np.ldexp(np.ceil(fractions * 256), exponents - 8)
         scales = np.where(scales, scales, 1).repeat(64)[: len(values)]
-        return np.rint(values / scales) * scales
+        if not isinstance(self.source, Update):
+            return np.rint(values / scales) * scales
+        bits = np.pad(np.abs(values), (0, -len(values) % 64)).view(np.uint32).reshape(-1, 64)
+        indexes = (bits @ (_DITHER_KEYS[:64] | 1) >> 18)[:, None] + np.arange(64)
+        return np.rint(values / scales + _DITHER[indexes.ravel()[: len(values)]]) * scales
 
 
 def _map_blocks(workload: Workload, function: Callable[[Block], Any]) -> Iterator[tuple[int, Any]]:

@@ -1,6 +1,8 @@
+import hashlib
 import itertools
 import struct
 
+import ml_dtypes
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -50,14 +52,40 @@ def test_updates_decode_exactly_as_documented(values, bit_count):
 
 
 @seeded
+@pytest.mark.parametrize(("rounding", "max_error"), [("nearest", 0.5), ("stochastic", 1)])
 @given(vectors(), st.sampled_from([4, 5, 6, 8, 12]))
-def test_rounding_is_within_half_a_level_and_keeps_zeros(values, bit_count):
-    rounded = round_values(values, bit_count)
+def test_rounding_error_is_bounded_and_zeros_are_kept(rounding, max_error, values, bit_count):
+    rounded = round_values(values, bit_count, rounding=rounding)
     assert not rounded[values == 0].any()
     for start in range(0, len(values), 64):
         block = slice(start, start + 64)
         level = 1.01 * float(np.abs(values[block]).max()) / (2 ** (bit_count - 1) - 1)
-        assert np.abs(rounded[block] - values[block]).max() <= level / 2 + 2.0 ** (bit_count - 127)
+        error = np.abs(rounded[block] - values[block]).max()
+        assert error <= max_error * level + 2.0 ** (bit_count - 127)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16])
+@pytest.mark.parametrize("small_value", [0.02, -0.002])
+def test_update_values_far_below_the_largest_of_their_block_are_unbiased(small_value, dtype):
+    blocks = small_value * np.random.default_rng(0).uniform(0.5, 1.5, (20_000, 64))
+    blocks[:, 0] = 1
+    rounded = round_values(blocks.astype(dtype).astype(np.float32).ravel(), 4).reshape(-1, 64)
+    assert rounded[:, 1:].mean() == pytest.approx(small_value, rel=0.05)
+    assert rounded[:, 1:].mean(axis=0) == pytest.approx(small_value, rel=0.3)
+
+
+@pytest.mark.parametrize(("encoding", "max_code"), [("int4", 7), ("int8", 127)])
+def test_stochastic_rounding_never_changes_the_largest_code(encoding, max_code):
+    blocks = np.random.default_rng(0).choice(np.float32([-max_code, max_code]), (20_000, 64))
+    blocks[:, 0] = np.linspace(0, 1, len(blocks))
+    decoded = decode_values(encode_values(blocks.ravel(), encoding), encoding, blocks.size)
+    assert (decoded.reshape(-1, 64) == blocks)[:, 1:].all()
+
+
+def test_encoding_of_an_update_does_not_change():
+    """A retry after an upgrade of layerfair or NumPy must have the same content digest."""
+    values = (np.arange(100_000) * 7919 % 10_007 - 5000).astype(np.float32)
+    assert hashlib.sha256(encode_values(values, "int4")).hexdigest()[:16] == "81a86bfdd15162b6"
 
 
 def build_step_file(direction, bit_count):
@@ -74,7 +102,7 @@ def build_step_file(direction, bit_count):
 def test_concatenated_steps_are_applied_in_order(direction, bit_count):
     model = np.ones(len(direction) + 2, np.float32)
     apply_step_files(memoryview(2 * build_step_file(direction, bit_count)), model.view(np.uint8))
-    change = round_values(direction, bit_count) / 2
+    change = round_values(direction, bit_count, rounding="nearest") / 2
     assert model.tolist() == [1, *(1 + change + change).tolist(), 1]
 
 

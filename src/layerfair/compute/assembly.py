@@ -124,7 +124,9 @@ async def assemble_tiles(
                     encoded = pack_blocks(codes, scales, direction_encoding)
                 else:
                     direction = decode_payload(record, payload)
-                    encoded = encode_values(direction, piece.get_encoding(direction_encoding))
+                    encoded = encode_values(
+                        direction, piece.get_encoding(direction_encoding), "nearest"
+                    )
                 direction_file.seek(
                     piece.tile_index * tile_size + piece.offsets[direction_encoding]
                 )

@@ -8,7 +8,7 @@ import numpy as np
 from layerfair.aggregation import LayerReport, LayerShape, LayerSolution, RoundPlan
 from layerfair.aggregation.records import FloatArray
 from layerfair.aggregation.step_rounding import StepRounding, plan_steps, replan_steps
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.in_process.rows import RowData, RowMatrix, Vector, copy_row
 from layerfair.protocol.encodings import (
     BIT_COUNTS,
@@ -20,7 +20,7 @@ from layerfair.protocol.encodings import (
     get_direction_encoding,
 )
 from layerfair.tensors import ModelSchema, TensorSpec
-from layerfair.tensors.quantization import BLOCK_SIZE, MIN_QUANTIZED_SIZE, round_values
+from layerfair.tensors.quantization import BLOCK_SIZE, MIN_QUANTIZED_SIZE, Rounding, round_values
 
 
 @dataclass(frozen=True)
@@ -38,8 +38,20 @@ class Encodings:
                     f"{name} must be one of {tuple(choices)}, received {getattr(self, name)!r}"
                 )
 
-    def round_update(self, schema: ModelSchema, row: RowData) -> RowData:
-        return self._round_row(schema, row, self.upload_dtype)
+    def round_update(
+        self, schema: ModelSchema, row: RowData, encoding: Encoding | None = None
+    ) -> RowData:
+        """Return `row` as decoded from an upload in `encoding`, by default `upload_dtype`."""
+        encoding = encoding or self.upload_dtype
+        if encoding not in (choices := tuple(BIT_COUNTS)):
+            raise InvalidUpdateError(f"encoding must be one of {choices}, received {encoding!r}")
+        if encoding == "float32":
+            return row
+        vector = copy_row(row, None)
+        self._round_tensors(
+            schema, schema.tensors, vector, BIT_COUNTS[encoding], rounding="stochastic"
+        )
+        return vector
 
     def round_momentum(
         self, schema: ModelSchema, direction: Vector, reports: Sequence[LayerReport]
@@ -78,13 +90,6 @@ class Encodings:
             rounding.retry_steps(replan_steps(plan.rows, failed, shapes, gram_by_layer))
         return direction, rounding.solutions
 
-    def _round_row(self, schema: ModelSchema, row: RowData, encoding: Encoding) -> RowData:
-        if encoding == "float32":
-            return row
-        vector = copy_row(row, None)
-        self._round_tensors(schema, schema.tensors, vector, BIT_COUNTS[encoding])
-        return vector
-
     def _round_tensors(
         self,
         schema: ModelSchema,
@@ -92,6 +97,7 @@ class Encodings:
         vector: Vector,
         bit_count: int,
         max_scale: float = np.inf,
+        rounding: Rounding = "nearest",
     ) -> None:
         """Round in place, with one call for all tensors, each padded to whole blocks."""
         quantized = [t for t in tensors if schema.is_quantized(t, self.min_quantized_size)]
@@ -101,7 +107,7 @@ class Encodings:
         padded = np.zeros(offsets.pop(), np.float32)
         for tensor, offset in zip(quantized, offsets, strict=True):
             padded[offset : offset + tensor.size] = vector[tensor.start : tensor.stop]
-        padded = round_values(padded, bit_count, max_scale)
+        padded = round_values(padded, bit_count, max_scale, rounding)
         for tensor, offset in zip(quantized, offsets, strict=True):
             vector[tensor.start : tensor.stop] = padded[offset : offset + tensor.size]
 

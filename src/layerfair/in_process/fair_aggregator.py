@@ -3,7 +3,6 @@
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -148,7 +147,8 @@ class FairAggregator:
         update_list = list(updates)
 
         def read_delta(index: int) -> RowData:
-            return DeltaView(self.schema, update_list[index].delta)
+            row = DeltaView(self.schema, update_list[index].delta)
+            return self.encodings.round_update(self.schema, row, update_list[index].encoding)
 
         return self._run_round(
             update_list, read_delta, evaluations, restore_version, removed_member_ids
@@ -180,7 +180,7 @@ class FairAggregator:
                 for tensor in self.schema.tensors:
                     values = row[tensor.start : tensor.stop]
                     check_delta_values(tensor.name, values, tensor.is_frozen)
-            return row
+            return self.encodings.round_update(self.schema, row)
 
         return self._run_round(updates, read_delta, evaluations, None, ())
 
@@ -249,10 +249,6 @@ class FairAggregator:
         with open_thread_pool(self._thread_count) as map_tasks:
             summaries, live_rows, ignored_updates = admit_updates(
                 updates, read_delta, self.version, self._max_staleness, map_tasks
-            )
-            round_update = partial(self.encodings.round_update, self.schema)
-            live_rows = dict(
-                zip(live_rows, map_tasks(round_update, live_rows.values()), strict=True)
             )
             inputs = RoundInputs(
                 summaries,

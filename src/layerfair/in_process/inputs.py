@@ -9,6 +9,7 @@ from layerfair.aggregation import EvaluationSummary, UpdateSummary
 from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.rows import RowData
 from layerfair.in_process.threads import MapFunction
+from layerfair.protocol.encodings import Encoding
 from layerfair.protocol.evaluation import (
     Evaluation,
     validate_evaluation,
@@ -21,7 +22,8 @@ from layerfair.protocol.evaluation import (
 class MemberUpdate:
     """`delta` is trained minus base weights, and `loss` is measured on the base weights.
 
-    `base_version` defaults to the latest version.
+    `base_version` defaults to the latest version. `delta` is rounded as an upload in `encoding`
+    would be, which defaults to the aggregator's `encodings.upload_dtype`.
     """
 
     member_id: str
@@ -29,6 +31,7 @@ class MemberUpdate:
     loss: float | None
     sample_count: int
     base_version: int | None = None
+    encoding: Encoding | None = None
 
 
 def admit_updates(

@@ -4,9 +4,12 @@ A value is its integer code times its block's scale. That product is exact in fl
 up to 16 bits, so every machine decodes the same bits. See docs/encodings.md.
 """
 
-from typing import Any
+import hashlib
+from functools import cache
+from typing import Any, Literal
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from layerfair.protocol.encodings import BIT_COUNTS as BIT_COUNTS
@@ -18,6 +21,13 @@ SCALE_BYTES = 2
 MIN_QUANTIZED_SIZE = 1024
 # bfloat16 bits of 2^-126. A subnormal scale would decode differently under flush-to-zero.
 _MIN_NORMAL_SCALE = 0x0080
+_DITHER_BITS = 14
+_DITHER_KEYS = np.frombuffer(hashlib.shake_128(b"layerfair").digest(4 << _DITHER_BITS), "<u4")
+_HASH_MULTIPLIERS = _DITHER_KEYS[:BLOCK_SIZE] | 1
+
+# Updates are rounded stochastically: the nearest code of a value far below its block's largest is
+# zero in every round, so that weight never trains. See journal/compact-encodings.md.
+Rounding = Literal["stochastic", "nearest"]
 # This many values stay in a core's cache between the operations that decode them.
 _CACHED_VALUE_COUNT = 1 << 17
 
@@ -38,10 +48,31 @@ def expand_scales(scales: NDArray[np.uint16]) -> NDArray[np.float32]:
     return np.left_shift(scales, 16, dtype=np.uint32).view(np.float32)
 
 
+@cache
+def _get_dither_windows() -> NDArray[np.float32]:
+    """Return every window of a fixed permutation of evenly spaced values in (-0.5, 0.5)."""
+    count = len(_DITHER_KEYS)
+    values = ((np.argsort(_DITHER_KEYS, kind="stable") + 0.5) / count - 0.5).astype(np.float32)
+    return sliding_window_view(np.resize(values, count + BLOCK_SIZE - 1), BLOCK_SIZE)
+
+
+def _draw_dither(magnitudes: NDArray[np.int32]) -> NDArray[np.float32]:
+    """Return noise [blocks, 64] that depends only on each block's values.
+
+    A retried update must have the same bytes, in any later release too, so this must not change.
+    """
+    blocks = magnitudes.view(np.uint32).reshape(-1, BLOCK_SIZE)
+    hashes = np.einsum("ij,j->i", blocks, _HASH_MULTIPLIERS)
+    return _get_dither_windows()[hashes >> (32 - _DITHER_BITS), :]
+
+
 def quantize_values(
-    values: NDArray[np.float32], bit_count: int, max_scale: float = np.inf
+    values: NDArray[np.float32],
+    bit_count: int,
+    max_scale: float = np.inf,
+    rounding: Rounding = "stochastic",
 ) -> tuple[NDArray[np.signedinteger[Any]], NDArray[np.uint16]]:
-    """Round a finite vector to the nearest codes. Return codes [blocks, 64] and scales [blocks].
+    """Round a finite vector. Return codes [blocks, 64] and scales [blocks].
 
     A block whose scale would exceed `max_scale` gets larger codes instead, as far as they fit.
     """
@@ -60,6 +91,8 @@ def quantize_values(
     scales[scales < _MIN_NORMAL_SCALE] = 0
     divisors = np.where(scales, expand_scales(scales), np.float32(np.inf))
     codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
+    if rounding == "stochastic":
+        codes += _draw_dither(magnitudes)
     return np.rint(codes, out=codes).astype(get_code_dtype(bit_count)), scales
 
 
@@ -77,12 +110,15 @@ def dequantize_values(
 
 
 def round_values(
-    values: NDArray[np.float32], bit_count: int, max_scale: float = np.inf
+    values: NDArray[np.float32],
+    bit_count: int,
+    max_scale: float = np.inf,
+    rounding: Rounding = "stochastic",
 ) -> NDArray[np.float32]:
     """Return the values that a vector decodes to after quantization to `bit_count` bits."""
     if bit_count == BIT_COUNTS["float32"] or not len(values):
         return values
-    return dequantize_values(*quantize_values(values, bit_count, max_scale), len(values))
+    return dequantize_values(*quantize_values(values, bit_count, max_scale, rounding), len(values))
 
 
 def _multiply_blocks(
@@ -95,11 +131,13 @@ def _multiply_blocks(
     return out
 
 
-def encode_values(values: NDArray[np.float32], encoding: Encoding) -> NDArray[np.uint8]:
+def encode_values(
+    values: NDArray[np.float32], encoding: Encoding, rounding: Rounding = "stochastic"
+) -> NDArray[np.uint8]:
     """Return a finite vector's bytes in an update: for each block, its scale and then its codes."""
     if encoding == "float32":
         return values.view(np.uint8)
-    return pack_blocks(*quantize_values(values, BIT_COUNTS[encoding]), encoding)
+    return pack_blocks(*quantize_values(values, BIT_COUNTS[encoding], rounding=rounding), encoding)
 
 
 def pack_blocks(

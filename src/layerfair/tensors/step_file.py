@@ -65,7 +65,7 @@ class PayloadEncoder:
         if self._bit_count == _EXACT_BIT_COUNT:
             self._codes.append(values.tobytes())
             return values
-        codes, scales = quantize_values(values, self._bit_count, self._max_scale)
+        codes, scales = quantize_values(values, self._bit_count, self._max_scale, "nearest")
         self._scales.append(scales.tobytes())
         self._codes.append(codes.tobytes())
         return dequantize_values(codes, scales, len(values))
@@ -129,6 +129,7 @@ def iterate_records(content: memoryview) -> Iterator[tuple[StepRecord, NDArray[n
         content = content[file_size:]
 
 
+@np.errstate(invalid="ignore")  # A corrupt `model` can hold signalling NaNs.
 def apply_step_files(content: memoryview, model: NDArray[np.uint8]) -> None:
     """Apply concatenated step files to a model file's bytes in place, or raise StepFileError."""
     try:
