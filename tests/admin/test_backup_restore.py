@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
+from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.members import EVALUATION, create_large_weights, perturb_weights, publish_next_version
@@ -17,22 +18,10 @@ from layerfair.admin.backup import create_backup
 from layerfair.admin.session import Session
 from layerfair.backup.manifest import complete_backup, open_backup
 from layerfair.client import AuthenticationError, StaleUpdateError, Transport
-from layerfair.cluster.local import LocalCluster
-from layerfair.cluster.ports import LOOPBACK_HOST, reserve_free_blocks
 from layerfair.coordinator.holds import HOLD_SECONDS, Hold, evaluate_holds
 from layerfair.metadata import Entry, Range, Snapshot
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
-
-
-def restore_cluster(source, backup_directory, directory, *options, server_count=None):
-    if server_count:
-        for port, reservation in reserve_free_blocks(server_count).items():
-            options += ("--server", f"{LOOPBACK_HOST}:{port}")
-            reservation.close()
-    arguments = ("--from", source.directory, "--directory", directory, *options)
-    run_command(None, "backup", "restore", backup_directory, *arguments)
-    return LocalCluster.open(directory)
 
 
 def submit_update(cluster, member_number, seed):

@@ -19,6 +19,7 @@ from layerfair.client.errors import (
     AuthenticationError,
     RequestTimeoutError,
     UnauthorizedUpdateError,
+    UpdateIdConflictError,
     UpdateRefusedError,
 )
 from layerfair.client.held_model import HeldModel
@@ -30,7 +31,7 @@ from layerfair.client.transport import (
 )
 from layerfair.client.upload import Upload
 from layerfair.errors import InvalidUpdateError, LayerfairError
-from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
+from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING, ENCODING_METADATA_KEY
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
@@ -173,6 +174,16 @@ class Client:
                 f"update_id must be {UPDATE_ID_RULE}, received {update_id!r:.200}"
             )
         file = create_delta_file(model, trained_weights, self.upload_dtype)
+        started_at = time.monotonic()
+        try:
+            return self.submit_file(model, file, evaluation, update_id, timeout)
+        except UpdateIdConflictError:
+            if ENCODING_METADATA_KEY not in file.header.metadata:
+                raise
+        # The call may repeat one of layerfair 0.1.0, which sent the same weights as float32.
+        file = create_delta_file(model, trained_weights, "float32")
+        if timeout:
+            timeout = max(math.ulp(0), started_at + timeout - time.monotonic())
         return self.submit_file(model, file, evaluation, update_id, timeout)
 
     def submit_file(
