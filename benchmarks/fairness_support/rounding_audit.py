@@ -1,0 +1,120 @@
+"""Runs a task with quantized updates and steps, and checks their rounding independently."""
+
+import math
+from collections import Counter
+from contextlib import ExitStack
+from dataclasses import dataclass, field, replace
+from functools import partial
+from unittest.mock import patch
+
+import numpy as np
+
+from fairness_support.runs import run_task
+from layerfair import FairAggregator
+from layerfair.aggregation import step_rounding
+from layerfair.protocol.encodings import BIT_COUNTS
+from layerfair.tensors.quantization import round_values
+
+AUDIT_INTERVAL = 10
+# One of the 40 layers of a model with 25 million values.
+LARGE_LAYER_SIZE = 625_000
+
+
+@dataclass
+class Audit:
+    """The steps' value counts by bit count, and their lowest cosines with a live update."""
+
+    value_counts: Counter[int] = field(default_factory=Counter)
+    min_decoded_cosine: float = 1.0
+    min_unrounded_cosine: float = 1.0
+
+
+def assert_quantized(unrounded, decoded, bit_count):
+    """Assert that the rows of one tensor are rounded to the levels of docs/encodings.md."""
+    size = unrounded.shape[1]
+    maxima = np.maximum.reduceat(np.abs(unrounded), np.arange(0, size, 64), axis=1)
+    mantissas, exponents = np.frexp(maxima / (2**bit_count // 2 - 1))
+    scales = np.ldexp(np.ceil(256 * mantissas) / 256, exponents).repeat(64, axis=1)[:, :size]
+    is_normal = scales >= 2.0**-126
+    codes = decoded[is_normal] / scales[is_normal]
+    assert np.array_equal(codes, np.rint(codes))
+    assert (np.abs(decoded - unrounded) <= scales)[is_normal].all()
+
+
+def compute_min_cosine(rows, direction):
+    rows, direction = rows.astype(np.float64), direction.astype(np.float64)
+    norms = np.linalg.norm(rows, axis=1) * np.linalg.norm(direction)
+    return float(((rows @ direction)[norms > 0] / norms[norms > 0]).min(initial=1.0))
+
+
+class AuditedAggregator(FairAggregator):
+    """Raises AssertionError if an audited round left a trainable tensor unrounded."""
+
+    def __init__(self, audit, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self._audit = audit
+
+    def aggregate_matrix(self, updates, deltas, evaluations=None):
+        self._deltas = dict(zip((update.member_id for update in updates), deltas, strict=True))
+        return super().aggregate_matrix(updates, deltas, evaluations)
+
+    def _solve_round(self, plan, rows, map_tasks):
+        outcome, direction = super()._solve_round(plan, rows, map_tasks)
+        pairs = zip(plan.rows, rows, strict=True)
+        live_rows = {row.member_id: values for row, values in pairs if row.kind == "live"}
+        for layer in outcome.layers if self.version % AUDIT_INTERVAL == 0 else ():
+            self._audit_layer(self._describe_layer(layer), live_rows, direction)
+        return outcome, direction
+
+    def _audit_layer(self, layer, live_rows, direction):
+        tensors = [self.schema.tensor_by_name[name] for name in layer.tensor_names]
+        columns = np.concatenate([np.arange(tensor.start, tensor.stop) for tensor in tensors])
+        member_ids = [key for key in live_rows if key not in layer.relaxed_member_ids]
+        if not member_ids or not (direction := direction[columns]).any():
+            return
+        unrounded = np.array([self._deltas[key][columns] for key in member_ids])
+        decoded = np.array([live_rows[key][columns] for key in member_ids])
+        stops = np.cumsum([tensor.size for tensor in tensors])[:-1]
+        if self.encodings.upload_dtype != "float32":
+            for parts in zip(np.hsplit(unrounded, stops), np.hsplit(decoded, stops), strict=True):
+                assert_quantized(*parts, BIT_COUNTS[self.encodings.upload_dtype])
+        # An 8-bit scale times a code of 7 or 15 bits leaves these of float32's 24 bits zero.
+        unused_bits = {32: 0, 12: 0x1}.get(layer.step_bit_count, 0x1FF)
+        assert not (direction.view(np.uint32) & unused_bits).any(), layer
+        audit = self._audit
+        audit.value_counts[layer.step_bit_count] += len(columns)
+        cosine = compute_min_cosine(decoded, direction)
+        audit.min_decoded_cosine = min(audit.min_decoded_cosine, cosine)
+        cosine = compute_min_cosine(unrounded, direction)
+        audit.min_unrounded_cosine = min(audit.min_unrounded_cosine, cosine)
+
+
+def plan_as_large_layer(plan_attempt, group, *arguments):
+    """Give a layer the margin, and the error per value, of a layer with LARGE_LAYER_SIZE values."""
+    step = plan_attempt(replace(group, size=LARGE_LAYER_SIZE), *arguments)
+    return replace(step, max_scale=step.max_scale * math.sqrt(LARGE_LAYER_SIZE / group.size))
+
+
+def override_rounding(flags, values, bit_count, max_scale, rounding):
+    if rounding == "stochastic" and "nearest-updates" in flags:
+        rounding = "nearest"
+    elif max_scale < np.inf and "stochastic-steps" in flags:
+        rounding = "stochastic"
+    return round_values(values, bit_count, max_scale, rounding)
+
+
+def run_audited(task, label, seed, flags):
+    """Return the result and its audit. benchmarks/encoding_accuracy.py describes the `flags`."""
+    audit = Audit()
+    replacements = {
+        "simulation.fair.FairAggregator": partial(AuditedAggregator, audit),
+        "in_process.encodings.round_values": partial(override_rounding, flags),
+    }
+    if "forced" in flags:
+        plan_attempt = partial(plan_as_large_layer, step_rounding._plan_attempt)
+        replacements["aggregation.step_rounding._plan_attempt"] = plan_attempt
+        replacements["aggregation.step_rounding._MIN_MEASURED_COSINE"] = -1
+    with ExitStack() as stack:
+        for name, value in replacements.items():
+            stack.enter_context(patch(f"layerfair.{name}", value))
+        return run_task(task, label, seed), audit
