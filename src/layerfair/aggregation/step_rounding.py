@@ -39,8 +39,8 @@ _MIN_MEASURED_COSINE = MIN_COSINE / 2
 _MARGIN_DEVIATIONS = 6.5
 # A layer that would need more gets more bits. Only small layers do, whose bytes matter little.
 _MAX_MARGIN = 7e-4
-# With more bits, one-byte codes cannot reach a large block's values at the capped level. Such blocks
-# get coarser levels, whose mean square is still at most that of this bit count.
+# With more bits, one-byte codes cannot reach a large block's values at the capped level. Such
+# blocks get coarser levels, whose mean square is still at most that of this bit count.
 _MAX_CAPPED_BIT_COUNT = 6
 # A margin may move the direction by at most this fraction of its length.
 _MAX_CORRECTION = 0.02
