@@ -19,7 +19,10 @@ Most options below were decided by argument. Only those with figures were measur
 | Pseudonyms by rank, inside `members` | Old programs would keep running and silently join unrelated members across rounds. |
 | Deleting known fields from the whole report | Every new field would be disclosed by default. |
 | **Building a second report from permitted fields, with one sorted list of accuracies** | Chosen. A new field of `Report` fails the type check until someone decides who gets it. |
-| Rounding the other members' accuracies | It would hide the row counts that divide exact fractions, but a member could no longer recompute the fairness score. Not done; the docs state the limit. |
+| Rounding the other members' accuracies | It would hide the row counts that divide exact fractions, but a member could no longer recompute the fairness score. |
+| Rounding, then an affine map that restores the mean and variance | It can leave [0, 1], and an exact mean gives a late member's exact accuracy by subtracting two revisions. |
+| **Rounding to 0.001, then moving each value by at most 0.0005 until Jain's index is exact** | Chosen. It discloses only the rounded values and the index, which is recomputed to 1e-13. All other statistics are rounded. |
+| The same for 10 or fewer members | A value rounded to 0.001 leaves about 30 fractions with denominators up to 300, and the index has about 50 bits, which single out one of 30^10 combinations. Those stay exact. |
 
 The anonymous form is derived per request from one cached whole report. With 5,000 members that request
 takes 13 to 17 ms, and its body has 60 kB in place of 1,991 kB.
@@ -33,12 +36,18 @@ array per member, so that old two-element entries decode unchanged.
   member could leave the figure by not sending a matrix.
 - A member whose evaluation failed counts with its last known scores. Counting it as 0 would let one
   broken data pipeline fix a small alliance's headline at 0. Failures are shown as a count instead.
+- Scores of a discarded version would hold the worst 10% down for as long as a member stays away, and dropping
+  them would flatter. A restore therefore takes them from the restored round's report.
 - If nobody has scores of a version, there is no headline: last known scores alone would make a broken
   version look as good as the one before.
 
 The cost: a summary of 5,000 members takes about 63 ms of CPU in place of 14 ms, on an overloaded
 machine. Filtering the evaluated members once instead of once per score gained nothing measurable
 (65 ms before). Summaries therefore run in a thread, and archived ones are stored in the index.
+
+Rebuilding the whole index for the new summaries made every server refuse uploads after an upgrade, for
+12 s per 32 rounds of 5,000 members. The index now keeps the first release's receipts and rounds, and adds
+the summaries in the background, newest first.
 
 ## Broken versions
 
