@@ -316,6 +316,15 @@ def test_strategy_clients_train_with_a_negative_loss_or_no_rows():
     result = run_message_strategy(clients, create_arrays())
     assert result.train_metrics_clientapp[3]["rejected_count"] == 0
     assert (np.array(result.arrays.to_numpy_ndarrays()) > create_arrays()).all()
+    assert result.evaluate_metrics_clientapp[3]["eval_acc"] == 0.5
+
+
+def test_strategy_trains_although_no_client_has_validation_rows():
+    clients = [QuadraticClient(1), QuadraticClient(2)]
+    for client in clients:
+        client.evaluate = lambda arrays, config: (np.nan, 0, {"accuracy": np.nan})
+    result = run_message_strategy(clients, create_arrays())
+    assert (np.array(result.arrays.to_numpy_ndarrays()) > create_arrays()).all()
 
 
 class DivergingClient(QuadraticClient):

@@ -178,7 +178,8 @@ class FairStrategy(FedAvg):
         failures: list[tuple[ClientProxy, EvaluateRes] | BaseException],
     ) -> tuple[float | None, dict[str, Scalar]]:
         self._record_evaluations(results)
-        return super().aggregate_evaluate(server_round, results, failures)
+        measured = [(client, result) for client, result in results if result.num_examples]
+        return super().aggregate_evaluate(server_round, measured, failures)
 
     def _record_evaluations(self, results: list[tuple[ClientProxy, EvaluateRes]]) -> None:
         self._rounds.record_evaluations(
@@ -261,7 +262,12 @@ class FairMessageStrategy(MessageFedAvg):
     ) -> MetricRecord | None:
         replies = list(replies)
         self._record_evaluations(replies)
-        return super().aggregate_evaluate(server_round, replies)
+        return super().aggregate_evaluate(server_round, list(filter(self._has_rows, replies)))
+
+    def _has_rows(self, reply: Message) -> bool:
+        """Return False for an evaluation of zero rows, which must not enter a mean."""
+        records = () if reply.has_error() else reply.content.metric_records.values()
+        return all(record.get(self.weighted_by_key) != 0 for record in records)
 
     def _record_evaluations(self, replies: Iterable[Message]) -> None:
         self._rounds.record_evaluations(
