@@ -6,7 +6,7 @@ from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
 from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.rounds import keys
-from layerfair.rounds.records import get_archive
+from layerfair.rounds.records import Published, get_archive, get_record
 
 FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}
 FIRST_ARCHIVING_ROUND = EVALUATION_WINDOW_ROUNDS + 8
@@ -118,7 +118,9 @@ def test_metadata_and_objects_stop_growing_and_a_pinned_version_stays(tmp_path):
 
         def has_only_retained_objects():
             kinds = sorted(path.name.partition("-")[0] for path in sealed_directory.iterdir())
-            return [kind for kind in kinds if kind != "archive"] == expected_kinds
+            steps = get_record(read_metadata(cluster), keys.PUBLISHED, Published).steps
+            expected = sorted(expected_kinds + ["step"] * len(steps))
+            return [kind for kind in kinds if kind != "archive"] == expected
 
         key_counts = []
         for last_version in (FIRST_ARCHIVING_ROUND, FIRST_ARCHIVING_ROUND + 64):

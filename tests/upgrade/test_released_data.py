@@ -22,6 +22,7 @@ from support.released_checks import (
 )
 
 from layerfair import FairAggregator, MemberUpdate
+from layerfair.archive.index import ArchiveIndex, prepare_index
 from layerfair.cluster.local import LocalCluster
 
 
@@ -76,3 +77,12 @@ def test_released_aggregator_file_is_loaded(tmp_path):
     assert all(layer.history_share > 0 for layer in result.layers)
     restored = aggregator.aggregate([], restore_version=5)
     np.testing.assert_equal(restored.weights, load_file(tmp_path / "version-5.safetensors"))
+
+
+def test_released_archive_index_answers_receipts_and_reports_without_a_rebuild(tmp_path):
+    extract_fixture("servers-1", tmp_path)
+    (path,) = tmp_path.rglob("archive-index-v1.sqlite")
+    prepare_index(path.parent)
+    index = ArchiveIndex(path.parent)
+    assert index.get_round(index.get_watermark()).record.commitment
+    assert index.find_fate("regular", "update-1").receipt.state == "committed"

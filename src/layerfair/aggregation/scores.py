@@ -5,6 +5,8 @@ import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+import numpy as np
+
 _Z_95_PERCENT = statistics.NormalDist().inv_cdf(0.975)
 
 
@@ -26,7 +28,8 @@ def summarize_accuracies(values: Iterable[float]) -> AccuracySummary:
     if not ordered:
         raise ValueError("values must contain at least one accuracy")
     mean = statistics.fmean(ordered)
-    standard_deviation = statistics.pstdev(ordered)
+    # Subtracting one value makes the deviation of equal values exactly zero.
+    standard_deviation = float(np.std(np.array(ordered) - ordered[0]))
     angle = math.atan2(standard_deviation, mean)
     return AccuracySummary(
         fairness_score=math.cos(angle) ** 2,

@@ -1,8 +1,12 @@
-"""One server's SQLite index of the archive. It is derived data, rebuilt when it is missing."""
+"""One server's SQLite index of the archive. It is derived data, rebuilt when it is missing.
+
+Uploads wait for the receipts, so those are indexed first. Summaries follow, newest round first.
+"""
 
 import asyncio
 import logging
 import sqlite3
+import time
 import zlib
 from contextlib import closing
 from pathlib import Path
@@ -26,14 +30,18 @@ from layerfair.storage.reader import read_object
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "archive-index-v1.sqlite"
-# Increase this when the tables or the fields of a summary change, so that indexes are rebuilt.
-_INDEX_VERSION = 2
+# Increase this when the fields of a summary change, so that the summaries are rebuilt.
+_SUMMARY_VERSION = 2
+# `rounds` has the columns of format version 1, so that an upgrade keeps the table. Its `summary`
+# and `accuracies` are not read.
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
-PRAGMA user_version = {_INDEX_VERSION};
+PRAGMA user_version = {_SUMMARY_VERSION};
 CREATE TABLE IF NOT EXISTS rounds (
-    number INTEGER PRIMARY KEY, summary BLOB NOT NULL, content BLOB NOT NULL
+    number INTEGER PRIMARY KEY, summary TEXT NOT NULL,
+    accuracies TEXT NOT NULL, content BLOB NOT NULL
 );
+CREATE TABLE IF NOT EXISTS summaries (number INTEGER PRIMARY KEY, summary BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS member_results (
     number INTEGER, member_id TEXT, results BLOB NOT NULL, PRIMARY KEY (number, member_id)
 ) WITHOUT ROWID;
@@ -45,30 +53,57 @@ CREATE TABLE IF NOT EXISTS updates (
 ) WITHOUT ROWID;
 """
 _SYNC_WAIT_SECONDS = 5.0
+_SUMMARY_BATCH_SECONDS = 0.3
+_COMPRESSION_LEVEL = 1
 
 
 def prepare_index(data_directory: Path) -> None:
-    """Create the index, or replace a corrupt or outdated one. No other process may use it."""
+    """Create the index, replace a corrupt one or drop outdated summaries. It must not be open."""
     path = data_directory / _FILE_NAME
     try:
         with closing(sqlite3.connect(path)) as connection:
             is_intact = connection.execute("PRAGMA quick_check").fetchone() == ("ok",)
-            is_current = connection.execute("PRAGMA user_version").fetchone() == (_INDEX_VERSION,)
     except sqlite3.DatabaseError:
-        is_intact = is_current = False
+        is_intact = False
     if not is_intact:
         logger.warning("%s is corrupt and will be rebuilt from the archive", path)
-    if not (is_intact and is_current):
         for file in data_directory.glob(f"{_FILE_NAME}*"):
             file.unlink()
     with closing(sqlite3.connect(path)) as connection:
+        if connection.execute("PRAGMA user_version").fetchone() != (_SUMMARY_VERSION,):
+            connection.execute("DROP TABLE IF EXISTS summaries")
+            connection.execute("DROP TABLE IF EXISTS member_results")
         connection.executescript(_SCHEMA)
+
+
+def _read_round(connection: sqlite3.Connection, number: int) -> CommittedRound:
+    rows = connection.execute("SELECT content FROM rounds WHERE number = ?", (number,)).fetchall()
+    if not rows:
+        raise RequestError(
+            "report_not_found", f"round {number} was skipped when a backup was restored"
+        )
+    return decode_json(CommittedRound, zlib.decompress(rows[0][0]))
+
+
+def _insert_summary(connection: sqlite3.Connection, number: int) -> None:
+    committed = _read_round(connection, number)
+    summary = to_json(summarize_round(committed))
+    connection.execute("INSERT INTO summaries VALUES (?, ?)", (number, summary))
+    connection.executemany(
+        "INSERT INTO member_results VALUES (?, ?, ?)",
+        (
+            (number, evaluation.member_id, to_json(describe_own_results(evaluation)))
+            for evaluation in committed.evaluations
+        ),
+    )
 
 
 class ArchiveIndex:
     def __init__(self, data_directory: Path) -> None:
         self._path = data_directory / _FILE_NAME
         self._connection = sqlite3.connect(self._path)
+        self._queued_watermark = 0
+        self._unsummarized_numbers: list[int] = []
 
     def get_watermark(self) -> int:
         """It can exceed the last round's number, since restoring a backup skips numbers."""
@@ -84,56 +119,68 @@ class ArchiveIndex:
         return UpdateFate(member_id, rows[0][0], Receipt(update_id, *rows[0][1:])) if rows else None
 
     def get_round(self, number: int) -> CommittedRound:
-        if not (rows := self._query("SELECT content FROM rounds WHERE number = ?", number)):
-            raise RequestError(
-                "report_not_found", f"round {number} was skipped when a backup was restored"
-            )
-        return decode_json(CommittedRound, zlib.decompress(rows[0][0]))
+        return _read_round(self._connection, number)
 
     def list_summaries(
         self, numbers: range, member_id: str | None
-    ) -> list[tuple[Summary, OwnResults | None]]:
-        """Return each summary with the results of `member_id`. Safe to call from any thread."""
+    ) -> list[tuple[Summary, OwnResults | None]] | None:
+        """Return each summary with the results of `member_id`, or None if one is not built yet.
+
+        Safe to call from any thread.
+        """
         with closing(sqlite3.connect(self._path)) as connection:
             rows = connection.execute(
-                "SELECT summary, results FROM rounds LEFT JOIN member_results"
+                "SELECT summaries.summary, results FROM rounds"
+                " LEFT JOIN summaries ON summaries.number = rounds.number LEFT JOIN member_results"
                 " ON member_results.number = rounds.number AND member_id = ?"
                 " WHERE rounds.number >= ? AND rounds.number < ? ORDER BY rounds.number",
                 (member_id, numbers.start, numbers.stop),
-            )
-            return [(from_json(summary), own and from_json(own)) for summary, own in rows]
+            ).fetchall()
+        if any(summary is None for summary, _ in rows):
+            return None
+        return [(from_json(summary), own and from_json(own)) for summary, own in rows]
 
     async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> None:
-        """Index the rounds archived since the last call, then wait for the archive to change."""
+        """Index new rounds and one batch of summaries. With none left, wait for a change."""
         snapshot = await metadata.read(keys.ARCHIVE)
         for segment in get_archive(snapshot).segments:
             if segment.last_round > (watermark := self.get_watermark()):
                 content = await read_object(network, segment.reference)
                 await asyncio.to_thread(self._add_segment, content, watermark, segment.last_round)
-        await metadata.wait_for_change(keys.ARCHIVE, snapshot.revision, _SYNC_WAIT_SECONDS)
+        await asyncio.to_thread(self._add_summaries, self.get_watermark())
+        if not self._unsummarized_numbers:
+            await metadata.wait_for_change(keys.ARCHIVE, snapshot.revision, _SYNC_WAIT_SECONDS)
 
     def _add_segment(self, content: bytes, after_round: int, last_round: int) -> None:
         with closing(sqlite3.connect(self._path)) as connection, connection:
             connection.execute("INSERT INTO watermarks VALUES (?)", (last_round,))
             for archived in decode_frames(content, after_round):
-                committed, number = archived.committed, archived.committed.record.number
-                summary = to_json(summarize_round(committed))
+                compressed = zlib.compress(encode_json(archived.committed), _COMPRESSION_LEVEL)
                 connection.execute(
-                    "INSERT INTO rounds VALUES (?, ?, ?)",
-                    (number, summary, zlib.compress(encode_json(committed))),
-                )
-                connection.executemany(
-                    "INSERT INTO member_results VALUES (?, ?, ?)",
-                    (
-                        (number, evaluation.member_id, to_json(describe_own_results(evaluation)))
-                        for evaluation in committed.evaluations
-                    ),
+                    "INSERT INTO rounds VALUES (?, '', '', ?)",
+                    (archived.committed.record.number, compressed),
                 )
                 connection.executemany(
                     "INSERT INTO updates VALUES (:member_id, :update_id, :content_digest,"
                     " :state, :round_number, :reason)",
                     (vars(fate) | vars(fate.receipt) for fate in archived.fates),
                 )
+
+    def _add_summaries(self, watermark: int) -> None:
+        """Summarize the newest rounds that lack a summary, for `_SUMMARY_BATCH_SECONDS`."""
+        with closing(sqlite3.connect(self._path)) as connection, connection:
+            rows = connection.execute(
+                "SELECT number FROM rounds WHERE number > ?1 AND number <= ?2"
+                " EXCEPT SELECT number FROM summaries WHERE number > ?1 ORDER BY number",
+                (self._queued_watermark, watermark),
+            )
+            numbers = self._unsummarized_numbers + [number for (number,) in rows]
+            # After a failure, the next call queries all rounds again.
+            self._queued_watermark, self._unsummarized_numbers = 0, []
+            deadline = time.monotonic() + _SUMMARY_BATCH_SECONDS
+            while numbers and time.monotonic() < deadline:
+                _insert_summary(connection, numbers.pop())
+        self._queued_watermark, self._unsummarized_numbers = watermark, numbers
 
     def _query(self, statement: str, *parameters: object) -> list[Any]:
         return self._connection.execute(statement, parameters).fetchall()

@@ -24,6 +24,7 @@ from layerfair.rounds.records import (
 from layerfair.rounds.reports import describe_own_results, summarize_round
 
 _INDEX_WAIT_SECONDS = 2.0
+_SUMMARY_WAIT_SECONDS = 5.0
 
 
 def list_fate_keys(member_id: str, update_id: str) -> list[str]:
@@ -83,9 +84,8 @@ class Ledger:
         watermark = get_archive(await self.metadata.read(keys.ARCHIVE)).watermark
         archived = range(numbers.start, min(numbers.stop, watermark + 1))
         recent = range(max(numbers.start, watermark + 1), numbers.stop)
-        await self._wait_for_index(watermark)
         self._summaries = {n: summary for n, summary in self._summaries.items() if n > watermark}
-        rows = await asyncio.to_thread(self.index.list_summaries, archived, member_id)
+        rows = await self._list_archived_summaries(archived, member_id) if archived else []
         rows += await asyncio.gather(*(self._get_recent_summary(n, member_id) for n in recent))
         no_results: OwnResults = {} if member_id is None else describe_own_results(None)
         return [(summary, own or no_results) for summary, own in rows]
@@ -100,14 +100,26 @@ class Ledger:
                 runs.append(range(start, version + 1))
         return [summary for run in runs for summary, _ in await self.list_summaries(run)]
 
+    async def _list_archived_summaries(
+        self, numbers: range, member_id: str | None
+    ) -> list[tuple[Summary, OwnResults | None]]:
+        await self._wait_for_index(numbers[-1])
+        deadline = time.monotonic() + _SUMMARY_WAIT_SECONDS
+        while time.monotonic() < deadline:
+            rows = await asyncio.to_thread(self.index.list_summaries, numbers, member_id)
+            if rows is not None:
+                return rows
+            await asyncio.sleep(0.1)
+        raise UnavailableError(f"this server is still summarizing rounds from {numbers.start}")
+
     async def _get_recent_summary(
         self, number: int, member_id: str | None
     ) -> tuple[Summary, OwnResults | None]:
         own_key = keys.build_key(keys.EVALUATIONS, number, member_id or "")
         evaluation = find_record(await self.metadata.read(own_key), own_key, StoredEvaluation)
         if (evaluation_count := await self.count_evaluations(number)) is None:
-            await self._wait_for_index(number)  # The round has been archived meanwhile.
-            return self.index.list_summaries(range(number, number + 1), member_id)[0]
+            # The round has been archived meanwhile.
+            return (await self._list_archived_summaries(range(number, number + 1), member_id))[0]
         summary = self._summaries.get(number)
         if summary is None or summary["evaluation_count"] != evaluation_count:
             async with self._summary_lock:  # One round at a time is decoded and held in memory.
