@@ -85,3 +85,26 @@ def test_rollback_completes_although_nobody_evaluates(cluster, clients, has_clos
     clients[0].submit_evaluation(broken, EVALUATION)
     revised = clients[0].get_report(broken.version)
     assert (revised["revision"], revised["fairness_score"]) == (2, 1)
+
+
+def test_last_known_scores_are_never_of_a_discarded_version_or_model(cluster, clients, tmp_path):
+    present, absent, _ = clients
+
+    def get_last_known_accuracy(after_version):
+        model = present.fetch_model(after_version, TIMEOUT_SECONDS)
+        present.submit_evaluation(model, EVALUATION)
+        (own,) = wait_until(lambda: absent.get_report(model.version))["members"].values()
+        return own.get("last_known_accuracy")
+
+    good = train_version(clients, present.fetch_model())
+    broken = train_version(clients, good)
+    absent.submit_evaluation(broken, Evaluation(EVALUATION.loss, 0.125, 100))
+    run_command(cluster.admin_kit, "model", "rollback", good.version)
+    assert get_last_known_accuracy(broken.version) == EVALUATION.accuracy
+    run_command(cluster.admin_kit, "cluster", "set", "min_updates=1")
+    submit_updates([present], present.fetch_model())
+    assert get_last_known_accuracy(broken.version + 1) == EVALUATION.accuracy
+
+    run_command(cluster.admin_kit, "model", "export", 0, cwd=tmp_path)
+    run_command(cluster.admin_kit, "model", "replace", tmp_path / "model-0.safetensors")
+    assert get_last_known_accuracy(broken.version + 2) is None

@@ -11,6 +11,7 @@ from layerfair.compute.exclusions import Exclusions
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.best_version import BestVersionCache
 from layerfair.coordinator.bootstrap import bootstrap_deployment
+from layerfair.coordinator.commit import commit_published_round
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
@@ -54,6 +55,7 @@ class _Stopwatch:
 class Coordinator:
     def __init__(self, term: Term, ledger: Ledger) -> None:
         self.term = term
+        self._ledger = ledger
         self._best_version = BestVersionCache(ledger)
         self.exclusions = Exclusions([server.name for server in term.config.servers])
         self.failed_attempt_count = 0
@@ -105,8 +107,7 @@ class Coordinator:
                     details = await term.metadata.read(*transitions.list_close_ranges(state))
                     await term.commit(transitions.close_round(state, basis, details, time.time()))
                 case "commit":
-                    details = await term.metadata.read(*transitions.list_commit_ranges(state))
-                    await term.commit(transitions.commit_round(state, basis, details, time.time()))
+                    await commit_published_round(term, self._ledger, state, basis)
                 case "publish" if state.replacement_version == state.published.version + 1:
                     await publish_replacement(term, basis)
                 case "publish":

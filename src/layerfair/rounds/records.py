@@ -182,6 +182,8 @@ class Commitment:
     evaluation_count: int
     last_known: dict[str, LastKnownScores | None]
     """For each enrolled member that had no scores of this version."""
+    lineage_version: int = 0
+    """The latest version, up to this one, that restored earlier weights or replaced the model."""
 
 
 @dataclass(frozen=True)

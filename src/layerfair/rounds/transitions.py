@@ -4,6 +4,7 @@ Each transaction compares the keys that make it valid. A repeated, delayed or co
 therefore fails its comparison and changes nothing.
 """
 
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
@@ -13,6 +14,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
 from layerfair.rounds.records import (
     Commitment,
+    CommittedRound,
     LastKnownScores,
     Member,
     OpenRound,
@@ -21,6 +23,7 @@ from layerfair.rounds.records import (
     RetainedVersion,
     RoundRecord,
     StoredEvaluation,
+    find_record,
     get_record,
     get_revisions,
     list_evaluations,
@@ -121,33 +124,70 @@ def list_version_records(published: Published) -> dict[str, bytes]:
 
 
 def list_commit_ranges(state: RoundState) -> list[Range]:
-    round_range = Range(build_key(keys.ROUNDS, state.published.version))
-    return [round_range, build_range(keys.LATEST_EVALUATIONS), *list_close_ranges(state)]
-
-
-def commit_round(
-    state: RoundState, guard_snapshot: Snapshot, details: Snapshot, now: float
-) -> Transaction:
-    """Commit the published round together with what fixes its report."""
     version = state.published.version
-    evaluations = list_evaluations(details, version)
-    scored_ids = {entry.member_id for entry in evaluations if entry.state == "evaluated"}
-    latest = {
+    rounds = [Range(build_key(keys.ROUNDS, number)) for number in (version - 1, version)]
+    return [*rounds, build_range(keys.LATEST_EVALUATIONS), *list_close_ranges(state)]
+
+
+def _index_scores(evaluations: Iterable[StoredEvaluation]) -> dict[str, LastKnownScores]:
+    return {
         entry.member_id: LastKnownScores(
             *(getattr(entry, name) for name in LastKnownScores._fields)
         )
-        for entry in list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
+        for entry in evaluations
         if entry.state == "evaluated"
     }
+
+
+def _inherit_scores(
+    record: RoundRecord, previous: RoundRecord | None, restored: CommittedRound | None
+) -> tuple[int, Mapping[str, LastKnownScores | None]]:
+    """Return the round's `lineage_version`, and the scores that replace evaluations before it."""
+    publication = record.publication
+    if restored and restored.record.commitment:
+        last_known = restored.record.commitment.last_known
+        return record.number, last_known | _index_scores(restored.evaluations)
+    if publication and (publication.is_replacement or publication.restored_version == 0):
+        return record.number, {}
+    if previous and previous.commitment:
+        return previous.commitment.lineage_version, previous.commitment.last_known
+    return 0, {}
+
+
+def commit_round(
+    state: RoundState,
+    guard_snapshot: Snapshot,
+    details: Snapshot,
+    now: float,
+    restored: CommittedRound | None = None,
+) -> Transaction:
+    """Commit the published round, with the inputs of its report's first revision (P5).
+
+    `details` is a snapshot of `list_commit_ranges`, and `restored` the round whose weights this one
+    restores. Scores of discarded versions or of a replaced model are not last known scores.
+    """
+    version = state.published.version
+    round_key = build_key(keys.ROUNDS, version)
+    record = get_record(details, round_key, RoundRecord)
+    previous = find_record(details, build_key(keys.ROUNDS, version - 1), RoundRecord)
+    lineage_version, inherited = _inherit_scores(record, previous, restored)
+    latest = _index_scores(
+        entry
+        for entry in list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
+        if entry.version >= lineage_version
+    )
+    evaluations = list_evaluations(details, version)
+    scored_ids = {entry.member_id for entry in evaluations if entry.state == "evaluated"}
     last_known = {
-        member.member_id: latest.get(member.member_id)
+        member.member_id: latest.get(member.member_id) or inherited.get(member.member_id)
         for member in list_records(details, keys.MEMBERS, Member)
         if member.revoked_at is None and member.member_id not in scored_ids
     }
-    round_key = build_key(keys.ROUNDS, version)
-    commitment = Commitment(now, len(evaluations), last_known)
-    record = replace(get_record(details, round_key, RoundRecord), commitment=commitment)
+    commitment = Commitment(now, len(evaluations), last_known, lineage_version)
     return Transaction(
         get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED),
-        puts={keys.COMMITTED: encode_json(version), round_key: encode_json(record)},
+        puts={
+            keys.COMMITTED: encode_json(version),
+            round_key: encode_json(replace(record, commitment=commitment)),
+        },
     )

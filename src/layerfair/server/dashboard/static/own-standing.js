@@ -48,7 +48,7 @@ function listSentences(memberId, report, measure) {
   const hasOnlyLoss = own.state === "evaluated" && own.value === null && measure.key !== "loss";
   return [
     own.absentRoundCount === null
-      ? "You have not evaluated any version yet."
+      ? "You have not evaluated any version of this model yet."
       : STATE_SENTENCES[own.state],
     measure.key !== "accuracy" &&
       describeValue(findOwn(listStandings(report, measure)), measure, report),

@@ -1,0 +1,29 @@
+"""Commit a published round together with its report (P5)."""
+
+import logging
+import time
+
+from layerfair.archive.lookup import Ledger
+from layerfair.coordinator.term import Term
+from layerfair.errors import LayerfairError
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys, transitions
+from layerfair.rounds.records import RoundRecord, get_record
+from layerfair.rounds.schedule import RoundState
+
+logger = logging.getLogger(__name__)
+
+
+async def commit_published_round(
+    term: Term, ledger: Ledger, state: RoundState, guard_snapshot: Snapshot
+) -> None:
+    details = await term.metadata.read(*transitions.list_commit_ranges(state))
+    round_key = keys.build_key(keys.ROUNDS, state.published.version)
+    publication, restored = get_record(details, round_key, RoundRecord).publication, None
+    if publication and publication.restored_version:
+        try:
+            restored = await ledger.get_round(publication.restored_version)
+        except LayerfairError as error:  # A rollback must not wait for the archive's index.
+            logger.warning("absent members keep their scores of discarded versions: %s", error)
+    now = time.time()
+    await term.commit(transitions.commit_round(state, guard_snapshot, details, now, restored))
