@@ -5,32 +5,13 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from support.committed_rounds import create_round
 
 from layerfair.archive.frames import ArchivedRound, decode_frames, encode_frame
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
-from layerfair.rounds.records import (
-    Commitment,
-    CommittedRound,
-    LastKnownScores,
-    Publication,
-    RoundRecord,
-    StoredEvaluation,
-)
 from layerfair.rounds.reports import build_report
 from layerfair.rounds.scores import MAX_SUMMARIZED_METRIC_COUNT
-
-
-def create_round(accuracies, committed_count, number=5):
-    evaluations = tuple(
-        StoredEvaluation(f"m{index}", number, 0.5, accuracy, 10 * index + 1)
-        for index, accuracy in enumerate(accuracies)
-    )
-    last_known = {one.member_id: LastKnownScores(4, 0.123) for one in evaluations[committed_count:]}
-    publication = Publication("digest", 2, (), {}, (), 1, (), None, None, {})
-    commitment = Commitment(3, committed_count, last_known | {"absent": None})
-    record = RoundRecord(number, 0, 1, "projected", {}, None, (), publication, commitment)
-    return CommittedRound(record, evaluations)
 
 
 @settings(derandomize=True, deadline=None, database=None)

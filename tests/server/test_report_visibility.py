@@ -84,7 +84,8 @@ def test_member_gets_its_own_entries_and_can_recompute_the_fairness_score(cluste
         values = [report["members"][member_id]["accuracy"], *report["other_accuracies"]]
         jain_index = sum(values) ** 2 / (3 * sum(value**2 for value in values))
         assert report["fairness_score"] == whole["fairness_score"] == pytest.approx(jain_index)
-        assert report["headline"] == whole["headline"]
+        headline = whole["headline"]["all_members"]
+        assert report["headline"]["all_members"] == pytest.approx(headline, rel=0.002)
 
 
 def test_csv_has_only_the_accuracy_of_other_members(cluster):

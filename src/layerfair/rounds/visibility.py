@@ -1,27 +1,130 @@
 """Reduce a report to what one member may read under `report_visibility = "anonymous"`.
 
 The result is built from a list of permitted fields. A new field of `Report` therefore fails the
-type check until it is handled here, and is never disclosed by default.
+type check until it is handled here, and is never disclosed by default. Scores are rounded, because
+the denominator of an exact fraction is a member's number of rows, or of positive rows.
 """
 
-from collections.abc import Collection, Iterable
-from typing import cast
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Any, cast
 
-from layerfair.protocol.report import Report, Summary
+import numpy as np
+
+from layerfair.protocol.report import SCORE_NAMES, Report, Summary
+
+# With at most this many accuracies, the exact fairness score determines them despite any rounding.
+MAX_EXACT_ACCURACY_COUNT = 10
+_MAX_ADJUSTMENT = 0.0005
+_BISECTION_RANGE = 2**50
+_STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
+# Together with the accuracy, these give a member's share of positive rows.
+_CLASS_SCORE_NAMES = ("recall", "precision")
 
 
-def anonymize_summary(summary: Summary, own_metric_names: Collection[str]) -> Summary:
-    """Return the `Summary` fields without the losses and without names unique to another member."""
-    fields = {name: value for name, value in summary.items() if name in Summary.__annotations__}
-    return {
-        **cast(Summary, fields),
-        "loss_summary": None,
-        "metrics": {
-            name: metric
-            for name, metric in summary["metrics"].items()
-            if metric["all_members"]["member_count"] > 1 or name in own_metric_names
-        },
+def _round_fraction(value: float) -> float:
+    """Round to the 0.1% that the command line and the dashboard show."""
+    return round(round(100 * value, 1) / 100, 3)
+
+
+def _round_statistic(name: str, value: float, is_fraction: bool) -> float:
+    if name == "member_count":
+        return value
+    if name == "gap_points":
+        return round(value, 1)
+    return _round_fraction(value) if is_fraction else float(f"{value:.4g}")
+
+
+def _round_groups(groups: Mapping[str, Any], score_name: str | None) -> dict[str, Any]:
+    """Round the `Score` or `Headline` of `score_name`, or a `Metric` if that is None."""
+    exact_count = MAX_EXACT_ACCURACY_COUNT if score_name == "accuracy" else 0
+    rounded = dict(groups)
+    for group in ("all_members", "evaluated"):
+        if groups[group] and groups[group]["member_count"] > exact_count:
+            rounded[group] = {
+                name: _round_statistic(name, value, score_name is not None)
+                for name, value in groups[group].items()
+            }
+    return rounded
+
+
+def _anonymize_scores(summary: Summary, own_score_names: Collection[str]) -> dict[str, Any]:
+    """Round the scores, and omit a recall or precision that covers a single other member."""
+    scores: dict[str, Any] = {}
+    for name, score in summary["scores"].items():
+        scores[name] = _round_groups(score, name)
+        hidden_counts = (2,) if name in own_score_names else (1, 2)
+        for group, statistics in scores[name].items() if name in _CLASS_SCORE_NAMES else ():
+            if statistics and statistics["member_count"] in hidden_counts:
+                scores[name][group] = None
+    return {name: score for name, score in scores.items() if score["all_members"]}
+
+
+def anonymize_summary(
+    summary: Summary, own_score_names: Collection[str], own_metric_names: Collection[str]
+) -> Summary:
+    """Return the `Summary` fields, rounded, without losses and names unique to another member."""
+    fields: dict[str, Any] = {
+        name: value for name, value in summary.items() if name in Summary.__annotations__
     }
+    fields["loss_summary"] = None
+    fields["scores"] = _anonymize_scores(summary, own_score_names)
+    fields["metrics"] = {
+        name: _round_groups(metric, None)
+        for name, metric in summary["metrics"].items()
+        if metric["all_members"]["member_count"] > 1 or name in own_metric_names
+    }
+    if headline := summary["headline"]:
+        fields["headline"] = _round_groups(headline, headline["metric"])
+        if headline["fairness_score"] != summary["fairness_score"]:
+            fields["headline"]["fairness_score"] = round(headline["fairness_score"], 4)
+    for name in SCORE_NAMES:
+        evaluated = fields["scores"].get(name, {}).get("evaluated") or {}
+        for statistic in _STATISTIC_NAMES:
+            if f"{statistic}_{name}" in fields:
+                fields[f"{statistic}_{name}"] = evaluated.get(statistic)
+        if name == "accuracy" and evaluated.get("member_count", 0) > MAX_EXACT_ACCURACY_COUNT:
+            deviation = fields["accuracy_standard_deviation"]
+            fields["accuracy_standard_deviation"] = _round_fraction(deviation)
+    return cast(Summary, fields)
+
+
+def _round_other_accuracies(accuracies: Sequence[float], own_accuracy: float | None) -> list[float]:
+    """Return sorted values within 0.001 of `accuracies` that keep Jain's index with `own_accuracy`.
+
+    Each is rounded, and then all move toward or away from their centre until the index is restored.
+    The result thus depends only on the rounded values, `own_accuracy` and the index.
+    """
+    own = [] if own_accuracy is None else [own_accuracy]
+    exact = sorted(accuracies)
+    rounded = np.array([_round_fraction(accuracy) for accuracy in exact])
+    if len(exact) + len(own) <= MAX_EXACT_ACCURACY_COUNT or rounded.tolist() == exact:
+        return exact
+
+    def compute_index(others: Any) -> float:
+        values = np.append(others, own)
+        square_mean = np.square(values).mean()
+        return float(values.mean() ** 2 / square_mean) if square_mean else 1.0
+
+    # The index rises as values approach their self-weighted mean.
+    values = np.append(rounded, own)
+    distances = np.square(values).sum() / (values.sum() or 1) - rounded
+    expected_index = compute_index(exact)
+    sign = 1 if compute_index(rounded) < expected_index else -1
+    shifts = np.clip(
+        distances if sign > 0 else -np.sign(distances), -_MAX_ADJUSTMENT, _MAX_ADJUSTMENT
+    )
+
+    def adjust_values(step: int) -> Any:
+        return np.clip(rounded + shifts * (step / _BISECTION_RANGE), 0, 1)
+
+    step = bisect_left(
+        range(_BISECTION_RANGE),
+        sign * expected_index,
+        key=lambda step: sign * compute_index(adjust_values(step)),
+    )
+    # No adjustment reaches the index if nearly all accuracies round to the same value.
+    return exact if step == _BISECTION_RANGE else sorted(adjust_values(step).tolist())
 
 
 def anonymize_report(report: Report, member_id: str) -> Report:
@@ -31,16 +134,18 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         return [member_id] if member_id in member_ids else []
 
     members, evaluations = report["members"], report["evaluations"]
-    own_metrics = members[member_id].get("metrics", {}) if member_id in members else {}
+    own = members.get(member_id) or {"accuracy": None}
+    own_score_names = [name for name in SCORE_NAMES if own.get(name) is not None]
+    other_accuracies = [
+        result["accuracy"]
+        for key, result in members.items()
+        if key != member_id and result["accuracy"] is not None
+    ]
     return {
-        **anonymize_summary(report, own_metrics),
+        **anonymize_summary(report, own_score_names, own.get("metrics", {})),
         "visibility": "anonymous",
         "members": {key: members[key] for key in keep_own_id(members)},
-        "other_accuracies": sorted(
-            result["accuracy"]
-            for key, result in members.items()
-            if key != member_id and result["accuracy"] is not None
-        ),
+        "other_accuracies": _round_other_accuracies(other_accuracies, own["accuracy"]),
         "behind_member_ids": keep_own_id(report["behind_member_ids"]),
         "outlier_member_ids": keep_own_id(report["outlier_member_ids"]),
         "layers": [

@@ -1,12 +1,15 @@
 """An anonymous report agrees with the whole one, and holds nothing that names another member."""
 
 import json
+import math
 from collections.abc import Iterator
+from typing import Any
 
 from layerfair.verification.check_reports import list_distinct_reports
 from layerfair.verification.history import Document, History, Violation
 
-_SHARED_FIELDS = ("digest", "fairness_score", "headline", "scores", "update_count")
+_SHARED_FIELDS = ("digest", "fairness_score", "update_count")
+_MAX_ROUNDING_ERROR = 0.0010001
 
 
 def check_anonymous_reports(history: History) -> Iterator[Violation]:
@@ -19,7 +22,9 @@ def check_anonymous_reports(history: History) -> Iterator[Violation]:
         if named_ids := sorted(key for key in other_ids if json.dumps(key) in text):
             yield Violation("privacy.report", f"{named_ids} are named in the {event.describe()}")
         expected = _list_expected_fields(report, event.member_id)
-        if changed := [name for name, value in expected.items() if view[name] != value]:
+        changed = [name for name, value in expected.items() if view[name] != value]
+        changed += _list_wrongly_rounded_fields(view, report, event.member_id)
+        if changed:
             yield Violation(
                 "P5.anonymous_report",
                 f"{changed} differ from the whole report in the {event.describe()}",
@@ -27,9 +32,37 @@ def check_anonymous_reports(history: History) -> Iterator[Violation]:
 
 
 def _list_expected_fields(report: Document, member_id: str) -> Document:
-    others = [entry["accuracy"] for key, entry in report["members"].items() if key != member_id]
     return {name: report[name] for name in _SHARED_FIELDS} | {
         "members": {member_id: report["members"].get(member_id)},
         "updates": [update for update in report["updates"] if update["member_id"] == member_id],
-        "other_accuracies": sorted(accuracy for accuracy in others if accuracy is not None),
     }
+
+
+def _is_rounded_from(actual: Any, exact: Any, scale: float = 1) -> bool:
+    if isinstance(exact, list):
+        return len(actual) == len(exact) and all(map(_is_rounded_from, actual, exact))
+    if isinstance(exact, dict):
+        return isinstance(actual, dict) and all(
+            _is_rounded_from(actual.get(name), value, 100 if name == "gap_points" else 1)
+            for name, value in exact.items()
+        )
+    if isinstance(exact, float) and isinstance(actual, float):
+        return abs(actual - exact) <= scale * _MAX_ROUNDING_ERROR
+    return bool(actual == exact)
+
+
+def _list_wrongly_rounded_fields(view: Document, report: Document, member_id: str) -> list[str]:
+    others = [entry["accuracy"] for key, entry in report["members"].items() if key != member_id]
+    exact_others = sorted(accuracy for accuracy in others if accuracy is not None)
+    pairs = {
+        "headline": (view["headline"], report["headline"]),
+        "scores": (view["scores"].get("accuracy"), report["scores"].get("accuracy")),
+        "other_accuracies": (view["other_accuracies"], exact_others),
+    }
+    names = [name for name, pair in pairs.items() if not _is_rounded_from(*pair)]
+    own = [entry["accuracy"] for entry in view["members"].values() if entry["accuracy"] is not None]
+    values = own + view["other_accuracies"]
+    if square_sum := len(values) * sum(value**2 for value in values):
+        is_equal = math.isclose(sum(values) ** 2 / square_sum, report["fairness_score"] or 0)
+        names += [] if is_equal else ["fairness_score"]
+    return names

@@ -133,10 +133,11 @@ async def list_report_summaries(request: web.Request) -> web.Response:
     numbers = range(start, min(stop, start + limit))
     is_anonymous = await _find_restricted_member_id(request) is not None
     async with request.app[REPORTS].pace_build():
-        summaries: list[ListedSummary] = [
-            {**(anonymize_summary(summary, own["own_metrics"]) if is_anonymous else summary), **own}
-            for summary, own in await ledger.list_summaries(numbers, member_id)
-        ]
+        summaries: list[ListedSummary] = []
+        for summary, own in await ledger.list_summaries(numbers, member_id):
+            if is_anonymous:
+                summary = anonymize_summary(summary, own["own_scores"], own["own_metrics"])
+            summaries.append({**summary, **own})
         body = to_json({"summaries": summaries})
     response = web.Response(body=body, content_type="application/json")
     response.enable_compression()  # 1,000 summaries are 3 MB, or 12 s on a 2 Mbit/s link.

@@ -1,0 +1,79 @@
+"""An anonymous report discloses no row counts, and still gives the exact fairness score."""
+
+from dataclasses import replace
+from fractions import Fraction
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.committed_rounds import create_round
+
+from layerfair.rounds.reports import build_report
+from layerfair.rounds.visibility import anonymize_report
+
+
+def check_other_accuracies(accuracies):
+    report = build_report(create_round(accuracies, len(accuracies)), {})
+    anonymous = anonymize_report(report, "m0")
+    others = anonymous["other_accuracies"]
+    assert others == pytest.approx(sorted(accuracies[1:]), abs=0.0010001)
+    assert all(0 <= accuracy <= 1 for accuracy in others)
+    values = np.array([accuracies[0], *others])
+    jain_index = values.mean() ** 2 / np.square(values).mean() if values.any() else 1
+    assert anonymous["fairness_score"] == report["fairness_score"]
+    assert jain_index == pytest.approx(report["fairness_score"], abs=1e-13)
+    return others
+
+
+@settings(derandomize=True, deadline=None, database=None)
+@given(st.lists(st.fractions(0, 1, max_denominator=10**6).map(float), min_size=1, max_size=40))
+def test_other_accuracies_give_the_exact_fairness_score(accuracies):
+    check_other_accuracies(accuracies)
+    check_other_accuracies(accuracies * 11)
+
+
+@pytest.mark.parametrize("member_count", [11, 40, 600])
+@pytest.mark.parametrize("seed", range(5))
+def test_other_accuracies_do_not_have_row_counts_as_denominators(member_count, seed):
+    generator = np.random.default_rng(seed)
+    row_counts = generator.choice([211, 1009, 7919, 104_729], member_count)
+    others = check_other_accuracies((generator.binomial(row_counts, 0.9) / row_counts).tolist())
+    denominators = {Fraction(value).limit_denominator(10**7).denominator for value in others}
+    assert not denominators & set(row_counts)
+
+
+def create_round_with_recalls(recalls, committed_count):
+    committed = create_round(recalls, committed_count)
+    evaluations = [
+        replace(entry, balanced_accuracy=value, recall=value, precision=value, metrics={"a": value})
+        for entry, value in zip(committed.evaluations, recalls, strict=True)
+    ]
+    return replace(committed, evaluations=evaluations)
+
+
+def list_numbers(value):
+    if isinstance(value, dict):
+        return [number for item in value.values() for number in list_numbers(item)]
+    return [value] if isinstance(value, float) else []
+
+
+def test_difference_of_two_revisions_does_not_give_the_late_members_scores():
+    late_recall = 3210 / 4321
+    committed = create_round_with_recalls([*np.linspace(0.5, 1, 100).tolist(), late_recall], 100)
+    before, after = (
+        np.array(list_numbers(anonymize_report(build_report(committed, {}, revision), "m0")))
+        for revision in (1, 2)
+    )
+    assert np.abs(101 * after - 100 * before - late_recall).min() > 1e-4
+
+
+def test_statistics_of_few_members_do_not_give_one_members_recall():
+    recalls = [0.9, 3210 / 4321, 0.8]
+    pair, triple = (
+        anonymize_report(build_report(create_round_with_recalls(recalls[:count], count), {}), "m0")
+        for count in (2, 3)
+    )
+    assert list(pair["scores"]) == ["accuracy", "balanced_accuracy"]
+    assert (pair["mean_recall"], pair["worst_decile_precision"]) == (None, None)
+    assert triple["worst_decile_recall"] == triple["headline"]["evaluated"]["worst_decile"] == 0.743
