@@ -37,6 +37,10 @@ _BIT_COUNTS = (4, 5, 6, 7, 8, 12)
 _MIN_MEASURED_COSINE = MIN_COSINE / 2
 # The margin in standard deviations of a cosine. With 4.5, up to a quarter of the layers failed.
 _MARGIN_DEVIATIONS = 6.5
+# Rounding also has a bias, which does not shrink with the layer's size.
+_MIN_MARGIN_PER_LEVEL = 1.5e-3
+# Of the root mean square. Below this cap, int8 codes cannot span a heavy-tailed layer's blocks.
+_MIN_INT8_LEVEL = 0.04
 # A layer that would need more gets more bits. Only small layers do, whose bytes matter little.
 _MAX_MARGIN = 7e-4
 # With more bits, one-byte codes cannot reach a large block's values at the capped level. Such
@@ -209,7 +213,8 @@ def _plan_attempt(
         # A power of sqrt(2), so that rounding errors in a replay's Gram matrix rarely change it.
         root_mean_square = solution.length / math.sqrt(group.size)
         max_scale = 2.0 ** (round(2 * math.log2(root_mean_square)) / 2 + 2 - bit_count)
-        margin = _MARGIN_DEVIATIONS * max_scale / math.sqrt(12) / solution.length
+        level = max(max_scale / root_mean_square, _MIN_INT8_LEVEL if bit_count <= 8 else 0.0)
+        margin = level * max(_MARGIN_DEVIATIONS / math.sqrt(12 * group.size), _MIN_MARGIN_PER_LEVEL)
         if margin > _MAX_MARGIN:
             continue
         if _MAX_CAPPED_BIT_COUNT < bit_count <= 8:
