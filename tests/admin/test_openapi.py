@@ -143,6 +143,12 @@ def test_responses_of_every_route_match_the_description(cluster):
     assert "last_known_accuracy" in report["members"][other.member_id]
 
     member.request("GET", "/v1/model", headers={"Range": "bytes=9-", "If-Match": model.digest})
+    conditional = member.request("GET", "/v1/model", headers={"If-None-Match": f'"{model.digest}"'})
+    assert conditional.status == 304
+    steps = member.request("GET", f"/v1/model?held_digest={model.digest}")
+    described = DESCRIPTION["paths"]["/v1/model"]["head"]["responses"]["200"]
+    assert steps.headers.get_content_type() in described["content"]
+    assert {name for name in steps.headers if "Layerfair" in name} <= described["headers"].keys()
     for path in ("/healthz", "/readyz", "/v1/updates/first", f"/v1/uploads/{'a' * 16}"):
         member.request("GET", path)
     for caller in (member, admin):

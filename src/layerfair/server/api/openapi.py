@@ -3,6 +3,7 @@
 import json
 import re
 from collections import defaultdict
+from dataclasses import replace
 from functools import cache
 from http import HTTPStatus
 from typing import Any
@@ -80,6 +81,9 @@ def build_description() -> dict[str, Any]:
     for operation in OPERATIONS:
         method, path = operation.route.split()
         paths[path][method.lower()] = _describe_operation(operation)
+        if operation.head_name:
+            head = replace(operation, name=operation.head_name, summary="Get the headers of GET")
+            paths[path]["head"] = _describe_operation(head)
     problem = {
         "description": "RFC 9457 problem details. Each operation lists its codes by status.",
         "headers": {

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
+from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
 from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
@@ -47,6 +48,8 @@ class Operation:
     parameters: Sequence[Parameter] = ()
     body: Content = field(default_factory=dict)
     response_headers: Mapping[str, Schema] = field(default_factory=dict)
+    head_name: str | None = None
+    """The name under which the HEAD form of a GET operation is described too."""
 
 
 def _as_json(schema: Schema | str) -> Content:
@@ -59,12 +62,14 @@ def _as_list(field_name: str, item_name: str, **other_fields: Schema) -> Content
 
 _TEXT: Content = {"text/plain": STRING}
 _BINARY: Content = {"application/octet-stream": {}}
+_MODEL_OR_STEPS: Content = {**_BINARY, STEP_MEDIA_TYPE: {}}
 _NO_CONTENT: Mapping[int, Content] = {204: {}}
 _UPLOAD_ID = {"type": "string", "pattern": "^[A-Za-z0-9_-]{16,64}$"}
 _MODEL_HEADERS = {
     "Layerfair-Version": COUNT,
     "Layerfair-Digest": DIGEST,
     "Layerfair-Size": COUNT,
+    QUANTIZED_HEADER: STRING,
     "ETag": STRING,
 }
 _REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
@@ -98,18 +103,25 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "GET /v1/model", "getModel", "any credential",
-        "Download the latest version as a safetensors file, or 204 if none is above after_version",
-        {200: _BINARY, 206: _BINARY, 204: {}}, ["model_superseded", "invalid_range"],
+        "Download the latest version, whole or as steps, or 204 if none is above after_version",
+        {200: _MODEL_OR_STEPS, 206: _MODEL_OR_STEPS, 204: {}, 304: {}},
+        ["model_superseded", "invalid_range"],
         [
             Parameter("query", "after_version", COUNT, "Require a version above this one."),
             Parameter(
                 "query", "wait", NUMBER | {"minimum": 0, "maximum": MAX_WAIT_SECONDS},
                 "Seconds to wait for such a version.",
             ),
-            Parameter("header", "Range", STRING, "bytes=OFFSET- resumes. It needs If-Match."),
-            Parameter("header", "If-Match", STRING, "The quoted digest of the resumed download."),
+            Parameter(
+                "query", "held_digest", DIGEST,
+                "The caller's model. The steps since it are sent if smaller than the whole model.",
+            ),
+            Parameter("header", "Range", STRING, "One byte range. It needs If-Match or If-Range."),
+            Parameter("header", "If-Match", STRING, "The ETag of the resumed download."),
+            Parameter("header", "If-Range", STRING, "Ignore Range unless this is the ETag."),
+            Parameter("header", "If-None-Match", STRING, "Respond 304 if the body has this ETag."),
         ],
-        response_headers=_MODEL_HEADERS | {"Layerfair-Settings": STRING},
+        response_headers=_MODEL_HEADERS | {"Layerfair-Settings": STRING}, head_name="headModel",
     ),
     Operation(
         "PUT /v1/evaluations/{version}", "putEvaluation", "member",
@@ -118,7 +130,7 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "PUT /v1/updates/{update_id}", "putUpdate", "member",
-        "Submit trained minus base weights as a safetensors file; 200 is the acknowledgement",
+        "Submit trained minus base weights as plain or quantized safetensors; 200 acknowledges it",
         {200: _as_json("Receipt")},
         [
             "invalid_update", "update_id_conflict", "stale_update", "upload_offset_mismatch",
