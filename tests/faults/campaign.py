@@ -101,7 +101,7 @@ def run_campaign(arguments):
     with start_testbed(
         directory, arguments.servers, arguments.parameters, arguments.in_namespaces
     ) as testbed:
-        kits = testbed.cluster.member_kits.values()
+        *kits, _ = testbed.cluster.member_kits.values()  # Scenarios rotate the last credential.
         with Workload(kits, directory / "history", arguments.seed) as workload:
             completed_count, failures = inject_schedule(arguments, testbed, workload)
         try:

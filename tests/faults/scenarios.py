@@ -12,7 +12,7 @@ from faults import injectors
 from faults.deposed_leader import depose_etcd_leader
 from faults.mismatches import inject_mismatch
 from faults.namespaces import find_libfaketime
-from faults.testbed import Testbed, create_weights
+from faults.testbed import RECOVERY_TIMEOUT_SECONDS, Testbed, create_weights
 from support.cluster import wait_until
 from support.processes import PROCESS_KINDS
 from typer.testing import CliRunner
@@ -20,6 +20,7 @@ from typer.testing import CliRunner
 from layerfair.admin.model_upload import upload_model
 from layerfair.admin.session import open_session
 from layerfair.cli.main import app
+from layerfair.protocol.kit import load_kit
 from layerfair.tensors.model_file import write_model
 from layerfair.verification import Workload
 
@@ -170,8 +171,8 @@ def pause_coordinator(trial):
         trial.expect_progress()
 
 
-def request_rollback(trial, version):
-    arguments = ["model", "rollback", str(version), "--kit", str(trial.testbed.cluster.admin_kit)]
+def run_admin_command(trial, *arguments):
+    arguments = [*map(str, arguments), "--kit", str(trial.testbed.cluster.admin_kit)]
     assert CliRunner().invoke(app, arguments, catch_exceptions=False).exit_code == 0
 
 
@@ -188,8 +189,31 @@ def send_extreme_values(member_count, trial):
     ):
         trial.expect_progress(6)
     if member_count is None:
-        request_rollback(trial, version)
+        run_admin_command(trial, "model", "rollback", version)
     trial.expect_progress(6)
+
+
+def rotate_credential_during_fault(trial):
+    """No server accepts the old credential afterwards, not even one that missed the rotation."""
+    testbed, statuses = trial.testbed, set()
+    member_id, kit_directory = list(testbed.cluster.member_kits.items())[-1]
+    old_credential = load_kit(kit_directory).credential
+
+    def is_refused(server):
+        if response := testbed.send_request(server, "/v1/model", old_credential):
+            statuses.add(response.status)
+        return response and response.status == 401
+
+    for server in testbed.servers:
+        assert testbed.send_request(server, "/v1/model", old_credential).status == 200
+    trial.notes.append(name := trial.generator.choice(["kill", "old_disk", "pause"]))
+    with trial.inject_faults(PORTABLE_INJECTORS[name], servers := trial.choose_minority()):
+        run_admin_command(trial, "member", "rotate", member_id)
+        for server in trial.list_other_servers(servers):
+            wait_until(partial(is_refused, server))
+    for server in servers:
+        wait_until(partial(is_refused, server), RECOVERY_TIMEOUT_SECONDS)
+    assert statuses <= {401, 503}
 
 
 def roll_back_and_kill_coordinator(trial):
@@ -197,7 +221,7 @@ def roll_back_and_kill_coordinator(trial):
     [coordinator] = trial.choose_servers(1, includes_coordinator=True)
     observer = trial.list_other_servers([coordinator])[0]
     version = trial.workload.latest_version - 1
-    request_rollback(trial, version)
+    run_admin_command(trial, "model", "rollback", version)
     time.sleep(trial.generator.uniform(0, 0.2))
     with trial.inject_faults(injectors.inject_kill, [coordinator]):
         trial.expect_progress()
@@ -355,6 +379,7 @@ def list_scenarios(use_namespaces):
         "model_replaced_during_fault": replace_model_during_fault,
         "model_replaced_then_fault": replace_model_before_fault,
         "mismatched_configuration": partial(fail_components, inject_mismatch),
+        "credential_rotated": rotate_credential_during_fault,
         "extreme_member": partial(send_extreme_values, 1),
         "extreme_majority": partial(send_extreme_values, None),
         "majority_killed": partial(fail_majority, injectors.inject_kill),

@@ -13,6 +13,7 @@ from faults.summary import RESULT_FILE_NAME
 
 NETWORK_KINDS = ["partition", "one_way_partition", "link_bypassing_coordinator", "lost_replies"]
 MACHINE_KINDS = ["cluster_power_loss", "full_disk", "slow_disk", "clock_skew"]
+INPUT_KINDS = ["mismatched_configuration", "extreme_majority", "credential_rotated"]
 
 
 @pytest.mark.parametrize(
@@ -26,6 +27,7 @@ MACHINE_KINDS = ["cluster_power_loss", "full_disk", "slow_disk", "clock_skew"]
         ),
         pytest.param(5, 5, ["lost_write_empty_disk", "lost_write_old_disk"], id="lost_write"),
         pytest.param(3, 3, ["paused_http_worker", "killed_control"], id="single_processes"),
+        pytest.param(3, 7, INPUT_KINDS, id="inputs"),
     ],
 )
 def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):

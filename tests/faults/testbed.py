@@ -84,9 +84,12 @@ class Testbed:
         return (len(self.servers) - 1) // 2
 
     def send_admin_request(self, server, path):
+        return self.send_request(server, path, load_kit(self.cluster.admin_kit).credential)
+
+    def send_request(self, server, path, credential):
         """Return the response, or None if there is none."""
         kit = load_kit(self.cluster.admin_kit)
-        headers = {"Authorization": f"Bearer {kit.credential}"}
+        headers = {"Authorization": f"Bearer {credential}"}
         with urllib3.PoolManager(ca_certs=str(kit.ca_path), retries=False) as pool:
             try:
                 return pool.request("GET", server.url + path, headers=headers, timeout=10)
@@ -170,7 +173,8 @@ def get_name(server):
 
 @contextmanager
 def start_testbed(directory, server_count, parameter_count, use_namespaces):
-    weights, member_count = create_weights(parameter_count), max(2 * server_count, server_count + 6)
+    weights = create_weights(parameter_count)
+    member_count = max(2 * server_count, server_count + 6) + 1
     if use_namespaces:
         testbed = _provision_in_namespaces(directory, weights, server_count, member_count)
     else:

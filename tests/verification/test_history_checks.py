@@ -218,6 +218,7 @@ ANOMALIES = [
     ("P2.content", lambda e: e.find_event("model").response.update(sha256=OTHER_DIGEST)),
     ("P2.step_chain", lambda e: e.find_event("model", step_count=1).response.update(model_size=1)),
     ("P2.step_chain", restore_version_within_chain),
+    ("P2.rollback", lambda e: e.edit_reports(lambda r: r.update(restored_version=2))),
     ("P2.resume", resume_superseded_download),
     ("P3.report_lost", lambda e: e.append_report(404, "report_not_found")),
     ("P3.report_stale", lambda e: e.append_report(request={"round_number": None})),
@@ -260,6 +261,14 @@ ANOMALIES = [
         lambda e: e.find_event("anonymous_report").response.update(x=[*e.reports[5]["members"]]),
     ),
     ("fairness.layer", lambda e: e.edit_reports(lambda r: r["layers"][0].update(min_cosine=-0.1))),
+    (
+        "fairness.layer",
+        lambda e: e.edit_reports(lambda r: r["layers"][0].update(history_share=0.41)),
+    ),
+    (
+        "fairness.layer",
+        lambda e: e.edit_reports(lambda r: r["layers"][0].update(relaxed_member_ids=["a", "b"])),
+    ),
     ("fairness.reported_cosine", overstate_cosines),
     ("replay.weights", decode_update_with_other_encoding),
     ("replay.weights", lambda e: e.edit_reports(lambda r: r["updates"].pop())),
@@ -298,6 +307,7 @@ def test_anomaly_is_detected(recorded_history, check, write_anomaly):
         pytest.param(lambda step: np.nan * step, "replay.weights", id="nan"),
         pytest.param(lambda step: step * (step < step.max()), "replay.weights", id="lost_value"),
         pytest.param(lambda step: -step, "fairness.conflict", id="reversed"),
+        pytest.param(lambda step: 1e4 * step, "fairness.step_length", id="unbounded"),
     ],
 )
 def test_wrong_step_is_detected(recorded_history, tmp_path, change_step, expected_check):

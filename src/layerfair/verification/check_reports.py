@@ -26,7 +26,8 @@ _FROZEN_FIELDS = (
     "layers",
 )
 MIN_COSINE = -1e-6
-_MAX_HISTORY_SHARE = 0.5
+_MAX_HISTORY_SHARE = 0.4 + 1e-9
+_MAX_OUTLIER_SHARE = 0.05
 
 
 def check_report_permanence(history: History) -> Iterator[Violation]:
@@ -97,8 +98,16 @@ def check_report_statistics(history: History) -> Iterator[Violation]:
                 yield Violation("P5.score", f"{name} has {field}={actual}; {expected=}")
         if not get_evaluated_members(report) and not precedes_rollback(history, report["version"]):
             yield Violation("P5.unevaluated", f"{name} was committed without an evaluation")
+        max_outlier_count = min(
+            max(1, _MAX_OUTLIER_SHARE * len(report["members"])),
+            max(0, len(report["updates"]) - 1) // 3,
+        )
         for layer in report["layers"]:
-            if layer["min_cosine"] < MIN_COSINE or layer["history_share"] >= _MAX_HISTORY_SHARE:
+            if (
+                (layer["min_cosine"] < MIN_COSINE and report["strategy"] != "average")
+                or layer["history_share"] > _MAX_HISTORY_SHARE
+                or len(layer["relaxed_member_ids"]) > max_outlier_count
+            ):
                 yield Violation("fairness.layer", f"{name} has the layer {layer}")
 
 

@@ -78,6 +78,15 @@ def check_digests(history: History) -> Iterator[Violation]:
             yield Violation("P4.fork", f"version {version} has digests {' and '.join(sources)}")
 
 
+def check_restored_digests(history: History) -> Iterator[Violation]:
+    """A rollback and the regression guard publish exactly the earlier version's bytes."""
+    digests = {version: digest for _, version, digest in iterate_published_versions(history)}
+    for number, report in history.final_reports.items():
+        for version in {report["restore_version"], report["restored_version"]} - {None}:
+            if digests.get(version, report["digest"]) != report["digest"]:
+                yield Violation("P2.rollback", f"version {number} differs from version {version}")
+
+
 def check_isolated_servers(history: History) -> Iterator[Violation]:
     """A server without a majority starts no download and admits no update."""
     intervals = [(event, event.start) for event in history.select_events("model", 200)]

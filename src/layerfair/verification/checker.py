@@ -4,10 +4,10 @@ from collections import Counter
 from dataclasses import dataclass
 
 from layerfair.verification import (
-    check_conflicts,
     check_evaluations,
     check_reports,
     check_responses,
+    check_steps,
     check_updates,
     check_versions,
     check_visibility,
@@ -26,6 +26,7 @@ _CHECKS = (
     check_versions.check_resumed_downloads,
     check_versions.check_step_chains,
     check_versions.check_digests,
+    check_versions.check_restored_digests,
     check_versions.check_isolated_servers,
     check_reports.check_report_permanence,
     check_reports.check_removed_members,
@@ -33,7 +34,8 @@ _CHECKS = (
     check_evaluations.check_evaluation_responses,
     check_evaluations.check_reported_evaluations,
     check_visibility.check_anonymous_reports,
-    check_conflicts.check_step_conflicts,
+    check_steps.check_step_conflicts,
+    check_steps.check_step_lengths,
     check_responses.check_errors,
     check_responses.check_completion,
 )

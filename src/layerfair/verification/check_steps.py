@@ -1,5 +1,6 @@
-"""No layer's published step conflicts with a live update. This uses no aggregation code."""
+"""A published step conflicts with no live update, and is bounded. This uses no aggregation code."""
 
+import statistics
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -7,16 +8,19 @@ from numpy.typing import NDArray
 
 from layerfair.tensors import Weights
 from layerfair.verification.check_reports import MIN_COSINE
-from layerfair.verification.history import History, Violation
+from layerfair.verification.history import Document, History, Violation
 from layerfair.verification.steps import bound_rounding_errors, join_tensors
 from layerfair.verification.updates import build_update_traces, get_entry_key
 
 # The servers count an update with a smaller mean square as zero, because its squares underflow.
 _MIN_MEAN_SQUARE = 1e-36
 _REPORTED_COSINE_TOLERANCE = 1e-5
+# No update counts for more than this multiple of the median norm.
+_MAX_NORM_RATIO = 10
 
 
-def check_step_conflicts(history: History) -> Iterator[Violation]:
+def _iterate_fair_rounds(history: History) -> Iterator[tuple[int, Document, dict[str, Weights]]]:
+    """Yield each round's number, report and decoded updates by member ID."""
     traces = build_update_traces(history)
     for number, report in history.final_reports.items():
         deltas = {
@@ -26,8 +30,36 @@ def check_step_conflicts(history: History) -> Iterator[Violation]:
             and trace.uploads
             and (base := history.load_model(trace.content["base_version"]))
         }
-        if report["strategy"] == "average" or not deltas:
-            continue
+        if deltas and report["strategy"] != "average":
+            yield number, report, deltas
+
+
+def check_step_lengths(history: History) -> Iterator[Violation]:
+    """The reference is the median norm of all members' latest updates, absent members included."""
+    norms_by_model: dict[int, dict[str, float]] = {}
+    for number, report, deltas in _iterate_fair_rounds(history):
+        norms = norms_by_model.setdefault(sum(v < number for v in history.replacement_versions), {})
+        names = [name for layer in report["layers"] for name in layer["tensor_names"]]
+        for member_id in deltas.keys() - set(report["outlier_member_ids"]):
+            if (
+                np.square(values := join_tensors(deltas[member_id], names)).mean()
+                > _MIN_MEAN_SQUARE
+            ):
+                norms[member_id] = float(np.linalg.norm(values))
+        base, model = history.load_model(number - 1), history.load_model(number)
+        if base and model and norms:
+            step = join_tensors(model.weights, names) - join_tensors(base.weights, names)
+            length, median = np.linalg.norm(step), statistics.median_high(norms.values())
+            if length > report["policy_settings"]["max_step_ratio"] * _MAX_NORM_RATIO * median:
+                yield Violation(
+                    "fairness.step_length",
+                    f"round {number} changes {', '.join(names)} by a step of norm {length:.3g}; "
+                    f"the median update's is {median:.3g}",
+                )
+
+
+def check_step_conflicts(history: History) -> Iterator[Violation]:
+    for number, report, deltas in _iterate_fair_rounds(history):
         direction = history.load_direction(number)
         base, model = history.load_model(number - 1), history.load_model(number)
         for layer in report["layers"]:
