@@ -39,8 +39,6 @@ _MIN_MEASURED_COSINE = MIN_COSINE / 2
 _MARGIN_DEVIATIONS = 6.5
 # Rounding also has a bias, which does not shrink with the layer's size.
 _MIN_MARGIN_PER_LEVEL = 1.5e-3
-# Of the root mean square. Below this cap, int8 codes cannot span a heavy-tailed layer's blocks.
-_MIN_INT8_LEVEL = 0.04
 # A layer that would need more gets more bits. Only small layers do, whose bytes matter little.
 _MAX_MARGIN = 7e-4
 # With more bits, one-byte codes cannot reach a large block's values at the capped level. Such
@@ -213,7 +211,7 @@ def _plan_attempt(
         # A power of sqrt(2), so that rounding errors in a replay's Gram matrix rarely change it.
         root_mean_square = solution.length / math.sqrt(group.size)
         max_scale = 2.0 ** (round(2 * math.log2(root_mean_square)) / 2 + 2 - bit_count)
-        level = max(max_scale / root_mean_square, _MIN_INT8_LEVEL if bit_count <= 8 else 0.0)
+        level = max_scale / root_mean_square
         margin = level * max(_MARGIN_DEVIATIONS / math.sqrt(12 * group.size), _MIN_MARGIN_PER_LEVEL)
         if margin > _MAX_MARGIN:
             continue
