@@ -27,6 +27,8 @@ from flwr.server.strategy import FedAvg
 from round_support.arguments import parse_count
 from round_support.workload import Workload
 
+FORK_CONTEXT = multiprocessing.get_context("fork")
+
 
 class GeneratingClient(NumPyClient):
     """Returns the generated update as its weights, as members of `round.py` do with a zero base."""
@@ -49,8 +51,10 @@ class TimedFedAvg(FedAvg):
             initial_parameters=ndarrays_to_parameters(weights),
             on_fit_config_fn=lambda server_round: {"round": server_round},
         )
+        self.is_listening = FORK_CONTEXT.Event()
 
     def configure_fit(self, server_round, parameters, client_manager):
+        self.is_listening.set()
         instructions = super().configure_fit(server_round, parameters, client_manager)
         self.started_at = time.monotonic()  # All members have connected.
         return instructions
@@ -63,7 +67,8 @@ class TimedFedAvg(FedAvg):
         return self.parameters, metrics
 
 
-def run_member(workload, index, address):
+def run_member(workload, index, address, is_listening):
+    is_listening.wait()  # This transport does not retry a refused connection.
     start_client(server_address=address, client=GeneratingClient(workload, index).to_client())
 
 
@@ -89,11 +94,11 @@ def main():
     workload.build_update(0, 1)  # Builds the pools, which the forked processes then share.
     with socket.create_server(("127.0.0.1", 0)) as reservation:
         address = f"127.0.0.1:{reservation.getsockname()[1]}"
-    for index in range(member_count):
-        multiprocessing.get_context("fork").Process(
-            target=run_member, args=(workload, index, address), daemon=True
-        ).start()
     strategy = TimedFedAvg(workload)
+    for index in range(member_count):
+        FORK_CONTEXT.Process(
+            target=run_member, args=(workload, index, address, strategy.is_listening), daemon=True
+        ).start()
     start_server(server_address=address, config=ServerConfig(arguments.rounds), strategy=strategy)
     peak_gigabytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / 1e9
     print(f"Peak memory of the server: {peak_gigabytes:.1f} GB")
