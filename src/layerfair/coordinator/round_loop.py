@@ -25,7 +25,7 @@ from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.state import read_round_state
 
-_MIN_WAIT_SECONDS = 0.02
+_MIN_WAIT_SECONDS = 0.01
 _BURST_WAIT_SECONDS = 0.15
 _BURST_COUNT = 20
 _MAX_WAIT_SECONDS = 0.5
@@ -95,9 +95,10 @@ class Coordinator:
         term = self.term
         await bootstrap_deployment(term)
         await migrate_metadata(term)
+        state = None
         while True:
             self.exclusions.readmit_expired()
-            state, basis = await read_round_state(term.metadata, term.config.rounds)
+            state, basis = await read_round_state(term.metadata, term.config.rounds, state)
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
             open_seconds = self._open_age.measure_age(state.open_round.opened_at)
