@@ -100,3 +100,14 @@ def test_evidence_survives_a_restart_and_ends_with_the_membership(tmp_path):
     assert expected[-1] == ("0",)
     alliance.aggregator.aggregate([], removed_member_ids=["0"])
     assert "0" not in alliance.aggregator.state.suspects
+
+
+@pytest.mark.parametrize("noise", [0, 0.3])
+@pytest.mark.parametrize(("scale", "expected"), [(-2, ()), (-20, ("0",))])
+def test_exact_negation_is_named_in_a_tiny_model_only_if_it_is_also_long(noise, scale, expected):
+    aggregator = FairAggregator({"weight": np.zeros(4, np.float32)})
+    honest = np.float32(1 + noise * np.random.default_rng(0).normal(size=(10, 4)))
+    deltas = [scale * honest.mean(axis=0), *honest]
+    for _ in range(3):
+        updates = [MemberUpdate(str(i), {"weight": row}, 0.5, 100) for i, row in enumerate(deltas)]
+        assert aggregator.aggregate(updates).outlier_member_ids == expected

@@ -143,6 +143,11 @@ def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> Bool
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
     is_inflated = (rows.loss_inflation > 1) & is_unexplained
     is_inflated |= rows.norms > _INFLATED_NORM_RATIO * typical_norm
+    # More local steps explain a long update, but not one that is an exact multiple of the mean.
+    is_long = rows.norms > INFLATED_LOSS_RATIO * typical_norm
+    mean = rows.norms * (rows.is_update & ~is_long)
+    opposite_product = (_MIN_EIGENVALUE - 1) * compute_length(rows.cosines, mean)
+    is_inflated |= is_long & (rows.cosines @ mean < opposite_product)
 
     is_opposed = _detect_opposition(rows.cosines, rows.is_update & ~is_inflated)
     alignments = rows.cosines @ rows.is_direction
