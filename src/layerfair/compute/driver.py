@@ -87,15 +87,19 @@ class RoundJob:
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
 
-    async def update_grams(self, row_ids: Sequence[str]) -> messages.Session:
-        """Compute only the entries that earlier passes did not. Rows are immutable objects."""
+    async def update_grams(self, row_ids: Sequence[str], member_count: int = 0) -> messages.Session:
+        """Compute only the entries that earlier passes did not. Rows are immutable objects.
+
+        A session that runs out of rows starts over, so a new one has room for `member_count` more.
+        """
         session, cached_ids = self.grams.session, self.grams.row_ids
         if (
             session is None
             or session.server_indexes != self.server_indexes
             or session.max_row_count < len(row_ids)
         ):
-            session = messages.Session(uuid.uuid4().hex, self.server_indexes, 2 * len(row_ids))
+            max_row_count = len(row_ids) + max(len(row_ids), member_count)
+            session = messages.Session(uuid.uuid4().hex, self.server_indexes, max_row_count)
             cached_ids, self.grams.summary = (), GrowingTriangle(session.max_row_count)
         required_ids = set(row_ids)
         kept = tuple(i for i, row_id in enumerate(cached_ids) if row_id in required_ids)

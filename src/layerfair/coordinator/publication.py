@@ -170,12 +170,15 @@ def plan_closed_round(
 async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
     """Have the servers cache the Gram entries that the open round would need if it closed now."""
     admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
-    updates = list_records(await term.metadata.read(admissions), admissions.key, Update)
+    members = keys.build_range(keys.MEMBERS, count_only=True)
+    snapshot = await term.metadata.read(admissions, members)
+    updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(state.published)
     settings = _build_settings(state.settings.strategy, state.settings.get_policy_settings())
     plan = plan_round(settings, checkpoint.state, RoundInputs(_summarize_updates(updates)))
     if plan.rows:
-        await job.update_grams(_list_row_ids(plan, updates, checkpoint, state.published))
+        row_ids = _list_row_ids(plan, updates, checkpoint, state.published)
+        await job.update_grams(row_ids, snapshot.count(members.key))
 
 
 async def publish_closed_round(
