@@ -1,5 +1,6 @@
 """Release what the metadata proves unreachable. Each server then deletes its own files."""
 
+import asyncio
 import time
 from dataclasses import dataclass
 
@@ -23,7 +24,7 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
-from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
+from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.large_values import (
     OWNER_PREFIX,
     list_owned_object_ids,
@@ -90,6 +91,7 @@ async def release_objects(term: Term) -> None:
     ]
     if deletes := expired_holds + unreachable[:_MAX_DELETES]:
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
+    await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
 
 
 def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[ObjectReference]:

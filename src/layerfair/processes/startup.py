@@ -1,6 +1,7 @@
 """Set-up shared by all processes of a server: logging, limits and the way children start."""
 
 import ctypes
+import gc
 import json
 import logging
 import multiprocessing
@@ -55,6 +56,7 @@ def initialize_process(config: ServerConfig) -> None:
     handler.setFormatter(_JsonFormatter(config.address.name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     threadpool_limits(1)
+    gc.freeze()  # Otherwise each full collection spends 0.1 s on the imported modules.
     if platform.libc_ver()[0] == "glibc":
         for option, value in _MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, value)

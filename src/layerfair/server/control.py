@@ -28,6 +28,7 @@ from layerfair.server.identity_checks import IdentityMonitor
 from layerfair.server.listener import start_listener
 from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
+from layerfair.storage.catalog import SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.tls.contexts import create_peer_server_context
 
@@ -104,7 +105,8 @@ class ControlPlane:
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
-            repeat_forever(self._reclaim_space, _MAINTENANCE_SECONDS),
+            repeat_forever(self._delete_partial_uploads, _MAINTENANCE_SECONDS),
+            repeat_forever(self._collect_garbage, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
             self._scrub_periodically(),
@@ -158,10 +160,12 @@ class ControlPlane:
                 await node.scratch.models.ensure_cached(node.network, file)
         await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, _READY_SECONDS)
 
-    async def _reclaim_space(self) -> None:
+    async def _delete_partial_uploads(self) -> None:
         uploads = self._node.scratch.uploads
         await asyncio.to_thread(delete_expired_uploads, uploads)
         await asyncio.to_thread(evict_partial_uploads, uploads, self._node.reserved_bytes)
+
+    async def _collect_garbage(self) -> None:
         maintainer = self._maintainer
         await maintainer.collect_garbage()
         # Fetched tiles replace the shards of absent servers, missing ones, and those of format 1.
@@ -177,6 +181,7 @@ class ControlPlane:
             else maintainer.objects
         )
         await asyncio.to_thread(self._node.scratch.delete_decoded_except, needed_ids)
+        await asyncio.sleep(len(maintainer.objects) / SCANNED_OBJECTS_PER_SECOND)
 
     async def _scrub_periodically(self) -> None:
         interval = self._node.config.limits.scrub_interval_seconds

@@ -15,6 +15,8 @@ from layerfair.storage.layout import ObjectReference
 
 INTENT_PREFIX = "intent/"
 OBJECT_PREFIX = "object/"
+# Periodic scans of the catalog keep to this rate, so that their CPU use is bounded.
+SCANNED_OBJECTS_PER_SECOND = 1000
 
 
 async def commit_with_retry(store: MetadataStore, transaction: Transaction) -> int | None:

@@ -146,7 +146,7 @@ class ShardStore:
         return {(object_id, index) for object_id, indexes in shards.items() for index in indexes}
 
     def list_object_ids(self) -> set[str]:
-        return {path.name.partition(".")[0] for path in self._list_files()}
+        return {name.partition(".")[0] for _, name in self._list_files()}
 
     def delete_shard(self, object_id: str, shard_index: int) -> None:
         for directory in (self._sealed, self._damaged):
@@ -154,16 +154,18 @@ class ShardStore:
 
     def delete_objects(self, object_ids: Collection[str]) -> None:
         """Delete every file of these objects, and partial files whose writer is long gone."""
-        for path in self._list_files():
+        for directory, name in self._list_files():
+            if name.partition(".")[0] in object_ids:
+                (directory / name).unlink(missing_ok=True)
+        for path in self._incoming.iterdir():
             with suppress(FileNotFoundError):
-                if path.name.partition(".")[0] in object_ids or (
-                    path.parent == self._incoming
-                    and time.time() - path.stat().st_mtime > _ABANDONED_SECONDS
-                ):
+                if time.time() - path.stat().st_mtime > _ABANDONED_SECONDS:
                     path.unlink()
 
-    def _list_files(self) -> list[Path]:
-        return [*self._sealed.iterdir(), *self._incoming.iterdir(), *self._damaged.iterdir()]
+    def _list_files(self) -> list[tuple[Path, str]]:
+        """Return (directory, name) pairs. Building a path for each would dominate the cost."""
+        directories = (self._sealed, self._incoming, self._damaged)
+        return [(directory, name) for directory in directories for name in os.listdir(directory)]
 
 
 def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:
