@@ -8,8 +8,7 @@ import asyncio
 import logging
 import os
 import shutil
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Sequence
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.text import format_count
@@ -82,9 +81,8 @@ async def _load_object(
     await _commit_while_unpublished(metadata, encode_object_records(reference))
     with path.open("rb") as file:
 
-        @asynccontextmanager
-        async def read_range(start: int, stop: int) -> AsyncIterator[bytes]:
-            yield await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
+        async def read_range(start: int, stop: int) -> bytes:
+            return await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
 
         await write_object(network, reference, read_range)
     await _commit_while_unpublished(metadata, {keys.LOADED_OBJECTS + reference.object_id: b""})

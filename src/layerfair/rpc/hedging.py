@@ -1,6 +1,7 @@
 """Bound how long a slow minority of servers can delay an operation."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
@@ -13,6 +14,7 @@ T = TypeVar("T")
 
 # When the majority is itself slow, the cluster is loaded, and dropping a server adds load.
 _HEDGE_FACTOR = 4
+_POLL_SECONDS = 0.1
 
 
 class HedgeTimeoutError(PeerError):
@@ -42,11 +44,12 @@ async def gather_with_hedge(
     required_count: int,
     min_hedge_seconds: float,
     stop_on_error: bool = False,
+    max_heartbeat_age: float = math.inf,
 ) -> tuple[dict[int, T], dict[int, Exception]]:
     """Await one call per server, and return the results and the errors by server index.
 
     Once `required_count` calls have succeeded, the others get a bounded time to finish. A server
-    that exceeds it is marked slow.
+    that exceeds it, or whose last heartbeat is older than `max_heartbeat_age`, is marked slow.
     """
     started_at = time.monotonic()
     pending = {asyncio.ensure_future(call): index for index, call in calls.items()}
@@ -60,7 +63,7 @@ async def gather_with_hedge(
                 deadline = now + max(min_hedge_seconds, _HEDGE_FACTOR * (now - started_at))
             finished, _ = await asyncio.wait(
                 pending,
-                timeout=None if deadline is None else deadline - now,
+                timeout=None if deadline is None else min(_POLL_SECONDS, deadline - now),
                 return_when=asyncio.FIRST_COMPLETED,
             )
             for task in finished:
@@ -69,7 +72,10 @@ async def gather_with_hedge(
                     results[index] = task.result()
                 except (UnavailableError, OSError) as error:
                     errors[index] = error
-            if not finished:
+            if not finished and (
+                time.monotonic() >= (deadline or 0)
+                or min(map(table.get_health_age, pending.values())) > max_heartbeat_age
+            ):
                 for index in pending.values():
                     table.mark_slow(index)
                     errors[index] = HedgeTimeoutError(

@@ -1,9 +1,9 @@
-"""Stream an upload through validation and erasure coding, then admit it."""
+"""An upload's pipeline: receive, validate and hash, erasure-code and store, then admit (P1)."""
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import Callable
+from contextlib import nullcontext
 
 from xxhash import xxh3_64_intdigest
 
@@ -17,7 +17,7 @@ from layerfair.server.admission import Submission, admit_update
 from layerfair.server.node import Node
 from layerfair.server.spool import Spool
 from layerfair.storage.catalog import declare_intent
-from layerfair.storage.writer import write_object
+from layerfair.storage.writer import ObjectWriter
 from layerfair.tensors.header import (
     LENGTH_PREFIX_BYTES,
     SafetensorsError,
@@ -32,8 +32,6 @@ _MAX_STREAMING_SECONDS = 200.0
 # A queued upload is read a little this often. A sender whose window stays closed backs off
 # exponentially, and would resume long after its turn has come.
 _TRICKLE_SECONDS = 2.0
-# What socket buffers can hold between a member's last byte and the spool.
-_BUFFERED_BYTES = 6 << 20
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
@@ -51,7 +49,7 @@ async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
 
 
 class UpdateStream:
-    """The update as validated tiles, hashed the first time that they are read.
+    """Receives an update, and passes it on as validated tiles.
 
     The upload with the fewest bytes left goes first. In a burst, uploads then finish one after
     another at full speed, instead of all at the end with their last bytes in socket buffers.
@@ -63,50 +61,49 @@ class UpdateStream:
         self._spool = spool
         self.file = file
         self._slots = slots
-        self._hash = start_content_hash(submission.base)
-        self._hashed_size = 0
+        self._base = submission.base
         self._checksums: dict[int, int] = {}
 
-    @asynccontextmanager
-    async def read_range(self, start: int, stop: int) -> AsyncIterator[memoryview]:
-        tile_indexes = range(start // self.file.tile_size, stop // self.file.tile_size)
+    async def process_batches(self, node: Node, writer: ObjectWriter | None = None) -> str:
+        """Append every batch to `writer`, if there is one, and return the content digest."""
+        layout = get_tile_layout(node.schema, node.table.server_count, self.file.encoding)
+        spool, content_hash = self._spool, start_content_hash(self._base)
+        for start, stop in map(layout.get_byte_range, layout.list_batches()):
+            await spool.receive_until(self.file.get_required_size(self._list_tiles(start, stop)))
+            # A member that has sent its last byte waits for the receipt, so its upload goes on.
+            async with (
+                nullcontext()
+                if start and spool.received_size == spool.total_size
+                else self._slots.acquire(-stop, spool.receive_buffered, _TRICKLE_SECONDS)
+            ):
+                content = await self.read_range(start, stop, content_hash.update)
+                if writer:
+                    await writer.append_batch(content)
+                del content
+        await spool.receive_until(spool.total_size)
+        await asyncio.to_thread(self.file.check_frozen_tensors)
+        return finish_content_hash(content_hash)
 
-        def read_and_hash() -> memoryview:
-            content, parts = self.file.read_tiles(tile_indexes)
+    async def read_range(
+        self, start: int, stop: int, hash_values: Callable[[bytes], object] | None = None
+    ) -> memoryview:
+        """Return validated bytes of the stored object, from the part that has been received."""
+
+        def read_tiles() -> memoryview:
+            content, parts = self.file.read_tiles(self._list_tiles(start, stop))
             # Shards of two passes that encode different bytes would decode to garbage.
             checksum = xxh3_64_intdigest(content)
             if self._checksums.setdefault(start, checksum) != checksum:
                 # A RequestError also discards the file, so that no retry resumes from it.
                 raise RequestError("unavailable", f"the received file changed near byte {start}")
-            if start == self._hashed_size:
-                self._hash.update(b"".join(parts))
-                self._hashed_size = stop
+            if hash_values:
+                hash_values(b"".join(parts))
             return content
 
-        # After a server's failure, the uploads whose members already wait catch up first.
-        is_nearly_received = self._spool.total_size - self._spool.received_size < _BUFFERED_BYTES
-        if start < self._hashed_size and is_nearly_received:
-            yield await asyncio.to_thread(read_and_hash)
-            return
-        await self._spool.receive_until(self.file.get_required_size(tile_indexes))
-        if start and self._spool.received_size == self._spool.total_size:
-            yield await asyncio.to_thread(read_and_hash)  # The member waits for this last batch.
-            return
-        async with self._slots.acquire(
-            -max(stop, self._hashed_size), self._spool.receive_buffered, _TRICKLE_SECONDS
-        ):
-            yield await asyncio.to_thread(read_and_hash)
+        return await asyncio.to_thread(read_tiles)
 
-    async def compute_digest(self, node: Node) -> str:
-        """The digest covers values, base version and evaluation, but not tensor order or dtype."""
-        layout = get_tile_layout(node.schema, node.table.server_count, self.file.encoding)
-        for start, stop in map(layout.get_byte_range, layout.list_batches()):
-            if start == self._hashed_size < stop:
-                async with self.read_range(start, stop):
-                    pass
-        await self._spool.receive_until(self._spool.total_size)
-        await asyncio.to_thread(self.file.check_frozen_tensors)
-        return finish_content_hash(self._hash)
+    def _list_tiles(self, start: int, stop: int) -> range:
+        return range(start // self.file.tile_size, stop // self.file.tile_size)
 
 
 async def ingest_update(
@@ -120,8 +117,8 @@ async def ingest_update(
     async def store_and_admit() -> Receipt:
         reference = create_row_reference("update", node.schema, stream.file.encoding)
         async with declare_intent(node.metadata, reference) as intent:
-            await write_object(node.network, reference, stream.read_range, node.reserved_bytes)
-            digest = await stream.compute_digest(node)
+            writer = ObjectWriter(node.network, reference, stream.read_range, node.reserved_bytes)
+            digest = await stream.process_batches(node, writer)
             receipt = await admit_update(node.ledger, submission, snapshot, digest, intent)
         if receipt is None:
             raise UnavailableError("storing the update took too long and was aborted")

@@ -4,28 +4,29 @@ import errno
 import logging
 import uuid
 from collections import Counter
-from collections.abc import Callable, Iterable
-from contextlib import AbstractAsyncContextManager, nullcontext
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.errors import UnavailableError
 from layerfair.rpc import gather_with_hedge
 from layerfair.storage.codec import Buffer, encode_stripes
-from layerfair.storage.layout import ObjectReference
+from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.placement import is_durable, plan_placement
 from layerfair.storage.shards import ShardWrite
 
 logger = logging.getLogger(__name__)
 _MIN_HEDGE_SECONDS = 3.0
+# A paused server is left out a second before the heartbeats declare it down.
+_MAX_HEARTBEAT_AGE_SECONDS = 1.2
 _CATCH_UP_BATCH_COUNT = 6
 
 _Targets = dict[int, list[int]]  # Shard indexes, by server index.
 
-# Yields the object's bytes from start to stop. It is entered again for the same range when a
-# server fails, and stays entered while the range is sent, which lets a source limit concurrency.
-ByteSource = Callable[[int, int], AbstractAsyncContextManager[Buffer]]
+# Returns the object's bytes from start to stop.
+ByteSource = Callable[[int, int], Awaitable[Buffer]]
 
 
 class InsufficientStorageError(UnavailableError):
@@ -33,66 +34,77 @@ class InsufficientStorageError(UnavailableError):
 
 
 def create_memory_source(content: Buffer) -> ByteSource:
-    return lambda start, stop: nullcontext(memoryview(content)[start:stop])
+    async def read_range(start: int, stop: int) -> Buffer:
+        return memoryview(content)[start:stop]
+
+    return read_range
 
 
 async def write_object(
     network: ShardNetwork, reference: ObjectReference, source: ByteSource, reserved_bytes: int = 0
 ) -> None:
-    """Return once the object survives the loss of any f servers, or raise UnavailableError.
-
-    When a server fails, the others are assigned extra shards, which catch up before the rest go on.
-    """
-    write = _ObjectWrite(network, reference, reserved_bytes)
-    layout = network.get_layout(reference)
-    batches = layout.list_batches()
-
-    async def resend_batch(stripes: range, targets: _Targets) -> None:
-        async with source(*layout.get_byte_range(stripes)) as content:
-            await write.send_batch(stripes, content, targets)
-
-    sent_count = 0
-    while (batch_index := write.get_next_batch()) < len(batches):
-        # A shard's first batch must precede the others, and its last must follow them.
-        stop = min(batch_index + _CATCH_UP_BATCH_COUNT, sent_count, len(batches) - 1)
-        if 0 < batch_index < stop - 1:
-            targets = write.list_targets(batch_index)
-            await gather_or_cancel(
-                resend_batch(stripes, targets) for stripes in batches[batch_index:stop]
-            )
-            write.update_placement()
-            continue
-        async with source(*layout.get_byte_range(batches[batch_index])) as content:
-            # Servers are chosen as late as possible, since the source may have waited long.
-            write.update_placement()
-            if write.get_next_batch() == batch_index:
-                await write.send_batch(
-                    batches[batch_index], content, write.list_targets(batch_index)
-                )
-                sent_count = max(sent_count, batch_index + 1)
-            del content
-    if not is_durable(write.placement, network.table.server_count):
-        raise UnavailableError(
-            f"placement {write.placement} of {reference.object_id} is not durable"
-        )
+    """Return once the object survives the loss of any f servers, or raise UnavailableError."""
+    writer = ObjectWriter(network, reference, source, reserved_bytes)
+    for stripes in writer.batches:
+        await writer.append_batch(await source(*writer.layout.get_byte_range(stripes)))
 
 
 @dataclass
-class _ObjectWrite:
+class ObjectWriter:
+    """Stores an object batch by batch. The object is durable once the last append has returned.
+
+    When a server fails, the others are assigned extra shards. Their earlier batches are read from
+    `appended`, which must return the bytes that were appended.
+    """
+
     network: ShardNetwork
     reference: ObjectReference
+    appended: ByteSource
     reserved_bytes: int
+    _appended_count: int = 0
     placement: dict[int, frozenset[int]] = field(default_factory=dict)
     _batch_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
     """The batches that have been stored, by (server index, shard index)."""
     _errors: dict[int, Exception] = field(default_factory=dict)
     _writer_id: str = field(default_factory=lambda: uuid.uuid4().hex)
 
-    def get_next_batch(self) -> int:
+    @property
+    def layout(self) -> Layout:
+        return self.network.get_layout(self.reference)
+
+    @cached_property
+    def batches(self) -> list[range]:
+        return self.layout.list_batches()
+
+    async def append_batch(self, content: Buffer) -> None:
+        """Store the next batch in every shard of the placement, or raise UnavailableError."""
+        batches, new_index = self.batches, self._appended_count
+        self._update_placement()
+        while (index := self._get_next_batch()) <= new_index:
+            targets = self._list_targets(index)
+            if index == new_index:
+                await self._send_batch(batches[index], content, targets)
+            else:
+                # A shard's first batch must precede the others, and its last must follow them.
+                stop = min(index + _CATCH_UP_BATCH_COUNT, new_index) if index else 1
+                await gather_or_cancel(self._resend_batch(s, targets) for s in batches[index:stop])
+            if self._get_next_batch() <= new_index:
+                self._update_placement()
+        self._appended_count += 1
+        if not is_durable(self.placement, self.network.table.server_count):
+            raise UnavailableError(
+                f"placement {self.placement} of {self.reference.object_id} is not durable"
+            )
+
+    async def _resend_batch(self, stripes: range, targets: _Targets) -> None:
+        content = await self.appended(*self.layout.get_byte_range(stripes))
+        await self._send_batch(stripes, content, targets)
+
+    def _get_next_batch(self) -> int:
         targets = ((index, shard) for index, shards in self.placement.items() for shard in shards)
         return min((self._batch_counts[target] for target in targets), default=0)
 
-    def update_placement(self) -> None:
+    def _update_placement(self) -> None:
         """Drop failed servers. Others are added only if no majority remains without them."""
         table = self.network.table
         for index in self.placement.keys() - table.list_up():
@@ -107,16 +119,16 @@ class _ObjectWrite:
             rotation = hash(self._writer_id)
             self.placement = plan_placement(servers, table.server_count, self.placement, rotation)
 
-    def list_targets(self, batch_index: int) -> _Targets:
+    def _list_targets(self, batch_index: int) -> _Targets:
         return {
             index: due
             for index, shards in self.placement.items()
             if (due := [s for s in shards if self._batch_counts[index, s] == batch_index])
         }
 
-    async def send_batch(self, stripes: range, content: Buffer, targets: _Targets) -> None:
+    async def _send_batch(self, stripes: range, content: Buffer, targets: _Targets) -> None:
         reference, table = self.reference, self.network.table
-        layout, shard_indexes = self.network.get_layout(reference), set().union(*targets.values())
+        layout, shard_indexes = self.layout, set().union(*targets.values())
         records = encode_stripes(reference.object_id, layout, stripes, content, shard_indexes)
 
         async def append_shard(index: int, shard: int) -> None:
@@ -136,6 +148,7 @@ class _ObjectWrite:
             {index: append_shards(index) for index in targets},
             required_count=max(len(targets) - spare_count, len(targets) // 2 + 1),
             min_hedge_seconds=_MIN_HEDGE_SECONDS,
+            max_heartbeat_age=_MAX_HEARTBEAT_AGE_SECONDS,
         )
         for error in errors.values():
             logger.warning("a server is left out of %s: %s", reference.object_id, error)

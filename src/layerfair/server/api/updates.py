@@ -88,7 +88,7 @@ async def put_update(request: web.Request) -> web.Response:
         if fate is None:
             receipt = await ingest_update(node, submission, snapshot, spool, stream, offset > 0)
         else:
-            digest = await stream.compute_digest(node)
+            digest = await stream.process_batches(node)
             # Receiving the body may have taken minutes, in which the receipt can have changed.
             fate = await node.ledger.find_fate(member_id, submission.update_id) or fate
             receipt = match_duplicate(fate, digest)
