@@ -36,22 +36,26 @@ _MIN_EIGENVALUE = 1e-4
 def update_suspects(plan: RoundPlan, rows: RowSummary) -> dict[str, Suspect]:
     """Return the members that oppose the others or have a positive score after this round."""
     version, suspects = plan.state.version, dict(plan.state.suspects)
-    is_opposed = _detect_opposition(rows.cosines, rows.is_update)
+    similarities = _compare_with_others(rows.cosines, rows.is_update)
     alignments = rows.cosines @ rows.is_direction
     has_step = rows.norms[rows.is_direction].any()
     for index, update in enumerate(plan.updates):
         previous = suspects.pop(update.member_id, Suspect())
         loss = update.loss if update.sample_count else None
+        is_named = previous.score >= _OUTLIER_SCORE
+        # Near convergence, noise leaves a negated update only slightly opposed.
+        is_opposed = similarities[index] < (0 if is_named else _OPPOSED_COSINE)
         # A late update was not computed at either end of a single step.
-        is_observed = is_opposed[index] and update.base_version == version
-        score = previous.score - (not is_opposed[index])
+        is_observed = is_opposed and update.base_version == version
+        score = previous.score - (not is_opposed)
         if is_observed and previous.version == version - 1 and has_step:
             score += _score_step(previous, float(alignments[index]), loss)
         if is_observed or score > 0:
             losses = [value for value in (previous.lowest_loss, loss) if value is not None]
             suspects[update.member_id] = Suspect(
                 score=min(max(score, 0), 2 * _OUTLIER_SCORE),
-                lowest_loss=min(losses, default=None),
+                # An outlier keeps the value that it had when it was named.
+                lowest_loss=min(losses[:1] if is_named else losses, default=None),
                 version=version if is_observed else None,
                 norm=float(rows.norms[index]),
             )
@@ -71,7 +75,7 @@ def _score_step(suspect: Suspect, alignment: float, loss: float | None) -> int:
     if opposes_step and loss_change < -_MIN_CHANGE:
         return 1
     if suspect.score >= _OUTLIER_SCORE:
-        # Without its constraint, an honest member's loss rises. That clears it.
+        # A member that is worse off than when it was named needs its constraint back.
         return -1 if loss_change > _MIN_CHANGE else 0
     return 1 if is_concave else -1
 
@@ -125,13 +129,13 @@ def detect_outliers(
     return is_outlier, False
 
 
-def _detect_opposition(cosines: FloatArray, is_reference: BoolArray) -> BoolArray:
-    """Flag the rows that oppose the sum of the other unit rows in `is_reference`."""
+def _compare_with_others(cosines: FloatArray, is_reference: BoolArray) -> FloatArray:
+    """Return each row's cosine with the sum of the other unit rows in `is_reference`."""
     own_products = is_reference * cosines.diagonal()
     products = cosines @ is_reference
     squared_lengths = products @ is_reference - 2 * is_reference * products + own_products
     inverse_lengths = invert_norms(np.sqrt(squared_lengths * (squared_lengths > _MIN_EIGENVALUE)))
-    return np.asarray((products - own_products) * inverse_lengths < _OPPOSED_COSINE)
+    return np.asarray((products - own_products) * inverse_lengths)
 
 
 def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> BoolArray:
@@ -149,7 +153,7 @@ def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> Bool
     opposite_product = (_MIN_EIGENVALUE - 1) * compute_length(rows.cosines, mean)
     is_inflated |= is_long & (rows.cosines @ mean < opposite_product)
 
-    is_opposed = _detect_opposition(rows.cosines, rows.is_update & ~is_inflated)
+    is_opposed = _compare_with_others(rows.cosines, rows.is_update & ~is_inflated) < _OPPOSED_COSINE
     alignments = rows.cosines @ rows.is_direction
     # After an overshoot, most updates oppose the last step.
     if np.median(alignments[rows.is_update]) > _OPPOSED_COSINE:
