@@ -8,7 +8,7 @@ from support.cluster import start_cluster, wait_until
 from support.injection import Injector
 from support.members import EVALUATION
 
-from layerfair import Client
+from layerfair import Client, FairAggregator, MemberUpdate
 from layerfair.compute.driver import split_passes
 from layerfair.compute.triangles import (
     GrowingTriangle,
@@ -74,3 +74,35 @@ def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, m
         cosines = decoded @ step / np.linalg.norm(decoded, axis=1) / np.linalg.norm(step)
         assert -1e-6 <= cosines.min() < 3 * layer["rounding_margin"] + 1e-3
         assert layer["min_cosine"] == pytest.approx(cosines.min(), abs=1e-6)
+
+
+@pytest.mark.parametrize("is_coordinator_killed", [True, False])
+def test_gram_rows_are_resumed_unless_a_layer_is_lost(tmp_path, monkeypatch, is_coordinator_killed):
+    module = "coordinator.precomputation"
+    constants = {f"{module}._MIN_PRODUCTS": 0, f"{module}._BATCH_ROWS": 1}
+    Injector(tmp_path, monkeypatch, constants=constants)
+    weights = {f"layer{index}.weight": np.zeros(5000, np.float32) for index in range(4)}
+    generator, updates = np.random.default_rng(0), {}
+    with start_cluster(tmp_path, weights, 3, 5, min_updates=5, step_encoding="float32") as cluster:
+        clients = [Client(kit, upload_dtype="float32") for kit in cluster.member_kits.values()]
+        model = clients[0].fetch_model()
+
+        def submit_update(index):
+            mean = 1 if index % 3 else -1
+            delta = {name: np.float32(generator.normal(mean, 1, 5000)) for name in weights}
+            clients[index].submit_update(model, delta, EVALUATION, timeout=120)
+            updates[index] = MemberUpdate(clients[index].member_id, delta, EVALUATION.loss, 1)
+
+        def find_servers(text):
+            return [server for server in cluster.servers if text in server.log_path.read_text()]
+
+        for index in range(4):
+            submit_update(index)
+        coordinators = wait_until(lambda: find_servers("Gram entries of 4 updates"))
+        next(s for s in cluster.servers if (s in coordinators) == is_coordinator_killed).kill()
+        for index in (1, 4):
+            submit_update(index)
+        actual = clients[0].fetch_model(after_version=0, timeout=120).weights
+        assert bool(find_servers("resumed Gram matrices of 4 rows")) == is_coordinator_killed
+    for name, expected in FairAggregator(weights).aggregate(updates.values()).weights.items():
+        np.testing.assert_allclose(actual[name], expected, atol=1e-5)

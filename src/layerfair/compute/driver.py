@@ -1,6 +1,7 @@
 """The coordinator's side of a round's computation: run each stage on all available servers."""
 
 import asyncio
+import logging
 import math
 import random
 import time
@@ -12,6 +13,7 @@ import numpy as np
 import safetensors.numpy
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair._support.text import format_count
 from layerfair.aggregation import (
     RoundOutcome,
     RoundPlan,
@@ -31,6 +33,8 @@ from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
 from layerfair.storage.model_cache import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
+
+logger = logging.getLogger(__name__)
 
 _MIN_HEDGE_SECONDS = 10.0
 _RELEASE_TIMEOUT_SECONDS = 5.0
@@ -92,14 +96,19 @@ class RoundJob:
 
         A session that runs out of rows starts over, so a new one has room for `member_count` more.
         """
+        if self.grams.session is None:
+            await self._resume_session()
         session, cached_ids = self.grams.session, self.grams.row_ids
+        own_index = self.control.server_index
         if (
             session is None
-            or session.server_indexes != self.server_indexes
+            or not session.is_usable(self.server_indexes, own_index)
             or session.max_row_count < len(row_ids)
         ):
             max_row_count = len(row_ids) + max(len(row_ids), member_count)
-            session = messages.Session(uuid.uuid4().hex, self.server_indexes, max_row_count)
+            # The coordinator keeps no layers, so that its successor can resume the session.
+            others = tuple(index for index in self.server_indexes if index != own_index)
+            session = messages.Session(uuid.uuid4().hex, others or (own_index,), max_row_count)
             cached_ids, self.grams.summary = (), GrowingTriangle(session.max_row_count)
         required_ids = set(row_ids)
         kept = tuple(i for i, row_id in enumerate(cached_ids) if row_id in required_ids)
@@ -114,6 +123,27 @@ class RoundJob:
             self.grams.session, self.grams.row_ids = session, pass_ids
             kept = tuple(range(row_count))
         return session
+
+    async def _resume_session(self) -> None:
+        """Adopt the session of an earlier coordinator or a failed pass, if its servers agree."""
+        request = messages.ResumeRequest(
+            uuid.uuid4().hex, self.server_indexes, self.control.server_index
+        )
+        responses = await self._run_stage(messages.RESUME_PATH, request)
+        encoded = {
+            index: tensors["request"].tobytes()
+            for index, response in zip(self.server_indexes, responses, strict=True)
+            if (tensors := safetensors.numpy.load(response))
+        }
+        if len(set(encoded.values())) != 1:
+            return
+        resumed = decode_json(messages.GramRequest, next(iter(encoded.values())))
+        if encoded.keys() == set(resumed.session.server_indexes):
+            summary = GrowingTriangle(resumed.session.max_row_count)
+            await asyncio.to_thread(_extend_summary, summary, resumed, responses)
+            self.grams.session, self.grams.row_ids = resumed.session, resumed.row_ids
+            self.grams.summary = summary
+            logger.info("resumed Gram matrices of %s", format_count(len(resumed.row_ids), "row"))
 
     async def compute_step(
         self, plan: RoundPlan, row_ids: Sequence[str], bit_counts: Sequence[int]

@@ -7,7 +7,7 @@ Nothing here is agreed state: any coordinator may start a session, and losing on
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
 import numpy as np
@@ -25,6 +25,7 @@ from layerfair.compute.messages import (
     PartialsRequest,
     ReduceRequest,
     ReplanRequest,
+    ResumeRequest,
     Session,
     SolveRequest,
 )
@@ -52,7 +53,9 @@ class _Pass:
     """All triangles are by layer index. The passes of a session share `totals`."""
 
     request: GramRequest
-    totals: dict[int, GrowingTriangle]
+    totals: dict[int, GrowingTriangle] = field(default_factory=dict)
+    total_row_ids: tuple[str, ...] = ()
+    """The rows that `totals` holds. Empty while it is being changed."""
     partials: dict[int, Triangle] = field(default_factory=dict)
 
 
@@ -67,10 +70,36 @@ class GramService:
         self._layers = [LayerShape(one.name, one.size, one.is_buffer) for one in schema.layers]
         self._pass: _Pass | None = None
 
+    async def resume_session(self, request: ResumeRequest) -> bytes:
+        """Return the kept rows as one pass's request and summary, if the session is usable."""
+        previous = self._pass
+        if not (
+            previous
+            and previous.total_row_ids
+            and previous.request.session.is_usable(
+                request.server_indexes, request.coordinator_index
+            )
+        ):
+            return safetensors.numpy.save({})
+        session = replace(previous.request.session, session_id=request.session_id)
+        resumed = GramRequest(session, previous.total_row_ids, (), ())
+        self._pass = replace(previous, request=resumed, partials={})
+
+        def encode_summary() -> bytes:
+            summary = np.zeros(resumed.new_entry_count)
+            for index, total in previous.totals.items():
+                if not self._layers[index].is_buffer:
+                    summary += total.entries
+            encoded = np.frombuffer(encode_json(resumed), np.uint8)
+            return safetensors.numpy.save({"request": encoded, "summary": narrow_entries(summary)})
+
+        return await asyncio.to_thread(encode_summary)
+
     async def compute_partials(self, request: GramRequest) -> bytes:
-        kept_count = len(request.kept_positions)
-        totals = self._get_pass(request.session).totals if kept_count else {}
-        current = self._pass = _Pass(request, totals)
+        kept_count, current = len(request.kept_positions), _Pass(request)
+        if kept_count and self._server_index in request.session.server_indexes:
+            current = replace(self._get_pass(request.session), request=request, partials={})
+        self._pass = current
 
         async def compute_run(chunks: list[int]) -> dict[int, Triangle]:
             return await self._pool.run(
@@ -96,7 +125,7 @@ class GramService:
     async def reduce_partials(self, request: ReduceRequest) -> bytes:
         """Extend this server's layers by the new rows. Return their sum over trainable layers."""
         session, current = request.session, self._get_pass(request.session)
-        layer_indexes = tuple(_assign_layers(self._layers, session)[self._server_index])
+        layer_indexes = tuple(_assign_layers(self._layers, session).get(self._server_index, ()))
         if not layer_indexes:
             return safetensors.numpy.save({})
 
@@ -108,13 +137,16 @@ class GramService:
             return {int(key): value for key, value in safetensors.numpy.load(response).items()}
 
         parts = await gather_or_cancel(map(fetch_partials, current.request.owner_indexes))
-        return await asyncio.to_thread(self._extend_totals, current, layer_indexes, parts)
+        self._get_pass(session).total_row_ids = ()  # Raises if the session was resumed meanwhile.
+        summary = await asyncio.to_thread(self._extend_totals, current, layer_indexes, parts)
+        current.total_row_ids = current.request.row_ids
+        return summary
 
     async def solve_layers(self, request: SolveRequest) -> bytes:
         current, row_count = self._get_pass(request.session), len(request.row_order)
         partitions, current.partials = self._list_partitions(current, row_count), {}
         return await self._map_partitions(
-            tasks.solve_partition, partitions, encode_json(request), row_count
+            tasks.solve_partition, partitions, encode_json(request), request.session
         )
 
     async def replan_steps(self, request: ReplanRequest) -> bytes:
@@ -125,7 +157,9 @@ class GramService:
             for partition in self._list_partitions(self._get_pass(request.session), row_count)
             if not request.steps.keys().isdisjoint(partition.layer_indexes)
         ]
-        return await self._map_partitions(tasks.replan_partition, partitions, request, row_count)
+        return await self._map_partitions(
+            tasks.replan_partition, partitions, request, request.session
+        )
 
     def _list_partitions(self, current: _Pass, row_count: int) -> list[tasks.Partition]:
         return [
@@ -143,9 +177,10 @@ class GramService:
         task: Callable[[Worker, tasks.Partition, T], Awaitable[dict[int, LayerStep]]],
         partitions: Sequence[tasks.Partition],
         request: T,
-        row_count: int,
+        session: Session,
     ) -> bytes:
         """Run `task` on as many partitions at a time as the memory limit allows."""
+        row_count = len(self._get_pass(session).total_row_ids)
         solve_bytes = _SOLVE_BYTES_PER_ENTRY * max(1, row_count) ** 2
         semaphore = asyncio.Semaphore(max(1, _MAX_CONCURRENT_SOLVE_BYTES // solve_bytes))
 
@@ -154,6 +189,7 @@ class GramService:
                 return await self._pool.run(task, partition, request)
 
         results = await gather_or_cancel(map(run_task, partitions))
+        self._get_pass(session)  # A coordinator that resumed it may have changed the triangles.
         return encode_json({index: step for result in results for index, step in result.items()})
 
     def _extend_totals(

@@ -14,6 +14,7 @@ from layerfair.compute.triangles import get_triangle_size
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import StoredModel
 
+RESUME_PATH = "/compute/resume"
 GRAM_PATH = "/compute/gram"
 REDUCE_PATH = "/compute/reduce"
 SOLVE_PATH = "/compute/solve"
@@ -52,6 +53,20 @@ class Session:
     session_id: str
     server_indexes: tuple[int, ...]
     max_row_count: int
+
+    def is_usable(self, server_indexes: tuple[int, ...], coordinator_index: int) -> bool:
+        """Return whether `server_indexes` are this session's servers, plus the coordinator."""
+        own = set(self.server_indexes)
+        return own <= set(server_indexes) <= own | {coordinator_index}
+
+
+@dataclass(frozen=True)
+class ResumeRequest:
+    """Gives the session that the servers hold a new ID, so that its earlier requests fail."""
+
+    session_id: str
+    server_indexes: tuple[int, ...]
+    coordinator_index: int
 
 
 @dataclass(frozen=True)

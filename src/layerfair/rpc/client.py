@@ -44,6 +44,7 @@ class PeerClient:
         schema_version: int | None = None,
     ) -> None:
         self.table = table
+        self.server_index = config.server_index
         self._config = config
         self._port_name = port_name
         self._handshake = Handshake(config, schema_version)

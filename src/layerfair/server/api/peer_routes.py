@@ -117,6 +117,7 @@ def create_control_application(
         node,
         [
             heartbeat,
+            create_route(messages.RESUME_PATH, messages.ResumeRequest, grams.resume_session),
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
             create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
