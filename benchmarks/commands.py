@@ -94,7 +94,7 @@ def main() -> None:
             summaries = admin.request_json("GET", "/v1/report-summaries")["summaries"]
             version = summaries[-1]["version"]
             for commands in (COMMANDS, FINAL_COMMANDS):
-                for n, template in ((n, one) for n in repetitions for one in commands):
+                for n, template in ((n, command) for n in repetitions for command in commands):
                     command = template.format(n=n, version=version)
                     samples[template].append(time_command(command, cluster.admin_kit, directory))
         start_seconds = [

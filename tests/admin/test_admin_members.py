@@ -11,7 +11,7 @@ from support.members import EVALUATION, perturb_weights, publish_next_version
 
 from layerfair import Client
 from layerfair.admin.kits import KitIssuer, rotate_administrator_credential
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.client import ApiError, AuthenticationError
 from layerfair.cluster.member_list import MAX_MEMBER_COUNT
 from layerfair.errors import UnavailableError
@@ -88,7 +88,7 @@ def test_revoked_member_is_rejected_and_returns_with_a_new_credential(cluster, t
         assert wait_until(lambda: client.get_report(version))["update_count"] == 1
 
 
-class InterruptedSession(Session):
+class InterruptedSession(AdminSession):
     def apply(self, *arguments):
         super().apply(*arguments)
         raise UnavailableError("the reply was lost")
@@ -101,7 +101,7 @@ def test_administrator_rotation_survives_a_lost_reply(cluster, admin, tmp_path):
     run_command(cluster.admin_kit, "cluster", "rotate-admin")
     assert "rotated" in run_command(old_kit, "cluster", "rotate-admin", expected_code=1)
     assert_refused(old_kit)
-    assert [one["action"] for one in read_json(cluster.admin_kit, "audit")] == [
+    assert [entry["action"] for entry in read_json(cluster.admin_kit, "audit")] == [
         "administrator.rotate"
     ]
     assert read_json(cluster.admin_kit, "status")["member_count"] == 3

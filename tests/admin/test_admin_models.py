@@ -18,7 +18,9 @@ def client(cluster):
 
 
 def list_versions(admin):
-    return [one["version"] for one in admin.request_json("GET", "/v1/admin/versions")["versions"]]
+    return [
+        entry["version"] for entry in admin.request_json("GET", "/v1/admin/versions")["versions"]
+    ]
 
 
 def test_pinned_version_outlives_retention_and_exports(cluster, admin, client, tmp_path):
@@ -29,7 +31,7 @@ def test_pinned_version_outlives_retention_and_exports(cluster, admin, client, t
     for _ in range(4):
         publish_next_version(client)
     wait_until(lambda: list_versions(admin) == [1, 4, 5])
-    assert [one["is_pinned"] for one in read_json(kit, "model", "list")] == [True, False, False]
+    assert [entry["is_pinned"] for entry in read_json(kit, "model", "list")] == [True, False, False]
 
     run_command(kit, "model", "export", 1, cwd=tmp_path)
     assert hashlib.sha256(path.read_bytes()).hexdigest() == first.digest

@@ -15,10 +15,10 @@ from support.members import EVALUATION, create_large_weights, perturb_weights, p
 from layerfair import Client, Evaluation
 from layerfair._support.serialization import encode_json
 from layerfair.admin.backup import create_backup
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.backup.manifest import complete_backup, open_backup
 from layerfair.client import AuthenticationError, StaleUpdateError, Transport
-from layerfair.coordinator.holds import HOLD_SECONDS, Hold, evaluate_holds
+from layerfair.coordinator.backup_holds import HOLD_SECONDS, Hold, evaluate_holds
 from layerfair.metadata import Entry, Range, Snapshot
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
@@ -118,7 +118,7 @@ def test_members_continue_with_their_kits_and_never_see_an_older_version(tmp_pat
         last_version = [publish_next_version(client) for _ in range(42)][-1].version
         wait_until(lambda: client.get_report(last_version))
         summaries = admin.request_json("GET", "/v1/report-summaries?first_round=1")["summaries"]
-        assert [one["version"] for one in summaries][:42] == list(range(1, 43))
+        assert [entry["version"] for entry in summaries][:42] == list(range(1, 43))
         assert client.get_report(model.version + 1)["update_count"] == 1
         run_command(admin_kit, "model", "export", 1, "-o", tmp_path / "first")
         assert hashlib.sha256((tmp_path / "first").read_bytes()).hexdigest() == models[0].digest
@@ -154,7 +154,7 @@ def test_interrupted_load_resumes_with_a_closed_round(cluster, admin, tmp_path):
             client.submit_evaluation(following, EVALUATION)
             wait_until(lambda: client.get_report(following.version))
             receipts = [client.get_receipt(update_id) for update_id in "12"]
-    assert [(one.state, one.round_number) for one in receipts] == [
+    assert [(entry.state, entry.round_number) for entry in receipts] == [
         ("committed", model.version),
         ("committed", following.version),
     ]
@@ -173,7 +173,7 @@ def test_backup_before_the_first_round_restores_twice(cluster, tmp_path):
             assert publish_next_version(client).version == 1000 * index + 101
 
 
-def test_restore_skips_a_version_that_the_roster_has_recorded(cluster, admin, tmp_path):
+def test_restore_skips_a_version_that_the_member_list_has_recorded(cluster, admin, tmp_path):
     run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
     admin.request_json("PATCH", "/v1/admin/settings", body=FAST_ROUNDS)
     with Client(cluster.member_kits["member-001"]) as client:
@@ -199,7 +199,7 @@ def test_objects_are_held_while_rounds_pass_and_a_server_fails(tmp_path):
 
         model = publish_next_version(client)
         manifest = admin.request_json("PUT", "/v1/admin/backups/test")
-        held_ids = {one["object_id"] for one in manifest["objects"]}
+        held_ids = {entry["object_id"] for entry in manifest["objects"]}
         newer_ids = set()
         for _ in range(4):
             publish_next_version(client)
@@ -235,7 +235,7 @@ def test_interrupted_backup_resumes_and_damage_is_named(cluster, admin, tmp_path
     with Client(cluster.member_kits["member-001"]) as client:
         publish_next_version(client)
     with pytest.raises(KeyboardInterrupt):
-        create_backup(Session(admin), directory, interrupt)
+        create_backup(AdminSession(admin), directory, interrupt)
     assert "not a complete backup" in run_command(
         kit, "backup", "verify", directory, expected_code=1
     )

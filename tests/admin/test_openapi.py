@@ -46,9 +46,9 @@ class CheckedApi(RawApi):
     def request(self, method, path, body=b"", headers=None, port=None):
         bare_path, _, query = path.partition("?")
         (template,) = (
-            one
-            for one in DESCRIPTION["paths"]
-            if re.fullmatch(re.sub("{.*?}", "[^/]+", one), bare_path)
+            entry
+            for entry in DESCRIPTION["paths"]
+            if re.fullmatch(re.sub("{.*?}", "[^/]+", entry), bare_path)
         )
         operation = DESCRIPTION["paths"][template][method.lower()]
         parameter_names = {parameter["name"] for parameter in operation["parameters"]}
@@ -94,7 +94,7 @@ def test_description_lists_every_route_and_error_code():
     }
     assert registered.keys() == ROUTES
     public_routes = {route for route, name in registered.items() if name.startswith("public-")}
-    assert public_routes == {one.route for one in OPERATIONS if one.role == "public"}
+    assert public_routes == {entry.route for entry in OPERATIONS if entry.role == "public"}
     listed_codes = {
         code
         for path in DESCRIPTION["paths"].values()

@@ -41,7 +41,7 @@ def test_rolling_restart_under_load_loses_nothing(tmp_path):
     ):
         kit = cluster.admin_kit
         members = [
-            executor.submit(train_until, one, is_done) for one in cluster.member_kits.values()
+            executor.submit(train_until, entry, is_done) for entry in cluster.member_kits.values()
         ]
         try:
             for server in cluster.servers:
@@ -64,5 +64,5 @@ def test_rolling_restart_under_load_loses_nothing(tmp_path):
                 for number in range(1, max(receipt.round_number for receipt in receipts) + 1)
                 for update in client.get_report(number)["updates"]
             ]
-    assert sorted(listed) == sorted((one.update_id, one.round_number) for one in receipts)
+    assert sorted(listed) == sorted((entry.update_id, entry.round_number) for entry in receipts)
     run_command(None, "backup", "verify", tmp_path / "backup")

@@ -117,7 +117,7 @@ def test_step_is_shorter_while_a_group_is_overdue():
     assert runner.state.step.applied_size == runner.state.step.base_size
 
 
-def test_veto_by_a_known_member_is_relaxed_once_it_repeats():
+def test_blocking_update_by_a_known_member_is_relaxed_once_it_repeats():
     runner = RoundRunner([SIZE])
     runner.run_round(generate_aligned_deltas(40))
     outlier_ids = []
@@ -146,19 +146,21 @@ def test_few_members_cannot_dominate_with_scaled_updates_and_inflated_losses():
 
 
 @pytest.mark.parametrize("is_colluding", [False, True])
-def test_veto_with_plausible_norms_and_losses_is_relaxed(is_colluding):
+def test_blocking_update_with_plausible_norms_and_losses_is_relaxed(is_colluding):
     honest = generate_aligned_deltas(98)
     offset = is_colluding * np.random.default_rng(5).standard_normal(SIZE)
-    veto = -(0.1 if is_colluding else 1) * honest.mean(axis=0)
+    blocking_update = -(0.1 if is_colluding else 1) * honest.mean(axis=0)
     runner = RoundRunner([SIZE])
     for _ in range(3):
-        record = runner.run_round(np.vstack([honest, veto + offset, veto - offset]))
+        record = runner.run_round(
+            np.vstack([honest, blocking_update + offset, blocking_update - offset])
+        )
         assert set() < set(record.outcome.outlier_member_ids) <= {"0098", "0099"}
         assert compute_cosines(honest, record.direction).min() > 0.3
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
-def test_few_members_cannot_veto_with_a_negated_mean(strategy):
+def test_few_members_cannot_block_training_with_a_negated_mean(strategy):
     honest = generate_aligned_deltas(97)
     deltas = np.vstack([honest, np.tile(-10 * honest.mean(axis=0), (3, 1))])
     record = RoundRunner([SIZE], strategy=strategy).run_round(deltas, [0.3] * 97 + [1e6] * 3)

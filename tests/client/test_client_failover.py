@@ -52,16 +52,16 @@ def test_a_download_continues_on_another_server(cluster, tmp_path):
         kit_directory = copy_kit(cluster.member_kits["member-001"], tmp_path / "kit", urls)
         client = stack.enter_context(Client(kit_directory))
         server = cluster.servers[urls.index(client.transport.pool.get_preferred_url())]
-        positions = []
+        offsets = []
 
         def kill_server(progress):
-            positions.append(progress.transferred_bytes)
-            if positions[-1] > 1_000_000 and server.is_running():
+            offsets.append(progress.transferred_bytes)
+            if offsets[-1] > 1_000_000 and server.is_running():
                 server.kill()
 
         client.on_progress = kill_server
         assert client.fetch_model(timeout=100).version == 0
-        assert positions == sorted(positions)
+        assert offsets == sorted(offsets)
         assert sum(proxy.downloaded_bytes > 500_000 for proxy in proxies) == 2
 
 

@@ -63,9 +63,9 @@ def test_cut_transfers_resume(client, proxy, direct_client, upload_dtype):
     assert proxy.cut_count >= 4
     assert proxy.downloaded_bytes < 1.5 * MODEL_BYTES
     assert model.digest == direct_client.fetch_model().digest
-    positions = [event.transferred_bytes for event in events]
-    assert positions == sorted(positions)
-    assert positions[-1] == events[-1].total_bytes
+    offsets = [event.transferred_bytes for event in events]
+    assert offsets == sorted(offsets)
+    assert offsets[-1] == events[-1].total_bytes
 
     upload_bytes = get_encoded_size(MODEL_BYTES // 4, upload_dtype)
     proxy.cut_after_bytes = upload_bytes // 4

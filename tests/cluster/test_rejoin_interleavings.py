@@ -11,7 +11,7 @@ from layerfair.supervisor.membership import (
     AddLearner,
     AddPlaceholder,
     AnnounceRemoval,
-    Member,
+    EtcdMember,
     Membership,
     Removal,
     RemoveMember,
@@ -25,7 +25,7 @@ class SimulatedCluster:
     def __init__(self, server_count):
         self.servers = [ServerAddress(name=f"s{i}", host=f"h{i}") for i in range(server_count)]
         self.unused_ids = itertools.count(1)
-        self.members = [Member(next(self.unused_ids), s.etcd_peer_url) for s in self.servers]
+        self.members = [EtcdMember(next(self.unused_ids), s.etcd_peer_url) for s in self.servers]
         self.own_ids = [member.member_id for member in self.members]
         self.removal, self.removal_revision = None, 0
         self.requests = []
@@ -48,7 +48,7 @@ class SimulatedCluster:
         has_learner = any(member.is_learner for member in self.members)
         if self.get_membership().find_member(peer_url) or (is_learner and has_learner):
             return None
-        self.members.append(Member(next(self.unused_ids), peer_url, is_learner))
+        self.members.append(EtcdMember(next(self.unused_ids), peer_url, is_learner))
         return self.members[-1].member_id
 
     def deliver_request(self, request_index, is_reply_lost):
@@ -65,7 +65,7 @@ class SimulatedCluster:
                 member_id = self.add_member(address.etcd_peer_url, is_learner=True)
                 if member_id and not is_reply_lost and address == self.servers[index]:
                     self.own_ids[index] = member_id
-            case Member():
+            case EtcdMember():
                 self.members = [
                     replace(m, is_learner=False) if m == step else m for m in self.members
                 ]

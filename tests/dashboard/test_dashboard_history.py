@@ -113,8 +113,8 @@ def test_pages_show_the_values_of_the_report(admin_page, report):
     open_page(page, "layers")
     expect(page.locator("#layer-rows tr")).to_contain_text(
         [
-            f"{one['conflict_count']} of {report['update_count']}{one['history_share']:.1%}"
-            for one in report["layers"]
+            f"{entry['conflict_count']} of {report['update_count']}{entry['history_share']:.1%}"
+            for entry in report["layers"]
         ]
     )
     open_page(page, "rounds")
@@ -125,7 +125,7 @@ def test_members_can_be_filtered_searched_and_sorted(admin_page, report):
     page, members = admin_page, report["members"]
     open_page(page, "members")
     expected_by_filter = {
-        "absent": {name for name, one in members.items() if one["accuracy"] is None},
+        "absent": {name for name, entry in members.items() if entry["accuracy"] is None},
         "behind": set(report["behind_member_ids"]),
     }
     for name, expected in expected_by_filter.items():
@@ -158,7 +158,7 @@ def test_member_ids_stay_text_in_the_table_and_the_csv(admin_page):
 def test_member_sees_its_standing_and_no_administrator_fields(page, cluster, report):
     member_id = UNUSUAL_IDS[0]
     accuracy = report["members"][member_id]["accuracy"]
-    rank = 1 + sum((one["accuracy"] or 0) > accuracy for one in report["members"].values())
+    rank = 1 + sum((entry["accuracy"] or 0) > accuracy for entry in report["members"].values())
     sign_in(page, cluster.servers[0].url, cluster.member_kits[member_id])
     expect(page.locator("#identity")).to_have_text(member_id)
     expect(page.locator("#own-standing")).to_contain_text(f"Your accuracy is {accuracy:.1%}")

@@ -160,7 +160,7 @@ def inject_old_disk(testbed, server, generator):
 @contextmanager
 def inject_corrupt_fragments(testbed, server, generator):
     """Flip a bit in, or truncate, every shard, and wait until no committed one is damaged."""
-    is_truncated, position_share = generator.random() < 0.3, generator.random()
+    is_truncated, offset_share = generator.random() < 0.3, generator.random()
     damaged_contents = {}
 
     def read_shard(path):
@@ -174,14 +174,14 @@ def inject_corrupt_fragments(testbed, server, generator):
         try:
             with path.open("r+b") as file:
                 content = bytearray(file.read())
-                position = int(position_share * len(content))
+                offset = int(offset_share * len(content))
                 if is_truncated:
-                    del content[position:]
-                    file.truncate(position)
+                    del content[offset:]
+                    file.truncate(offset)
                 else:
-                    content[position] ^= 0x40
-                    file.seek(position)
-                    file.write(content[position : position + 1])
+                    content[offset] ^= 0x40
+                    file.seek(offset)
+                    file.write(content[offset : offset + 1])
         except FileNotFoundError:
             continue  # Collected meanwhile.
         damaged_contents[path] = bytes(content)

@@ -371,7 +371,9 @@ def replay_lost_write(is_disk_empty, trial):
 
 def list_scenarios(use_namespaces):
     """Return {kind: function of a Trial}."""
-    scenarios = {kind: partial(fail_minority, one) for kind, one in PORTABLE_INJECTORS.items()} | {
+    scenarios = {
+        kind: partial(fail_minority, injector) for kind, injector in PORTABLE_INJECTORS.items()
+    } | {
         "corrupt_fragments": partial(rely_on_repaired_servers, injectors.inject_corrupt_fragments),
         "empty_disk_then_kill": partial(rely_on_repaired_servers, injectors.inject_empty_disk),
         "paused_coordinator": pause_coordinator,
@@ -399,7 +401,7 @@ def list_scenarios(use_namespaces):
         scenarios["clock_skew"] = partial(fail_one_server, injectors.inject_clock_skew)
     if use_namespaces:
         scenarios |= {
-            kind: partial(fail_minority, one) for kind, one in NAMESPACE_INJECTORS.items()
+            kind: partial(fail_minority, injector) for kind, injector in NAMESPACE_INJECTORS.items()
         }
         scenarios |= {
             "partition": partition_minority,

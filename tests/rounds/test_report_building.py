@@ -11,7 +11,7 @@ from layerfair.archive.frames import ArchivedRound, decode_frames, encode_frame
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
 from layerfair.rounds.reports import build_report
-from layerfair.rounds.scores import MAX_SUMMARIZED_METRIC_COUNT
+from layerfair.rounds.score_table import MAX_SUMMARIZED_METRIC_COUNT
 
 
 @settings(derandomize=True, deadline=None, database=None)

@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 from layerfair._support.serialization import encode_json
-from layerfair.archive.lookup import Ledger
+from layerfair.archive.lookup import RoundLookup
 from layerfair.config import RoundSettings
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Range, Transaction
@@ -69,15 +69,15 @@ async def act_as_member(store, generator):
 
 
 async def act_as_coordinator(store, generator):
-    state, basis = await read_round_state(store, SETTINGS)
+    state, guard_snapshot = await read_round_state(store, SETTINGS)
     yield None
     match decide_action(state, 1e9, 1e9).action:
         case "close":
             details = await store.read(*transitions.list_close_ranges(state))
-            yield transitions.close_round(state, basis, details, generator.random())
+            yield transitions.close_round(state, guard_snapshot, details, generator.random())
         case "commit":
             details = await store.read(*transitions.list_commit_ranges(state))
-            yield transitions.commit_round(state, basis, details, generator.random())
+            yield transitions.commit_round(state, guard_snapshot, details, generator.random())
         case "publish":
             number, digest = state.published.version + 1, str(generator.random())
             round_key = keys.build_key(keys.ROUNDS, number)
@@ -88,12 +88,12 @@ async def act_as_coordinator(store, generator):
             publication = Publication(digest, 0, updates, rejections, (), 1, (), None, None, {})
             published = Published(number, StoredModel(REFERENCE, digest), 0)
             record = get_record(snapshot, round_key, RoundRecord)
-            yield transitions.publish_round(basis, record, publication, published)
+            yield transitions.publish_round(guard_snapshot, record, publication, published)
 
 
 async def read_facts(store):
     """Return everything that must never change once a client has seen it."""
-    snapshot, ledger = await store.read(Range("", True)), Ledger(store, index=None)
+    snapshot, lookup = await store.read(Range("", True)), RoundLookup(store, index=None)
     published = get_record(snapshot, keys.PUBLISHED, Published)
     committed_version = get_record(snapshot, keys.COMMITTED, int)
     assert published.version - committed_version in (0, 1)
@@ -102,11 +102,11 @@ async def read_facts(store):
     for update in list_records(snapshot, keys.UPDATES, Update):
         facts["round", update.member_id, update.update_id] = update.round_number
         if update.round_number >= committed_version - 1:
-            receipt = (await ledger.find_fate(update.member_id, update.update_id)).receipt
+            receipt = (await lookup.find_outcome(update.member_id, update.update_id)).receipt
             if receipt.state != "pending":
                 facts["receipt", update.member_id, update.update_id] = receipt
     for number in range(max(1, committed_version - 1), committed_version + 1):
-        facts["report", number] = build_report(await ledger.get_round(number), {}, revision=1)
+        facts["report", number] = build_report(await lookup.get_round(number), {}, revision=1)
     return facts
 
 

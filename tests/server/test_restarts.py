@@ -17,17 +17,19 @@ def train_rounds(directory, server_count, is_restarting):
     with start_cluster(directory, None, server_count, 4, **settings) as cluster:
         kits = list(cluster.member_kits.values())
         for version in range(ROUND_COUNT):
-            for position in range(2):
-                if is_restarting and (version, position) in ((2, 0), (3, 1), (5, 0)):
+            for update_index in range(2):
+                if is_restarting and (version, update_index) in ((2, 0), (3, 1), (5, 0)):
                     for server in generator.sample(cluster.servers, server_count):
                         server.kill()
                     for server in generator.sample(cluster.servers, server_count):
                         server.start()
                 # A new Client for every call is a member that restarts.
-                with Client(kits[(version + position) % 4]) as client:
+                with Client(kits[(version + update_index) % 4]) as client:
                     model = client.fetch_model(after_version=version - 1, timeout=120)
-                    trained = perturb_weights(model, seed=2 * version + position)
-                    if position == 0:  # The previous round commits once its participants evaluate.
+                    trained = perturb_weights(model, seed=2 * version + update_index)
+                    if (
+                        update_index == 0
+                    ):  # The previous round commits once its participants evaluate.
                         with Client(kits[(version - 1) % 4]) as previous:
                             previous.submit_evaluation(model, EVALUATION)
                     client.submit_update(model, trained, EVALUATION)

@@ -26,7 +26,7 @@ from layerfair.cluster.member_list import generate_member_ids
 from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys, records
-from layerfair.rounds.receipts import derive_fate
+from layerfair.rounds.receipts import derive_outcome
 from layerfair.rounds.transitions import list_version_records
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.storage.catalog import declare_intent
@@ -66,7 +66,7 @@ def build_committed_rounds(source, digest, settings):
             restore_reason=None if result.restored_version is None else reason,
             timings={stage: round(seconds * share, 4) for stage, share in STAGE_SHARES.items()},
         )
-        current = {one.member_id: one for one in result.evaluations}
+        current = {evaluation.member_id: evaluation for evaluation in result.evaluations}
         commitment = records.Commitment(
             publication.published_at + min(settings.evaluation_timeout, generator.gauss(70, 15)),
             len(current),
@@ -78,8 +78,10 @@ def build_committed_rounds(source, digest, settings):
             closed_at=closed_at,
             strategy=settings.strategy,
             evaluations={
-                key: EvaluationSummary(one.loss, one.accuracy, one.sample_count)
-                for key, one in previous.items()
+                key: EvaluationSummary(
+                    evaluation.loss, evaluation.accuracy, evaluation.sample_count
+                )
+                for key, evaluation in previous.items()
             },
             restore_version=result.restored_version,
             removed_member_ids=(),
@@ -89,9 +91,9 @@ def build_committed_rounds(source, digest, settings):
         yield records.CommittedRound(record, tuple(result.evaluations))
         last_known |= {
             key: records.LastKnownScores(
-                *(getattr(one, name) for name in records.LastKnownScores._fields)
+                *(getattr(evaluation, name) for name in records.LastKnownScores._fields)
             )
-            for key, one in current.items()
+            for key, evaluation in current.items()
         }
         previous = current
 
@@ -112,8 +114,8 @@ def list_round_records(committed):
     """Return the metadata of a round that is not archived yet."""
     number = committed.record.number
     values = {keys.build_key(keys.ROUNDS, number): committed.record}
-    for one in committed.evaluations:
-        values[keys.build_key(keys.EVALUATIONS, number, one.member_id)] = one
+    for evaluation in committed.evaluations:
+        values[keys.build_key(keys.EVALUATIONS, number, evaluation.member_id)] = evaluation
     for update in list_updates(committed.record):
         values[keys.build_key(keys.UPDATES, update.member_id, update.update_id)] = update
     return {key: encode_json(value) for key, value in values.items()}
@@ -139,15 +141,17 @@ async def write_history(config, source):
     frames, segments, latest_evaluations = [], [], {}
     for committed in build_committed_rounds(source, published.model.digest, config.rounds):
         record, number = committed.record, committed.record.number
-        latest_evaluations |= {one.member_id: one for one in committed.evaluations}
+        latest_evaluations |= {
+            evaluation.member_id: evaluation for evaluation in committed.evaluations
+        }
         published = replace(published, version=number, published_at=record.publication.published_at)
         puts = list_version_records(published)
         if number > watermark:
             puts |= list_round_records(committed)
         else:
             del puts[keys.build_key(keys.DIGESTS, number)]
-            fates = tuple(derive_fate(update, number, {}) for update in list_updates(record))
-            frames.append(encode_frame(ArchivedRound(committed, fates)))
+            outcomes = tuple(derive_outcome(update, number, {}) for update in list_updates(record))
+            frames.append(encode_frame(ArchivedRound(committed, outcomes)))
             if len(frames) == SEGMENT_ROUNDS or number == watermark:
                 reference = await store_object(metadata, network, "archive", b"".join(frames))
                 segments.append(records.ArchiveSegment(number, reference))

@@ -123,7 +123,7 @@ class WabashSource:
                     for i, loss in zip(indices, losses.tolist(), strict=True)
                 ]
                 result = aggregator.aggregate_matrix(
-                    updates, np.concatenate([deltas[:, one] for one in columns], axis=1)
+                    updates, np.concatenate([deltas[:, column] for column in columns], axis=1)
                 )
             yield RoundResult(
                 [] if result.restore_reason else [self.member_ids[i] for i in indices],

@@ -85,4 +85,4 @@ def test_released_archive_index_answers_receipts_and_reports_without_a_rebuild(t
     prepare_index(path.parent)
     index = ArchiveIndex(path.parent)
     assert index.get_round(index.get_watermark()).record.commitment
-    assert index.find_fate("regular", "update-1").receipt.state == "committed"
+    assert index.find_outcome("regular", "update-1").receipt.state == "committed"

@@ -11,7 +11,7 @@ from typing import TypeVar
 from layerfair._support.files import create_directory, sync_path
 from layerfair._support.serialization import decode_json
 from layerfair.admin.downloads import download_file
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.backup.manifest import (
     CHECKSUMS_NAME,
     OBJECTS_NAME,
@@ -62,7 +62,9 @@ def _prepare_directory(directory: Path) -> None:
 
 def _reserve_space(directory: Path, manifest: Manifest) -> None:
     """Delete what an interrupted attempt copied and this one does not need."""
-    sizes = {directory / get_object_name(one): one.size for one in manifest.objects}
+    sizes = {
+        directory / get_object_name(reference): reference.size for reference in manifest.objects
+    }
     for path in set((directory / OBJECTS_NAME).iterdir()) - sizes.keys():
         path.unlink()
     required_bytes = sum(size for path, size in sizes.items() if not path.exists())
@@ -72,7 +74,9 @@ def _reserve_space(directory: Path, manifest: Manifest) -> None:
         )
 
 
-def create_backup(session: Session, directory: Path, on_progress: ProgressCallback) -> Manifest:
+def create_backup(
+    session: AdminSession, directory: Path, on_progress: ProgressCallback
+) -> Manifest:
     """Objects are immutable, so those that an interrupted attempt has copied are reused."""
     _prepare_directory(directory)
     target = f"/v1/admin/backups/{uuid.uuid4().hex}"

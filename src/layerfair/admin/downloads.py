@@ -5,7 +5,7 @@ import os
 import uuid
 from pathlib import Path
 
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 
 _BLOCK_BYTES = 1 << 20
@@ -13,7 +13,7 @@ _BLOCK_BYTES = 1 << 20
 _STALL_TIMEOUT_SECONDS = 60.0
 
 
-def download_file(session: Session, target: str, size: int, path: Path) -> str:
+def download_file(session: AdminSession, target: str, size: int, path: Path) -> str:
     """Write the `size` bytes at `target` to `path` durably, and return their SHA-256 digest."""
     digest, buffer = hashlib.sha256(), memoryview(bytearray(_BLOCK_BYTES))
     request_id = uuid.uuid4().hex  # All attempts share one audit entry.
@@ -31,7 +31,7 @@ def download_file(session: Session, target: str, size: int, path: Path) -> str:
                     block = buffer[: connection.read_into(buffer[: size - file.tell()])]
                     file.write(block)
                     digest.update(block)
-                    call.record_position(file.tell())
+                    call.record_offset(file.tell())
 
         session.transport.execute(f"GET {target}", attempt, timeout=None)
         file.flush()

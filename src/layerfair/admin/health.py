@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError, RetryableError, ServerFailedError
 from layerfair.client.pool import Probe
@@ -15,7 +15,7 @@ _REQUEST_TIMEOUT_SECONDS = 5.0
 _PROBE_TIMEOUT_SECONDS = 2.0
 
 
-def fetch_status(session: Session) -> Status:
+def fetch_status(session: AdminSession) -> Status:
     """Return the status, or raise an UnavailableError that lists which servers answer."""
     try:
         return Status.model_validate(session.transport.get_status())
@@ -49,7 +49,7 @@ def _describe_probe(probe: Probe) -> str:
     return f"  {probe.url} does not answer: {probe.error or 'timed out'}"
 
 
-def _find_problem(session: Session, url: str) -> str | None:
+def _find_problem(session: AdminSession, url: str) -> str | None:
     """Ask this very server, since the others' view of a restarted server can be out of date."""
 
     def attempt(call: Call) -> str | None:
@@ -71,7 +71,9 @@ def _find_problem(session: Session, url: str) -> str | None:
     return session.transport.execute(f"GET {url}/v1/status", attempt, _REQUEST_TIMEOUT_SECONDS)
 
 
-def wait_until_healthy(session: Session, timeout: float, on_wait: Callable[[str], None]) -> int:
+def wait_until_healthy(
+    session: AdminSession, timeout: float, on_wait: Callable[[str], None]
+) -> int:
     """Return the server count once every server reports all servers as healthy."""
     deadline, last_problem = time.monotonic() + timeout, None
     while True:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from layerfair._support.files import replace_file, sync_path
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import AuthenticationError
 from layerfair.errors import ConfigurationError
@@ -28,12 +28,12 @@ from layerfair.protocol.kit import (
     write_kit,
 )
 
-ROSTER_FILE_NAME = "roster.json"
+MEMBER_LIST_FILE_NAME = "roster.json"
 # The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
 _BATCH_SIZE = 250
 
 
-def fetch_roster(session: Session) -> dict[str, dict[str, Any]]:
+def fetch_member_list(session: AdminSession) -> dict[str, dict[str, Any]]:
     return {member["member_id"]: member for member in session.get("/v1/admin/members")["members"]}
 
 
@@ -42,7 +42,9 @@ def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
     if member_id in known_ids:
         return
     ids_by_alias = {
-        alias: one for one in known_ids for alias in (derive_directory_name(one), one.casefold())
+        alias: known_id
+        for known_id in known_ids
+        for alias in (derive_directory_name(known_id), known_id.casefold())
     }
     aliases = difflib.get_close_matches(member_id.casefold(), ids_by_alias, n=1)
     suggestion = f"did you mean {ids_by_alias[aliases[0]]!r}? " if aliases else ""
@@ -51,15 +53,15 @@ def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
     )
 
 
-def save_roster(session: Session) -> None:
+def save_member_list(session: AdminSession) -> None:
     """Keep the members beside the kit, so that restoring an older backup undoes no revocation."""
     directory = session.transport.kit.directory
     if os.access(directory, os.W_OK):
-        roster = {"format_version": 1} | session.get("/v1/admin/members")
-        replace_file(directory / ROSTER_FILE_NAME, json.dumps(roster).encode())
+        member_list = {"format_version": 1} | session.get("/v1/admin/members")
+        replace_file(directory / MEMBER_LIST_FILE_NAME, json.dumps(member_list).encode())
 
 
-def rotate_administrator_credential(session: Session) -> None:
+def rotate_administrator_credential(session: AdminSession) -> None:
     directory = session.transport.kit.directory
     if not (pending_path := directory / ".credential.pending").exists():
         replace_file(pending_path, f"{generate_credential()}\n".encode())
@@ -83,7 +85,7 @@ def rotate_administrator_credential(session: Session) -> None:
 
 @dataclass(frozen=True)
 class KitIssuer:
-    session: Session
+    session: AdminSession
     output_directory: Path
 
     def get_kit_directory(self, member_id: str) -> Path:
@@ -91,10 +93,10 @@ class KitIssuer:
 
     def add_members(self, member_ids: Sequence[str]) -> list[str]:
         """Return the members whose kits were written. The others were already enrolled."""
-        roster = fetch_roster(self.session)
+        member_list = fetch_member_list(self.session)
 
         def choose_credential(member_id: str) -> str | None:
-            if (known := roster.get(member_id)) is None:
+            if (known := member_list.get(member_id)) is None:
                 return self._prepare_credential(member_id)
             if known["revoked_at"] is not None:
                 return self._prepare_credential(member_id, known["credential_hash"])
@@ -114,16 +116,16 @@ class KitIssuer:
         for start in range(0, len(members), _BATCH_SIZE):
             body = {"members": members[start : start + _BATCH_SIZE]}
             self.session.apply("POST", "/v1/admin/members", body)
-        self._write_kits(credentials, first_index=len(roster))
+        self._write_kits(credentials, first_index=len(member_list))
         return list(credentials)
 
     def rotate_credential(self, member_id: str) -> None:
-        roster = fetch_roster(self.session)
-        check_member_exists(member_id, roster)
+        member_list = fetch_member_list(self.session)
+        check_member_exists(member_id, member_list)
         credential = self._prepare_credential(member_id)
         body = {"member_id": member_id, "credential_hash": hash_credential(credential)}
         self.session.apply("POST", "/v1/admin/members/rotate", body)
-        self._write_kits({member_id: credential}, first_index=list(roster).index(member_id))
+        self._write_kits({member_id: credential}, first_index=list(member_list).index(member_id))
 
     def _get_pending_path(self, member_id: str) -> Path:
         return self.output_directory / f".{derive_directory_name(member_id)}.pending"
@@ -154,7 +156,7 @@ class KitIssuer:
 
     def _write_kits(self, credentials: dict[str, str], first_index: int) -> None:
         transport = self.session.transport
-        save_roster(self.session)
+        save_member_list(self.session)
         transport.get_status()  # Learns the addresses of replaced machines.
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
         for index, (member_id, credential) in enumerate(credentials.items(), first_index):

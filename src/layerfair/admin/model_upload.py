@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from layerfair.admin.session import Session
+from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.model_file import map_checkpoint, write_model
@@ -17,7 +17,7 @@ _BLOCK_BYTES = 1 << 20
 _STALL_TIMEOUT_SECONDS = 120.0
 
 
-def upload_model(session: Session, path: Path, options: Mapping[str, object]) -> Any:
+def upload_model(session: AdminSession, path: Path, options: Mapping[str, object]) -> Any:
     """Request the replacement, and return the response. `path` may be the index of shards."""
     try:
         weights, metadata = map_checkpoint(path)
@@ -38,7 +38,7 @@ def _send_file(target: str, path: Path, options: Mapping[str, object], call: Cal
         with path.open("rb") as file:
             while block := file.read(_BLOCK_BYTES):
                 yield block
-                call.record_position(file.tell())
+                call.record_offset(file.tell())
 
     headers = {
         "Content-Length": str(path.stat().st_size),

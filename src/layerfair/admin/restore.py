@@ -11,7 +11,7 @@ from typing import Any, Literal
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin.kits import ROSTER_FILE_NAME
+from layerfair.admin.kits import MEMBER_LIST_FILE_NAME
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry, get_entry_count
 from layerfair.backup.manifest import (
     Backup,
@@ -60,7 +60,7 @@ _COPIED_SETTINGS = (
 
 
 @dataclass(frozen=True)
-class _Roster:
+class _MemberList:
     format_version: Literal[1]
     published_version: int
     audit_entry_count: int
@@ -87,7 +87,7 @@ class RestoreResult:
 
 
 def _choose_first_version(
-    backup: Backup, snapshot: Snapshot, last_version: int | None, roster: _Roster | None
+    backup: Backup, snapshot: Snapshot, last_version: int | None, member_list: _MemberList | None
 ) -> int:
     """By default, allow for twice the rounds that fit into the time since the backup."""
     manifest = backup.manifest
@@ -100,20 +100,26 @@ def _choose_first_version(
             f"--last-version is {last_version}, but the backup has version "
             f"{manifest.published_version}"
         )
-    # The roster proves that its version was published, whatever the estimate or the operator says.
-    return max(last_version, roster.published_version if roster else 0) + _VERSION_MARGIN
+    # The member list proves that its version was published, whatever `last_version` is.
+    return max(last_version, member_list.published_version if member_list else 0) + _VERSION_MARGIN
 
 
-def _find_later_roster(source: Deployment, backup: Backup, snapshot: Snapshot) -> _Roster | None:
-    if not (path := source.admin_kit / ROSTER_FILE_NAME).exists():
+def _find_later_member_list(
+    source: Deployment, backup: Backup, snapshot: Snapshot
+) -> _MemberList | None:
+    if not (path := source.admin_kit / MEMBER_LIST_FILE_NAME).exists():
         return None
     try:
-        roster = decode_json(_Roster, path.read_bytes(), is_partial=True)
+        member_list = decode_json(_MemberList, path.read_bytes(), is_partial=True)
     except ValueError as error:
         raise ConfigurationError(f"cannot read {path}: {error}") from None
     # Versions increase across restores, and audit entries order the changes within a version.
     position = (backup.manifest.published_version, get_entry_count(snapshot))
-    return roster if (roster.published_version, roster.audit_entry_count) > position else None
+    return (
+        member_list
+        if (member_list.published_version, member_list.audit_entry_count) > position
+        else None
+    )
 
 
 def _list_identities(source: Deployment, members: Sequence[Member]) -> dict[str, bytes]:
@@ -175,8 +181,8 @@ def _adopt_identity(deployment: Deployment, source: Deployment, backup: Backup) 
         config.bootstrap_path.write_bytes(encode_json(bootstrap))
     urls = [config.address.url for config in configs]
     write_kit(deployment.admin_kit, None, urls, certificate, load_kit(source.admin_kit).credential)
-    if (source.admin_kit / ROSTER_FILE_NAME).exists():
-        shutil.copy(source.admin_kit / ROSTER_FILE_NAME, deployment.admin_kit)
+    if (source.admin_kit / MEMBER_LIST_FILE_NAME).exists():
+        shutil.copy(source.admin_kit / MEMBER_LIST_FILE_NAME, deployment.admin_kit)
     for kit in source.load_member_kits():
         directory = deployment.members_directory / kit.directory.name
         write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
@@ -202,10 +208,12 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
     config = plan.source.load_server_configs()[0]
     _check_source(plan.source, backup)
     servers = plan.servers or config.servers
-    has_same_hosts = {one.host for one in servers} == {one.host for one in config.servers}
-    roster = _find_later_roster(plan.source, backup, snapshot)
-    first_version = _choose_first_version(backup, snapshot, plan.last_version, roster)
-    members = roster.members if roster else list_records(snapshot, keys.MEMBERS, Member)
+    has_same_hosts = {server.host for server in servers} == {
+        server.host for server in config.servers
+    }
+    member_list = _find_later_member_list(plan.source, backup, snapshot)
+    first_version = _choose_first_version(backup, snapshot, plan.last_version, member_list)
+    members = member_list.members if member_list else list_records(snapshot, keys.MEMBERS, Member)
     identities = _list_identities(plan.source, members)
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     deployment_plan = DeploymentPlan(
@@ -219,5 +227,7 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
         _adopt_identity(staged, plan.source, backup)
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, identities)
-    has_new_addresses = not {one.url for one in servers} & {one.url for one in config.servers}
-    return RestoreResult(deployment, first_version, roster is not None, has_new_addresses)
+    has_new_addresses = not {server.url for server in servers} & {
+        server.url for server in config.servers
+    }
+    return RestoreResult(deployment, first_version, member_list is not None, has_new_addresses)

@@ -13,7 +13,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 
 
 @dataclass(frozen=True)
-class Session:
+class AdminSession:
     transport: Transport
 
     def get(self, path: str, **query: Any) -> Any:
@@ -49,7 +49,7 @@ def describe_outage(error: RequestTimeoutError) -> str:
 @contextmanager
 def open_session(
     kit_directory: Path, timeout: float, is_member_allowed: bool = False
-) -> Iterator[Session]:
+) -> Iterator[AdminSession]:
     """A request fails after `timeout` seconds of failed attempts without progress."""
     with Transport(kit_directory, retry_timeout=timeout) as transport:
         if transport.kit.member_id is not None and not is_member_allowed:
@@ -58,6 +58,6 @@ def open_session(
                 "this command needs the administrator kit"
             )
         try:
-            yield Session(transport)
+            yield AdminSession(transport)
         except RequestTimeoutError as error:
             raise UnavailableError(describe_outage(error)) from None

@@ -60,8 +60,12 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
                 f"there would be {member_count} member IDs, revoked ones included; "
                 f"the limit is {MAX_MEMBER_COUNT}",
             )
-        puts = {key: value for one in added for key, value in list_member_records(one).items()}
-        return Change(Transaction(puts=puts), {"member_ids": [one.member_id for one in added]})
+        puts = {
+            key: value for member in added for key, value in list_member_records(member).items()
+        }
+        return Change(
+            Transaction(puts=puts), {"member_ids": [member.member_id for member in added]}
+        )
 
     return Action("member.add", dict(credential_hashes), _RANGES, plan_change)
 

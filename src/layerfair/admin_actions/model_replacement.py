@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from layerfair._support.serialization import encode_json
-from layerfair.admin_actions.administration import refuse_during_replacement
 from layerfair.admin_actions.audit import Action, Change
+from layerfair.admin_actions.round_control import refuse_during_replacement
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys

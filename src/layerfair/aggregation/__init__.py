@@ -11,6 +11,11 @@ A round runs these steps. Only the two kernels read tensor data.
 """
 
 from layerfair.aggregation.assessment import assess_round, summarize_layers
+from layerfair.aggregation.fairness_score import (
+    AccuracySummary,
+    compute_confidence_interval,
+    summarize_accuracies,
+)
 from layerfair.aggregation.kernels import accumulate_gram, combine_rows
 from layerfair.aggregation.layers import partition_layers, solve_layers
 from layerfair.aggregation.planning import finish_round, plan_round
@@ -26,11 +31,6 @@ from layerfair.aggregation.records import (
     RoundPlan,
     Row,
     UpdateSummary,
-)
-from layerfair.aggregation.scores import (
-    AccuracySummary,
-    compute_confidence_interval,
-    summarize_accuracies,
 )
 from layerfair.aggregation.settings import POLICY_VERSION, AggregationSettings
 

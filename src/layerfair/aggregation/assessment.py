@@ -11,7 +11,7 @@ from layerfair.aggregation.policies.norms import compute_typical_norm, equalize_
 from layerfair.aggregation.policies.outliers import detect_outliers, update_suspects
 from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
-from layerfair.aggregation.rows import RowSummary, summarize_rows
+from layerfair.aggregation.row_summary import RowSummary, summarize_rows
 
 
 def summarize_layers(layers: Sequence[LayerShape], grams: Sequence[FloatArray]) -> FloatArray:

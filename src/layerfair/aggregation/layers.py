@@ -24,10 +24,10 @@ from layerfair.aggregation.records import (
     LayerSolution,
     RoundPlan,
 )
+from layerfair.aggregation.solvers.conflict_check import estimate_squared_length_error
 from layerfair.aggregation.solvers.min_norm import solve_min_norm
 from layerfair.aggregation.solvers.problem import LayerProblem
 from layerfair.aggregation.solvers.projected import solve_projected
-from layerfair.aggregation.solvers.rounding import estimate_squared_length_error
 
 _STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
 
@@ -91,21 +91,21 @@ def solve_layers(
         if group.status != "frozen":
             groups.append(group)
 
-    position = 0
-    while len(groups) > 1 and position < len(groups):
-        group = groups[position]
+    group_index = 0
+    while len(groups) > 1 and group_index < len(groups):
+        group = groups[group_index]
         is_small = any(layers[index].size < is_live.sum() for index in group.indices)
         if group.status == "blocked" and is_small:
-            position = max(0, position - 1)
-            left, right = groups[position : position + 2]
+            group_index = max(0, group_index - 1)
+            left, right = groups[group_index : group_index + 2]
             merged = solve_group(left.indices + right.indices)
-            groups[position : position + 2] = [merged]
+            groups[group_index : group_index + 2] = [merged]
             # After a merge that found no direction, the neighbour keeps its own.
             if merged.status != "blocked":
                 for index in merged.indices:
                     solutions[index] = merged.solution
         else:
-            position += 1
+            group_index += 1
     return solutions
 
 

@@ -29,7 +29,7 @@ from layerfair.aggregation.records import (
     Row,
 )
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
-from layerfair.aggregation.solvers.rounding import MIN_COSINE
+from layerfair.aggregation.solvers.conflict_check import MIN_COSINE
 
 EXACT_BIT_COUNT = 32
 _BIT_COUNTS = (4, 5, 6, 7, 8, 12)

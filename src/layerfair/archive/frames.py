@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.rounds.receipts import UpdateFate
+from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import CommittedRound
 
 _FRAME_HEADER = struct.Struct("<QI")  # Round number, then the length of the compressed JSON.
@@ -16,7 +16,7 @@ _FRAME_HEADER = struct.Struct("<QI")  # Round number, then the length of the com
 @dataclass(frozen=True)
 class ArchivedRound:
     committed: CommittedRound
-    fates: tuple[UpdateFate, ...]
+    fates: tuple[UpdateOutcome, ...]
     format_version: Literal[1, 2] = 2
 
 

@@ -21,7 +21,7 @@ from layerfair.metadata import MetadataStore
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
-from layerfair.rounds.receipts import UpdateFate
+from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import CommittedRound, get_archive
 from layerfair.rounds.reports import describe_own_results, summarize_round
 from layerfair.storage.network import ShardNetwork
@@ -109,14 +109,16 @@ class ArchiveIndex:
         """It can exceed the last round's number, since restoring a backup skips numbers."""
         return int(self._query("SELECT coalesce(max(last_round), 0) FROM watermarks")[0][0])
 
-    def find_fate(self, member_id: str, update_id: str) -> UpdateFate | None:
+    def find_outcome(self, member_id: str, update_id: str) -> UpdateOutcome | None:
         rows = self._query(
             "SELECT content_digest, state, round_number, reason FROM updates"
             " WHERE member_id = ? AND update_id = ?",
             member_id,
             update_id,
         )
-        return UpdateFate(member_id, rows[0][0], Receipt(update_id, *rows[0][1:])) if rows else None
+        return (
+            UpdateOutcome(member_id, rows[0][0], Receipt(update_id, *rows[0][1:])) if rows else None
+        )
 
     def get_round(self, number: int) -> CommittedRound:
         return _read_round(self._connection, number)
@@ -163,7 +165,7 @@ class ArchiveIndex:
                 connection.executemany(
                     "INSERT INTO updates VALUES (:member_id, :update_id, :content_digest,"
                     " :state, :round_number, :reason)",
-                    (vars(fate) | vars(fate.receipt) for fate in archived.fates),
+                    (vars(outcome) | vars(outcome.receipt) for outcome in archived.fates),
                 )
 
     def _add_summaries(self, watermark: int) -> None:

@@ -10,7 +10,7 @@ from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
-from layerfair.rounds.receipts import UpdateFate, derive_fate
+from layerfair.rounds.receipts import UpdateOutcome, derive_outcome
 from layerfair.rounds.records import (
     CommittedRound,
     RoundRecord,
@@ -27,33 +27,33 @@ _INDEX_WAIT_SECONDS = 2.0
 _SUMMARY_WAIT_SECONDS = 5.0
 
 
-def list_fate_keys(member_id: str, update_id: str) -> list[str]:
+def list_outcome_keys(member_id: str, update_id: str) -> list[str]:
     return [keys.build_key(keys.UPDATES, member_id, update_id), keys.ARCHIVE]
 
 
 @dataclass
-class Ledger:
+class RoundLookup:
     metadata: MetadataStore
     index: ArchiveIndex
     _summaries: dict[int, Summary] = field(default_factory=dict)
     _summary_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
-    async def find_fate(
+    async def find_outcome(
         self, member_id: str, update_id: str, snapshot: Snapshot | None = None
-    ) -> UpdateFate | None:
-        """Return None if the update had not been admitted at `snapshot`, of `list_fate_keys`."""
-        update_key, _ = fate_keys = list_fate_keys(member_id, update_id)
-        snapshot = snapshot or await self.metadata.read(*fate_keys)
+    ) -> UpdateOutcome | None:
+        """Return None if the update had not been admitted at `snapshot`, of `list_outcome_keys`."""
+        update_key, _ = outcome_keys = list_outcome_keys(member_id, update_id)
+        snapshot = snapshot or await self.metadata.read(*outcome_keys)
         if update := find_record(snapshot, update_key, Update):
             # The update is read again, since it can be superseded until its round closes.
             rejection_key = keys.build_key(keys.REJECTIONS, update.round_number)
-            snapshot = await self.metadata.read(*fate_keys, keys.COMMITTED, rejection_key)
+            snapshot = await self.metadata.read(*outcome_keys, keys.COMMITTED, rejection_key)
             update = find_record(snapshot, update_key, Update)
             if update and update.round_number > get_archive(snapshot).watermark:
                 rejections = find_record(snapshot, rejection_key, dict[str, str]) or {}
-                return derive_fate(update, get_record(snapshot, keys.COMMITTED, int), rejections)
+                return derive_outcome(update, get_record(snapshot, keys.COMMITTED, int), rejections)
         await self._wait_for_index(get_archive(snapshot).watermark)
-        return self.index.find_fate(member_id, update_id)
+        return self.index.find_outcome(member_id, update_id)
 
     async def get_committed_version(self) -> int:
         return get_record(await self.metadata.read(keys.COMMITTED), keys.COMMITTED, int)

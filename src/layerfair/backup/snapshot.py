@@ -5,7 +5,7 @@ import time
 from layerfair.admin_actions.audit import Action, Change, Origin, apply_action
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest
 from layerfair.config import ServerConfig
-from layerfair.coordinator.holds import ALL_REVISIONS, encode_hold
+from layerfair.coordinator.backup_holds import ALL_REVISIONS, encode_hold
 from layerfair.coordinator.retention import list_reachable_objects
 from layerfair.coordinator.term import read_checkpoint
 from layerfair.errors import UnavailableError

@@ -21,7 +21,7 @@ from layerfair.protocol.kit import validate_member_id
 
 if TYPE_CHECKING:
     from layerfair.admin.kits import KitIssuer
-    from layerfair.admin.session import Session
+    from layerfair.admin.session import AdminSession
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -40,7 +40,7 @@ OutputDirectory = Annotated[
 ]
 
 
-def _create_issuer(session: "Session", output_directory: Path | None) -> "KitIssuer":
+def _create_issuer(session: "AdminSession", output_directory: Path | None) -> "KitIssuer":
     from layerfair.admin.kits import KitIssuer
 
     return KitIssuer(
@@ -61,11 +61,11 @@ def add_members(
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
     """Enroll members and write their kits. If it is interrupted, run it again."""
-    from layerfair.admin.kits import fetch_roster
+    from layerfair.admin.kits import fetch_member_list
     from layerfair.cluster.member_list import read_member_list
 
     named_ids = [validate_member_id(member_id) for member_id in member_ids or ()]
-    if path_ids := [one for one in named_ids if one.lower().endswith(".csv")]:
+    if path_ids := [member_id for member_id in named_ids if member_id.lower().endswith(".csv")]:
         raise ConfigurationError(f"{path_ids[0]!r} looks like a file; pass it with --csv")
     listed_ids = read_member_list(csv_path, id_column) if csv_path else []
     if not (requested_ids := list(dict.fromkeys(named_ids + listed_ids))):
@@ -76,20 +76,23 @@ def add_members(
         listed_only_ids = set(listed_ids) - set(named_ids)
         revoked_ids = [
             member_id
-            for member_id, member in fetch_roster(session).items()
+            for member_id, member in fetch_member_list(session).items()
             if member["revoked_at"] is not None and member_id in listed_only_ids
         ]
-        requested_ids = [one for one in requested_ids if one not in revoked_ids]
+        requested_ids = [member_id for member_id in requested_ids if member_id not in revoked_ids]
         added_ids = issuer.add_members(requested_ids)
     if added_ids:
-        print_table(["Member", "Kit"], ([one, issuer.get_kit_directory(one)] for one in added_ids))
+        print_table(
+            ["Member", "Kit"],
+            ([member_id, issuer.get_kit_directory(member_id)] for member_id in added_ids),
+        )
         typer.echo(f"Added {len(added_ids)} member(s). Send each its own kit, privately.")
     if revoked_ids:
         typer.echo(
             f"Skipped revoked member(s) {', '.join(map(repr, revoked_ids))}. "
             "To enroll one again, name it: `layerfair member add MEMBER_ID`."
         )
-    if enrolled_ids := [one for one in named_ids if one not in added_ids]:
+    if enrolled_ids := [member_id for member_id in named_ids if member_id not in added_ids]:
         raise ConfigurationError(
             f"already enrolled: {', '.join(map(repr, enrolled_ids))}; "
             "`layerfair member rotate` issues a new kit"
@@ -144,14 +147,14 @@ def revoke_member(
     member_id: MemberId, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
     """End a member's access at once, and drop its pending update and history at the next close."""
-    from layerfair.admin.kits import check_member_exists, fetch_roster, save_roster
+    from layerfair.admin.kits import check_member_exists, fetch_member_list, save_member_list
 
     member_id = validate_member_id(member_id)
     with connect(kit, timeout) as session:
-        check_member_exists(member_id, fetch_roster(session))
+        check_member_exists(member_id, fetch_member_list(session))
         session.apply("POST", "/v1/admin/members/revoke", {"member_id": member_id})
         typer.echo(f"Revoked {member_id}.")
-        save_roster(session)
+        save_member_list(session)
 
 
 app.command("settings")(set_member_settings)

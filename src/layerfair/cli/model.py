@@ -70,7 +70,9 @@ def export_model(
             f"{output_path.with_suffix('.safetensors')} and read it with safetensors' load_file"
         )
     with connect(kit, timeout) as session:
-        retained = {one["version"]: one for one in session.get("/v1/admin/versions")["versions"]}
+        retained = {
+            entry["version"]: entry for entry in session.get("/v1/admin/versions")["versions"]
+        }
         if is_best:
             version = next((number for number in retained if retained[number]["is_best"]), None)
             if version is None:

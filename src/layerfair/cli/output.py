@@ -24,7 +24,9 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
         padding = " " * (width - cell_len(cell))
         return padding + cell if header.startswith(">") else cell + padding
 
-    typer.echo("\n".join("  ".join(map(pad_cell, one, widths, headers)).rstrip() for one in lines))
+    typer.echo(
+        "\n".join("  ".join(map(pad_cell, line, widths, headers)).rstrip() for line in lines)
+    )
 
 
 def format_percentage(fraction: float | None) -> str:

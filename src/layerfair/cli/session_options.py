@@ -10,7 +10,7 @@ import typer
 from layerfair.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from layerfair.admin.session import Session
+    from layerfair.admin.session import AdminSession
 
 _DEFAULT_KIT_DIRECTORIES = (Path("deployment/admin"), Path("admin"))
 READ_TIMEOUT_SECONDS = 10.0
@@ -33,7 +33,7 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 def connect(
     kit_directory: Path | None, timeout: float, is_member_allowed: bool = False
-) -> AbstractContextManager["Session"]:
+) -> AbstractContextManager["AdminSession"]:
     # These commands do no arithmetic, and OpenBLAS would start a spinning thread for each core.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from layerfair.admin.session import open_session

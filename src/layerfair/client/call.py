@@ -45,7 +45,7 @@ class Call:
         self._failing_since: float | None = None
         self.errors: dict[str, RetryableError] = {}
         self._failure_counts: Counter[str] = Counter()
-        self._positions: Counter[str] = Counter()
+        self._offsets: Counter[str] = Counter()
         self._stall_factor = 1
         self._warned_at = -math.inf
 
@@ -63,10 +63,10 @@ class Call:
     def sleep(self, seconds: float) -> None:
         time.sleep(min(seconds, self.get_remaining_seconds()))
 
-    def record_position(self, position: int) -> None:
-        """Record a transfer's byte position. Bytes that are transferred again are not progress."""
-        if position > self._positions[self.url]:
-            self._positions[self.url] = position
+    def record_offset(self, offset: int) -> None:
+        """Record a transfer's byte offset. Bytes that are transferred again are not progress."""
+        if offset > self._offsets[self.url]:
+            self._offsets[self.url] = offset
             self.record_progress()
 
     def record_progress(self) -> None:
@@ -86,7 +86,7 @@ class Call:
             return
         # A long upload stays on a server that has its bytes through a brief 503, such as during
         # an election, because another server would need all of them again.
-        is_long_transfer = self._positions[self.url] > 0 and (
+        is_long_transfer = self._offsets[self.url] > 0 and (
             time.monotonic() - self._started_at > _LONG_TRANSFER_SECONDS
         )
         should_switch = isinstance(error, ServerFailedError) and not is_long_transfer
@@ -111,7 +111,7 @@ class Call:
             self._pool.urls,
             key=lambda url: (
                 self._failure_counts[url] // _FAILURES_PER_SERVER,
-                -self._positions[url],
+                -self._offsets[url],
             ),
         )
 

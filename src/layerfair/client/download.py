@@ -199,7 +199,7 @@ class Download:
             if not partial.has_steps:
                 partial.hasher.update(block[:count])
             partial.offset += count
-            call.record_position(partial.offset)
+            call.record_offset(partial.offset)
             if self.on_progress:
                 self.on_progress(
                     TransferProgress("download", partial.version, partial.offset, len(content))

@@ -85,7 +85,7 @@ class Upload:
         if call.url in self._confirmed_offsets:
             with call.open_response("GET", f"/v1/uploads/{self._upload_id}") as connection:
                 offset = connection.read_json()["offset"]
-            # Socket buffers accept megabytes that never arrive, so the sent position can stop
+            # Socket buffers accept megabytes that never arrive, so the sent offset can stop
             # growing while the server's still does.
             if offset > self._confirmed_offsets[call.url]:
                 call.record_progress()
@@ -106,6 +106,6 @@ class Upload:
             call.check_deadline()
             yield block
             offset += len(block)
-            call.record_position(offset)
+            call.record_offset(offset)
             if self._on_progress:
                 self._on_progress(TransferProgress("upload", self._base_version, offset, file_size))

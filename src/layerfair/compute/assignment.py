@@ -47,9 +47,9 @@ def split_chunks(layout: Layout, chunks: Sequence[int], task_count: int) -> list
     """Split into at most `task_count` runs of similar length that never divide a stripe."""
     runs: list[list[int]] = [[] for _ in range(task_count)]
     run_index, stripe_index = 0, None
-    for position, chunk_index in enumerate(chunks):
+    for list_index, chunk_index in enumerate(chunks):
         if chunk_index // layout.data_count != stripe_index:
-            run_index = position * task_count // len(chunks)
+            run_index = list_index * task_count // len(chunks)
             stripe_index = chunk_index // layout.data_count
         runs[run_index].append(chunk_index)
     return [run for run in runs if run]

@@ -8,7 +8,7 @@ from layerfair.archive.frames import ArchivedRound, encode_frame
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.receipts import derive_fate
+from layerfair.rounds.receipts import derive_outcome
 from layerfair.rounds.records import (
     Archive,
     ArchiveSegment,
@@ -36,11 +36,14 @@ _MAX_DELETES = 2000  # Per transaction. An update's key has up to 2.3 kB.
 
 async def archive_rounds(term: Term) -> None:
     """Archive the oldest batch of rounds that has left the evaluation and staleness windows."""
-    basis = await term.metadata.read(keys.ARCHIVE, keys.COMMITTED, keys.SETTINGS)
-    archive, settings = get_archive(basis), get_settings(basis, term.config.rounds)
+    guard_snapshot = await term.metadata.read(keys.ARCHIVE, keys.COMMITTED, keys.SETTINGS)
+    archive, settings = (
+        get_archive(guard_snapshot),
+        get_settings(guard_snapshot, term.config.rounds),
+    )
     numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
     window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
-    if numbers[-1] + window > (find_record(basis, keys.COMMITTED, int) or 0):
+    if numbers[-1] + window > (find_record(guard_snapshot, keys.COMMITTED, int) or 0):
         return
     # Closing the evaluation window first makes the reports final. Version 0 has no round.
     versions = range(archive.watermark, numbers.stop)
@@ -63,7 +66,7 @@ async def archive_rounds(term: Term) -> None:
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))
         transaction = Transaction(
-            get_revisions(basis, keys.ARCHIVE),
+            get_revisions(guard_snapshot, keys.ARCHIVE),
             {
                 keys.ARCHIVE: encode_json(
                     Archive((*segments, ArchiveSegment(numbers[-1], reference)))
@@ -90,7 +93,7 @@ def encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]
     for number in numbers:
         record = get_record(snapshot, keys.build_key(keys.ROUNDS, number), RoundRecord)
         rejections = record.publication.rejections if record.publication else {}
-        fates = tuple(derive_fate(u, number, rejections) for u in updates_by_round[number])
+        outcomes = tuple(derive_outcome(u, number, rejections) for u in updates_by_round[number])
         committed = CommittedRound(record, list_evaluations(snapshot, number))
-        frames.append(encode_frame(ArchivedRound(committed, fates)))
+        frames.append(encode_frame(ArchivedRound(committed, outcomes)))
     return b"".join(frames), update_keys

@@ -3,7 +3,7 @@
 import logging
 import time
 
-from layerfair.archive.lookup import Ledger
+from layerfair.archive.lookup import RoundLookup
 from layerfair.coordinator.term import Term
 from layerfair.errors import LayerfairError
 from layerfair.metadata import Snapshot
@@ -15,14 +15,14 @@ logger = logging.getLogger(__name__)
 
 
 async def commit_published_round(
-    term: Term, ledger: Ledger, state: RoundState, guard_snapshot: Snapshot
+    term: Term, lookup: RoundLookup, state: RoundState, guard_snapshot: Snapshot
 ) -> None:
     details = await term.metadata.read(*transitions.list_commit_ranges(state))
     round_key = keys.build_key(keys.ROUNDS, state.published.version)
     publication, restored = get_record(details, round_key, RoundRecord).publication, None
     if publication and publication.restored_version:
         try:
-            restored = await ledger.get_round(publication.restored_version)
+            restored = await lookup.get_round(publication.restored_version)
         except LayerfairError as error:  # A rollback must not wait for the archive's index.
             logger.warning("absent members keep their scores of discarded versions: %s", error)
     now = time.time()

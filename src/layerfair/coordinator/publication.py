@@ -182,7 +182,7 @@ async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) ->
 
 
 async def publish_closed_round(
-    term: Term, job: RoundJob, state: RoundState, basis: Snapshot
+    term: Term, job: RoundJob, state: RoundState, guard_snapshot: Snapshot
 ) -> None:
     """Nothing is agreed before the final transaction, so any coordinator may start over."""
     previous, number = state.published, state.published.version + 1
@@ -241,7 +241,9 @@ async def publish_closed_round(
             steps=() if plan.restore_reason else _extend_steps(previous, stored),
         )
         revision = get_revision(snapshot, rejections_key)
-        transaction = term.fence(publish_round(basis, record, publication, published, revision))
+        transaction = term.fence(
+            publish_round(guard_snapshot, record, publication, published, revision)
+        )
         if await intent.commit(term.metadata, transaction):
             term.cache_checkpoint(checkpoint_reference, next_checkpoint)
             logger.info(

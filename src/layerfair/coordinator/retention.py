@@ -5,8 +5,8 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.coordinator.backup_holds import evaluate_holds
 from layerfair.coordinator.best_version import BestVersionCache
-from layerfair.coordinator.holds import evaluate_holds
 from layerfair.coordinator.term import Term
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
 from layerfair.rounds import keys
@@ -104,7 +104,10 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
         *(step.file.reference for step in published.steps),
         *checkpoint.history.values(),
         *(segment.reference for segment in get_archive(snapshot).segments),
-        *(one.model.reference for one in list_records(snapshot, keys.VERSIONS, RetainedVersion)),
+        *(
+            retained.model.reference
+            for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)
+        ),
         *(update.reference for update in list_records(snapshot, keys.ADMISSIONS, Update)),
     ]
     if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):

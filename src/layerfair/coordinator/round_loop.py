@@ -5,7 +5,7 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever, wait_for_first
-from layerfair.archive.lookup import Ledger
+from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
 from layerfair.coordinator.archiving import archive_rounds
@@ -53,10 +53,10 @@ class _Stopwatch:
 
 
 class Coordinator:
-    def __init__(self, term: Term, ledger: Ledger) -> None:
+    def __init__(self, term: Term, lookup: RoundLookup) -> None:
         self.term = term
-        self._ledger = ledger
-        self._best_version = BestVersionCache(ledger)
+        self._lookup = lookup
+        self._best_version = BestVersionCache(lookup)
         self.exclusions = Exclusions([server.name for server in term.config.servers])
         self.failed_attempt_count = 0
         self.last_attempt_error = ""
@@ -98,7 +98,7 @@ class Coordinator:
         state = None
         while True:
             self.exclusions.readmit_expired()
-            state, basis = await read_round_state(term.metadata, term.config.rounds, state)
+            state, guard_snapshot = await read_round_state(term.metadata, term.config.rounds, state)
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
             open_seconds = self._open_age.measure_age(state.open_round.opened_at)
@@ -106,20 +106,30 @@ class Coordinator:
             match decide_action(state, open_seconds, published_seconds).action:
                 case "close":
                     details = await term.metadata.read(*transitions.list_close_ranges(state))
-                    await term.commit(transitions.close_round(state, basis, details, time.time()))
+                    await term.commit(
+                        transitions.close_round(state, guard_snapshot, details, time.time())
+                    )
                 case "commit":
-                    await commit_published_round(term, self._ledger, state, basis)
+                    await commit_published_round(term, self._lookup, state, guard_snapshot)
                 case "publish" if state.replacement_version == state.published.version + 1:
-                    await publish_replacement(term, basis)
+                    await publish_replacement(term, guard_snapshot)
                 case "publish":
-                    await self._publish_round(state, basis)
+                    await self._publish_round(state, guard_snapshot)
                 case "wait":
-                    await self._guard_check.close_round_if_regressed(state, basis, open_seconds)
+                    await self._guard_check.close_round_if_regressed(
+                        state, guard_snapshot, open_seconds
+                    )
                     await self._precomputer.start_pass_if_due(state, open_seconds)
-                    await self._wait_for_progress(state, basis, open_seconds, published_seconds)
+                    await self._wait_for_progress(
+                        state, guard_snapshot, open_seconds, published_seconds
+                    )
 
     async def _wait_for_progress(
-        self, state: RoundState, basis: Snapshot, open_seconds: float, published_seconds: float
+        self,
+        state: RoundState,
+        guard_snapshot: Snapshot,
+        open_seconds: float,
+        published_seconds: float,
     ) -> None:
         """Return when a timer expires, or when a key changes that the next transition awaits."""
         prefixes, settings = [keys.SETTINGS, keys.ROLLBACK, keys.REPLACEMENT], state.settings
@@ -130,7 +140,10 @@ class Coordinator:
             prefixes.append(keys.EVALUATIONS)
             timers.append(settings.evaluation_timeout - published_seconds)
         timeout = min(seconds for seconds in timers if seconds > 0)
-        waits = (self.term.metadata.wait_for_change(p, basis.revision, timeout) for p in prefixes)
+        waits = (
+            self.term.metadata.wait_for_change(p, guard_snapshot.revision, timeout)
+            for p in prefixes
+        )
         # Every read is a Raft entry, so a burst is followed closely only near its end.
         awaited_count = settings.min_updates - state.update_count
         if keys.EVALUATIONS in prefixes:
@@ -141,14 +154,14 @@ class Coordinator:
     def _create_job(self) -> RoundJob:
         return create_job(self.term.control, self._grams, self.exclusions.list_excluded())
 
-    async def _publish_round(self, state: RoundState, basis: Snapshot) -> None:
+    async def _publish_round(self, state: RoundState, guard_snapshot: Snapshot) -> None:
         started_at = time.monotonic()
         await self._precomputer.wait_for_pass()  # Jobs that share `_grams` must not overlap.
         job = self._create_job()
         job.timings["precompute"] = time.monotonic() - started_at
         self.term.is_publishing = True
         try:
-            await publish_closed_round(self.term, job, state, basis)
+            await publish_closed_round(self.term, job, state, guard_snapshot)
             self.exclusions.record_success(job.server_indexes)
             self.term.loss_counts.clear()
             self.failed_attempt_count, self.last_attempt_error = 0, ""

@@ -21,7 +21,7 @@ from layerfair.demo.members import TIMEOUT_SECONDS, DemoMembers
 from layerfair.errors import UnavailableError
 from layerfair.simulation.baselines import BaselineStrategy
 from layerfair.simulation.runner import (
-    Checkpoint,
+    AccuracyCheckpoint,
     generate_versions,
     record_checkpoints,
     summarize_accuracies,
@@ -66,7 +66,7 @@ def _kill_minority(cluster: LocalCluster, console: Console) -> None:
 
 def _train_fair_model(
     cluster: LocalCluster, members: DemoMembers, round_count: int, console: Console
-) -> Checkpoint:
+) -> AccuracyCheckpoint:
     federation = members.federation
     kill_round = (round_count + 1) // 2 if len(cluster.servers) >= 3 else None
     line_interval = max(1, round_count // _PROGRESS_LINE_COUNT)
@@ -90,7 +90,7 @@ def _train_fair_model(
     return final
 
 
-def _print_checkpoint(point: Checkpoint, console: Console) -> None:
+def _print_checkpoint(point: AccuracyCheckpoint, console: Console) -> None:
     console.print(
         f"Version {point.round_number:>3}: worst 10% {point.worst_decile:.1%}, "
         f"mean {point.mean:.1%}"
@@ -110,12 +110,12 @@ def _audit_members(members: DemoMembers, round_count: int, console: Console) -> 
     )
 
 
-def _train_plain_model(federation: DemoFederation, round_count: int) -> Checkpoint:
+def _train_plain_model(federation: DemoFederation, round_count: int) -> AccuracyCheckpoint:
     versions = generate_versions(federation, BaselineStrategy(federation, "fedavg"))
     return record_checkpoints(federation, versions, round_count, round_count)[-1]
 
 
-def _build_table(plain: Checkpoint, fair: Checkpoint) -> Table:
+def _build_table(plain: AccuracyCheckpoint, fair: AccuracyCheckpoint) -> Table:
     headers = ("Plain averaging", "layerfair", "Points gained")
     table = Table("Test accuracy", *(Column(header, justify="right") for header in headers))
     for label, field in (

@@ -9,7 +9,7 @@ from layerfair.aggregation import LayerReport, LayerShape, LayerSolution, RoundP
 from layerfair.aggregation.records import FloatArray
 from layerfair.aggregation.step_rounding import StepRounding, plan_steps, replan_steps
 from layerfair.errors import ConfigurationError, InvalidUpdateError
-from layerfair.in_process.rows import RowData, RowMatrix, Vector, copy_row
+from layerfair.in_process.row_matrix import RowData, RowMatrix, Vector, copy_row
 from layerfair.protocol.encodings import (
     BIT_COUNTS,
     DEFAULT_STEP_ENCODING,

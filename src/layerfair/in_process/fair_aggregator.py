@@ -27,7 +27,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
 from layerfair.in_process.inputs import MemberUpdate, admit_updates, summarize_evaluations
-from layerfair.in_process.rows import (
+from layerfair.in_process.row_matrix import (
     DeltaView,
     RowData,
     RowMatrix,

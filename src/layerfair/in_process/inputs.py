@@ -7,7 +7,7 @@ from typing import Any
 
 from layerfair.aggregation import EvaluationSummary, UpdateSummary
 from layerfair.errors import InvalidUpdateError
-from layerfair.in_process.rows import RowData
+from layerfair.in_process.row_matrix import RowData
 from layerfair.in_process.threads import MapFunction
 from layerfair.protocol.encodings import Encoding
 from layerfair.protocol.evaluation import (

@@ -34,7 +34,7 @@ class Kit:
     ca_path: Path
     credential: str = field(repr=False)
     member_index: int | None = None
-    """Position in the member list, with which members spread evenly over the servers."""
+    """Index in the member list, with which members spread evenly over the servers."""
     trust_system_certificates: bool = False
     """Also trust the operating system's CAs, for a reverse proxy with a public certificate."""
 

@@ -1,4 +1,4 @@
-"""The fate of an admitted update, derived from its record and its round's."""
+"""The outcome of an admitted update, derived from its record and its round's."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -8,15 +8,15 @@ from layerfair.rounds.records import Update
 
 
 @dataclass(frozen=True)
-class UpdateFate:
+class UpdateOutcome:
     member_id: str
     content_digest: str
     receipt: Receipt
 
 
-def derive_fate(
+def derive_outcome(
     update: Update, committed_version: int, rejections: Mapping[str, str]
-) -> UpdateFate:
+) -> UpdateOutcome:
     """`rejections` are those of the update's round, if it is published."""
     reason = rejections.get(update.member_id)
     if update.superseded_by is not None:
@@ -27,4 +27,4 @@ def derive_fate(
         receipt = Receipt(update.update_id, "committed", update.round_number)
     else:
         receipt = Receipt(update.update_id, "pending", update.round_number)
-    return UpdateFate(update.member_id, update.content_digest, receipt)
+    return UpdateOutcome(update.member_id, update.content_digest, receipt)

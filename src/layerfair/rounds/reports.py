@@ -26,7 +26,7 @@ from layerfair.rounds.records import (
     StoredEvaluation,
     UpdateInput,
 )
-from layerfair.rounds.scores import ScoreTable, build_score_table, compute_headline_interval
+from layerfair.rounds.score_table import ScoreTable, build_score_table, compute_headline_interval
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from layerfair._support.serialization import encode_json
-from layerfair.archive.lookup import Ledger, list_fate_keys
+from layerfair.archive.lookup import RoundLookup, list_outcome_keys
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.config import RoundSettings
 from layerfair.errors import RequestError
@@ -12,7 +12,7 @@ from layerfair.protocol.receipts import Receipt
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
 from layerfair.rounds.members import create_authentication_error
-from layerfair.rounds.receipts import UpdateFate
+from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import (
     OpenRound,
     Update,
@@ -38,7 +38,7 @@ class Submission:
 
     def list_keys(self) -> list[str]:
         return [
-            *list_fate_keys(self.base.member_id, self.update_id),
+            *list_outcome_keys(self.base.member_id, self.update_id),
             *self.base.list_keys(),
             self.credential_key,
             keys.OPEN_ROUND,
@@ -106,18 +106,22 @@ def plan_admission(
     )
 
 
-def match_duplicate(fate: UpdateFate, content_digest: str) -> Receipt:
-    if fate.content_digest != content_digest:
+def match_duplicate(outcome: UpdateOutcome, content_digest: str) -> Receipt:
+    if outcome.content_digest != content_digest:
         raise RequestError(
             "update_id_conflict",
-            f"update_id {fate.receipt.update_id!r} was admitted to round "
-            f"{fate.receipt.round_number} with other weights, base version or evaluation",
+            f"update_id {outcome.receipt.update_id!r} was admitted to round "
+            f"{outcome.receipt.round_number} with other weights, base version or evaluation",
         )
-    return fate.receipt
+    return outcome.receipt
 
 
 async def admit_update(
-    ledger: Ledger, submission: Submission, snapshot: Snapshot, content_digest: str, intent: Intent
+    lookup: RoundLookup,
+    submission: Submission,
+    snapshot: Snapshot,
+    content_digest: str,
+    intent: Intent,
 ) -> Receipt | None:
     """Return the receipt, or None if the intent was aborted and the object must be written again.
 
@@ -126,15 +130,15 @@ async def admit_update(
     """
     while True:
         transaction = plan_admission(snapshot, submission, content_digest, intent.references[0])
-        if await intent.commit(ledger.metadata, transaction):
+        if await intent.commit(lookup.metadata, transaction):
             number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
             return Receipt(submission.update_id, "pending", number)
-        snapshot = await ledger.metadata.read(
+        snapshot = await lookup.metadata.read(
             *submission.list_keys(), *intent.keys, submission.get_admission_key(snapshot)
         )
-        if fate := await ledger.find_fate(
+        if outcome := await lookup.find_outcome(
             submission.base.member_id, submission.update_id, snapshot
         ):
-            return match_duplicate(fate, content_digest)
+            return match_duplicate(outcome, content_digest)
         if snapshot.get(intent.keys[0]) is None:
             return None

@@ -130,7 +130,7 @@ class ControlPlane:
             term_revision,
             node.schema_version,
         )
-        coordinator = self._coordinator = Coordinator(term, node.ledger)
+        coordinator = self._coordinator = Coordinator(term, node.lookup)
         try:
             await coordinator.run()
         finally:
@@ -146,7 +146,7 @@ class ControlPlane:
         await load_backup(self._node.config, self._node.metadata, self._node.network)
 
     async def _index_archive(self) -> None:
-        await self._node.ledger.index.synchronize(self._node.metadata, self._node.network)
+        await self._node.lookup.index.synchronize(self._node.metadata, self._node.network)
 
     async def _cache_published_model(self) -> None:
         """Have the model ready before the first download, after a restart or a missed round."""

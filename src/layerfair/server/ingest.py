@@ -119,7 +119,7 @@ async def ingest_update(
         async with declare_intent(node.metadata, reference) as intent:
             writer = ObjectWriter(node.network, reference, stream.read_range, node.reserved_bytes)
             digest = await stream.process_batches(node, writer)
-            receipt = await admit_update(node.ledger, submission, snapshot, digest, intent)
+            receipt = await admit_update(node.lookup, submission, snapshot, digest, intent)
         if receipt is None:
             raise UnavailableError("storing the update took too long and was aborted")
         return receipt

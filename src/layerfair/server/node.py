@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from layerfair.archive.index import ArchiveIndex
-from layerfair.archive.lookup import Ledger
+from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
 from layerfair.metadata import MetadataStore
@@ -25,7 +25,7 @@ class Node:
     table: PeerTable
     metadata: MetadataStore
     network: ShardNetwork
-    ledger: Ledger
+    lookup: RoundLookup
     scratch: Scratch
     reserved_bytes: int
     schema_version: int
@@ -54,7 +54,7 @@ def open_node(
         table=table,
         metadata=metadata,
         network=network,
-        ledger=Ledger(metadata, ArchiveIndex(config.data_directory)),
+        lookup=RoundLookup(metadata, ArchiveIndex(config.data_directory)),
         scratch=Scratch(config.data_directory),
         reserved_bytes=get_reserved_bytes(config, schema),
     )

@@ -2,14 +2,14 @@
 
 from layerfair.simulation.custom import CustomFederation, SimulatedMember
 from layerfair.simulation.federation import ScenarioFederation, build_federation
-from layerfair.simulation.runner import Checkpoint, summarize_accuracies
+from layerfair.simulation.runner import AccuracyCheckpoint, summarize_accuracies
 from layerfair.simulation.scenarios import SCENARIOS, Scenario
 from layerfair.simulation.simulate import STRATEGY_NAMES, SimulationResult, run_simulation
 
 __all__ = [
     "SCENARIOS",
     "STRATEGY_NAMES",
-    "Checkpoint",
+    "AccuracyCheckpoint",
     "CustomFederation",
     "Scenario",
     "ScenarioFederation",

@@ -34,7 +34,7 @@ def build_aggregator_arguments(options: Options) -> dict[str, Any]:
     }
 
 
-class FairStrategy:
+class AggregatorStrategy:
     """Records the step sizes, outliers and restores of a run. `options` has `OPTION_NAMES`.
 
     Unless `send_evaluations` is false, a round's participants also evaluate the version that it

@@ -17,7 +17,7 @@ _MAX_DELTA_MAGNITUDE = 1e12
 
 
 @dataclass(frozen=True)
-class Checkpoint:
+class AccuracyCheckpoint:
     """Test accuracy in [0, 1] over all honest members, absent ones included."""
 
     round_number: int
@@ -29,12 +29,12 @@ class Checkpoint:
 
 def summarize_accuracies(
     federation: Federation, accuracies: FloatArray, round_number: int
-) -> Checkpoint:
+) -> AccuracyCheckpoint:
     """Summarize one accuracy per member of `federation`."""
     honest = np.sort(accuracies[~federation.is_attacker])
     minority = accuracies[federation.is_minority]
     largest_indices = np.argsort(-federation.row_counts, kind="stable")[:_LARGEST_MEMBER_COUNT]
-    return Checkpoint(
+    return AccuracyCheckpoint(
         round_number=round_number,
         worst_decile=float(honest[: math.ceil(len(honest) / 10)].mean()),
         mean=float(honest.mean()),
@@ -48,11 +48,11 @@ def get_checkpoint_interval(round_count: int) -> int:
     return min(10, max(1, round_count // 40))
 
 
-def average_final_checkpoints(checkpoints: list[Checkpoint]) -> Checkpoint:
+def average_final_checkpoints(checkpoints: list[AccuracyCheckpoint]) -> AccuracyCheckpoint:
     """Return the mean of the last four checkpoints."""
     final = checkpoints[-_FINAL_CHECKPOINT_COUNT:]
     minority = [point.minority_mean for point in final if point.minority_mean is not None]
-    return Checkpoint(
+    return AccuracyCheckpoint(
         round_number=final[-1].round_number,
         worst_decile=float(np.mean([point.worst_decile for point in final])),
         mean=float(np.mean([point.mean for point in final])),
@@ -88,7 +88,7 @@ def record_checkpoints(
     round_count: int,
     checkpoint_interval: int,
     on_round: Callable[[], object] | None = None,
-) -> list[Checkpoint]:
+) -> list[AccuracyCheckpoint]:
     """Consume `round_count` versions. The last one is always a checkpoint."""
     checkpoints, all_indices = [], np.arange(len(federation.member_ids))
     for round_number, weights in zip(range(1, round_count + 1), versions, strict=False):

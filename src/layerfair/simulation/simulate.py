@@ -8,7 +8,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.simulation.baselines import BASELINES, BaselineStrategy
 from layerfair.simulation.fair import (
     OPTION_NAMES,
-    FairStrategy,
+    AggregatorStrategy,
     Options,
     build_aggregator_arguments,
 )
@@ -16,7 +16,7 @@ from layerfair.simulation.federation import ScenarioFederation
 from layerfair.simulation.interfaces import Federation
 from layerfair.simulation.pooled import PooledTrainer
 from layerfair.simulation.runner import (
-    Checkpoint,
+    AccuracyCheckpoint,
     average_final_checkpoints,
     generate_versions,
     get_checkpoint_interval,
@@ -30,13 +30,13 @@ STRATEGY_NAMES = ("fair", *BASELINES, "pooled")
 class SimulationResult:
     """The last three fields are filled only by the `fair` strategy."""
 
-    checkpoints: tuple[Checkpoint, ...]
+    checkpoints: tuple[AccuracyCheckpoint, ...]
     step_sizes: tuple[float, ...] = ()
     outlier_member_ids: tuple[str, ...] = ()
     restore_count: int = 0
 
     @property
-    def final(self) -> Checkpoint:
+    def final(self) -> AccuracyCheckpoint:
         """The mean of the last four checkpoints."""
         return average_final_checkpoints(list(self.checkpoints))
 
@@ -88,7 +88,7 @@ def run_simulation(
         raise ConfigurationError(f"round_count must be at least 1, received {round_count!r}")
     fair = None
     if strategy == "fair":
-        fair = FairStrategy(federation, options)
+        fair = AggregatorStrategy(federation, options)
         versions = generate_versions(federation, fair)
     elif strategy != "pooled":
         versions = generate_versions(federation, BaselineStrategy(federation, strategy, **options))

@@ -32,7 +32,10 @@ async def commit_with_retry(store: MetadataStore, transaction: Transaction) -> i
 
 
 def encode_object_records(*references: ObjectReference) -> dict[str, bytes]:
-    return {OBJECT_PREFIX + one.object_id: str(one.size).encode() for one in references}
+    return {
+        OBJECT_PREFIX + reference.object_id: str(reference.size).encode()
+        for reference in references
+    }
 
 
 @dataclass

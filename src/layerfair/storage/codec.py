@@ -59,8 +59,8 @@ def encode_stripes(
     parts: dict[int, list[bytes]] = {shard_index: [] for shard_index in shard_indexes}
     driver = _select_driver(layout, parts)
     view = memoryview(content)
-    for position, stripe_index in enumerate(stripes):
-        stripe = view[position * layout.stripe_size : (position + 1) * layout.stripe_size]
+    for batch_offset, stripe_index in enumerate(stripes):
+        stripe = view[batch_offset * layout.stripe_size : (batch_offset + 1) * layout.stripe_size]
         fragments = driver.encode(bytes(stripe).ljust(layout.stripe_size, b"\0"))
         for shard_index, shard_parts in parts.items():
             fragment = fragments[layout.get_fragment_index(shard_index, stripe_index)]

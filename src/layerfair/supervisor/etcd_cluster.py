@@ -9,7 +9,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.disk import DiskRecord, Position
-from layerfair.supervisor.membership import Member, Membership, Removal
+from layerfair.supervisor.membership import EtcdMember, Membership, Removal
 
 POSITIONS_PREFIX = "cluster/positions/"
 ADDRESSES_PREFIX = "cluster/addresses/"
@@ -69,7 +69,7 @@ async def read_membership(store: EtcdStore) -> Membership:
     entry = (await store.read(REMOVAL_KEY)).get(REMOVAL_KEY)
     reply = await store.gateway.call("cluster/member/list", {})
     members = tuple(
-        Member(int(item["ID"]), item["peerURLs"][0], "isLearner" in item, "clientURLs" in item)
+        EtcdMember(int(item["ID"]), item["peerURLs"][0], "isLearner" in item, "clientURLs" in item)
         for item in reply["members"]
     )
     if entry is None:

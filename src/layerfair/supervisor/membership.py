@@ -5,7 +5,7 @@ Invariant: there are at least N - 1 voters, so every quorum has at least f + 1 s
 etcd cannot make a removal conditional, and a lock with a timeout fails when its holder wakes from
 a pause and sends its removal late. So every removal is first announced by compare-and-swap, which
 is allowed only when the previously announced member is gone and N - 1 other voters exist. Anyone
-may carry out an announced removal. Member IDs are never reused, so a late one does nothing.
+may carry out an announced removal. EtcdMember IDs are never reused, so a late one does nothing.
 """
 
 from collections.abc import Sequence
@@ -18,7 +18,7 @@ from layerfair.config import ServerAddress
 
 
 @dataclass(frozen=True)
-class Member:
+class EtcdMember:
     member_id: int
     peer_url: str
     is_learner: bool = False
@@ -39,14 +39,14 @@ class Removal(BaseModel):
 class Membership:
     """`members` was read after `removal`, and is at least as recent."""
 
-    members: tuple[Member, ...]
+    members: tuple[EtcdMember, ...]
     removal: Removal | None
     removal_revision: int
 
-    def find_member(self, peer_url: str) -> Member | None:
+    def find_member(self, peer_url: str) -> EtcdMember | None:
         return next((member for member in self.members if member.peer_url == peer_url), None)
 
-    def count_voters(self, excluded: Member | None = None) -> int:
+    def count_voters(self, excluded: EtcdMember | None = None) -> int:
         return sum(not member.is_learner and member != excluded for member in self.members)
 
 

@@ -8,17 +8,19 @@ from functools import partial
 
 from layerfair.verification.history import Event
 from layerfair.verification.http_session import HttpSession
-from layerfair.verification.member import Member, is_retryable
+from layerfair.verification.member import WorkloadMember, is_retryable
 
 _POLL_INTERVAL_SECONDS = 0.1
 _REVISION_TIMEOUT_SECONDS = 30.0
 
 
-def audit_deployment(members: Sequence[Member], session: HttpSession, timeout: float) -> None:
+def audit_deployment(
+    members: Sequence[WorkloadMember], session: HttpSession, timeout: float
+) -> None:
     """Raise TimeoutError if a round or a request makes no progress for `timeout` seconds."""
     last_round_number = _finish_rounds(members, session, timeout)
 
-    def read_receipts(member: Member) -> None:
+    def read_receipts(member: WorkloadMember) -> None:
         for update_id in member.update_ids:
             repeat_request(partial(member.session.get_receipt, update_id), timeout)
 
@@ -47,7 +49,7 @@ def repeat_request(send_request: Callable[[], Event], timeout: float) -> Event:
     return event
 
 
-def _finish_rounds(members: Sequence[Member], session: HttpSession, timeout: float) -> int:
+def _finish_rounds(members: Sequence[WorkloadMember], session: HttpSession, timeout: float) -> int:
     """Return the last round number, once no update is pending and that round is committed."""
     deadline = time.monotonic() + timeout
     member_cycle = itertools.cycle(members)

@@ -28,7 +28,7 @@ def is_retryable(event: Event) -> bool:
     return not 200 <= event.status < 500 or event.status in (408, 429) or "offset" in event.code
 
 
-class Member:
+class WorkloadMember:
     """`admin_session` reads the whole reports. It is None if the member can do so itself."""
 
     def __init__(

@@ -16,7 +16,7 @@ from layerfair.verification.audit import audit_deployment
 from layerfair.verification.client_session import ClientSession
 from layerfair.verification.history import UNKNOWN_OUTCOME, Document, Event, HistoryWriter
 from layerfair.verification.http_session import HttpSession
-from layerfair.verification.member import Member
+from layerfair.verification.member import WorkloadMember
 
 MIN_MEMBER_COUNT = 2
 
@@ -122,7 +122,7 @@ class Workload:
                 member.close()
             self.writer.close()
 
-    def _create_member(self, kit: Kit, index: int, seed: int) -> Member:
+    def _create_member(self, kit: Kit, index: int, seed: int) -> WorkloadMember:
         generator = random.Random(f"{seed} {index}")
         session: HttpSession | ClientSession
         if index < self._pinned_count:
@@ -134,7 +134,7 @@ class Workload:
         admin_session = None
         if self._admin_kit:
             admin_session = HttpSession(self._admin_kit, self.writer, generator, self.server_urls)
-        return Member(session, admin_session, generator, self._stop_event)
+        return WorkloadMember(session, admin_session, generator, self._stop_event)
 
     def _record_audit(self) -> None:
         for member in self._members[: self._pinned_count]:

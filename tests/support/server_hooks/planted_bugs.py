@@ -6,7 +6,7 @@ from dataclasses import replace
 from fault_points import name_transaction, wrap_attribute
 
 from layerfair.aggregation import step_rounding
-from layerfair.archive.lookup import Ledger
+from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator import publication
 from layerfair.coordinator.term import Term
@@ -101,13 +101,13 @@ def plant_stale_read():
 def plant_report_of_another_version():
     """One report has the accuracies of the previous version, and scores that match them."""
 
-    @wrap_attribute(Ledger, "get_round")
-    async def get_mixed_round(get_round, ledger, number):
-        committed = await get_round(ledger, number)
+    @wrap_attribute(RoundLookup, "get_round")
+    async def get_mixed_round(get_round, lookup, number):
+        committed = await get_round(lookup, number)
         if number != 3:
             return committed
-        previous = {one.member_id: one for one in (await get_round(ledger, 2)).evaluations}
-        evaluations = tuple(previous.get(one.member_id, one) for one in committed.evaluations)
+        previous = {entry.member_id: entry for entry in (await get_round(lookup, 2)).evaluations}
+        evaluations = tuple(previous.get(entry.member_id, entry) for entry in committed.evaluations)
         return replace(committed, evaluations=evaluations)
 
 

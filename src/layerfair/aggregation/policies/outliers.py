@@ -14,7 +14,7 @@ import numpy as np
 from layerfair.aggregation.geometry import compute_length, invert_norms
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, LayerSolution, RoundPlan, Suspect
-from layerfair.aggregation.rows import INFLATED_LOSS_RATIO, RowSummary
+from layerfair.aggregation.row_summary import INFLATED_LOSS_RATIO, RowSummary
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
 # Below this cosine with the others' mean, an update opposes them. Noisy negations miss -0.5.
@@ -121,7 +121,7 @@ def detect_outliers(
     )
     # Deterministic updates also cancel exactly at a Pareto-stationary model. Stochastic ones cancel
     # in two consecutive rounds only if one was computed from the others.
-    similarities = rows.get_agreements(rows.is_update & plan.state.has_suspected_veto)
+    similarities = rows.get_cosine_similarities(rows.is_update & plan.state.has_suspected_veto)
     is_stochastic = len(similarities) and np.median(similarities) < _DUPLICATE_COSINE
     if not (is_stochastic or is_unproven[indices[is_blocking]].all()):
         return is_outlier, True

@@ -7,7 +7,7 @@ import numpy as np
 
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray
-from layerfair.aggregation.rows import RowSummary
+from layerfair.aggregation.row_summary import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 
 # A loss 1.5 times its ceiling counts as a fifth of itself, which takes members with wrong labels

@@ -6,7 +6,7 @@ import numpy as np
 
 from layerfair.aggregation.records import BoolArray, FloatArray
 from layerfair.aggregation.settings import AggregationSettings
-from layerfair.aggregation.solvers.rounding import verify_direction
+from layerfair.aggregation.solvers.conflict_check import verify_direction
 
 
 @dataclass(frozen=True)

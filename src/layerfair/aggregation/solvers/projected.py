@@ -12,8 +12,8 @@ import numpy as np
 from layerfair.aggregation.geometry import compute_length, is_negligible
 from layerfair.aggregation.records import FloatArray
 from layerfair.aggregation.solvers.box_qp import BoxProblem, BoxSolution, solve_box_qp
+from layerfair.aggregation.solvers.conflict_check import estimate_product_error
 from layerfair.aggregation.solvers.problem import Direction, LayerProblem
-from layerfair.aggregation.solvers.rounding import estimate_product_error
 
 # Sum of the absent members' multipliers, in units of |target|.
 _HISTORY_BUDGET = 10.0

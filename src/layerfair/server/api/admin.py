@@ -7,7 +7,7 @@ from typing import Annotated, TypeVar
 from aiohttp import web
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 
-from layerfair.admin_actions import administration, enrollment
+from layerfair.admin_actions import enrollment, round_control
 from layerfair.admin_actions.audit import (
     Action,
     Change,
@@ -109,7 +109,7 @@ async def get_live_settings(request: web.Request) -> web.Response:
 @routes.patch("/v1/admin/settings")
 async def patch_settings(request: web.Request) -> web.StreamResponse:
     configured, patch = request.app[NODE].config.rounds, await read_json_object(request)
-    await _apply_action(request, administration.change_settings(configured, patch))
+    await _apply_action(request, round_control.change_settings(configured, patch))
     return await get_live_settings(request)
 
 
@@ -134,14 +134,19 @@ async def list_members(request: web.Request) -> web.Response:
         keys.build_range(keys.LATEST_EVALUATIONS),
     )
     latest = {
-        one.member_id: {"last_known_version": one.version, "last_known_accuracy": one.accuracy}
-        for one in list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+        record.member_id: {
+            "last_known_version": record.version,
+            "last_known_accuracy": record.accuracy,
+        }
+        for record in list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
     }
     unknown = {"last_known_version": None, "last_known_accuracy": None}
-    members = sorted(list_records(snapshot, keys.MEMBERS, Member), key=lambda one: one.member_id)
+    members = sorted(
+        list_records(snapshot, keys.MEMBERS, Member), key=lambda record: record.member_id
+    )
     return web.json_response(
         {
-            "members": [vars(one) | latest.get(one.member_id, unknown) for one in members],
+            "members": [vars(record) | latest.get(record.member_id, unknown) for record in members],
             "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
             "audit_entry_count": get_entry_count(snapshot),
         }
@@ -186,7 +191,7 @@ async def list_versions(request: web.Request) -> web.Response:
         keys.OPEN_ROUND, keys.build_range(keys.VERSIONS)
     )
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
-    summaries = await request.app[NODE].ledger.find_summaries([item.version for item in records])
+    summaries = await request.app[NODE].lookup.find_summaries([item.version for item in records])
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     best_version = find_best_version([s for s in summaries if s["version"] >= schema_version])
     no_scores: dict[str, object] = {"evaluation_count": None, "headline": None, "metrics": {}}
@@ -212,8 +217,8 @@ async def list_versions(request: web.Request) -> web.Response:
 @routes.get("/v1/admin/versions/{version}/model", allow_head=False)
 async def export_model(request: web.Request) -> web.StreamResponse:
     version, offset = _get_version(request), get_query_integer(request, "offset") or 0
-    snapshot = await request.app[NODE].metadata.read(*administration.list_version_keys(version))
-    retained = administration.get_retained_version(snapshot, version)
+    snapshot = await request.app[NODE].metadata.read(*round_control.list_version_keys(version))
+    retained = round_control.get_retained_version(snapshot, version)
     if offset >= (size := retained.model.reference.size):
         raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
     change = Change(Transaction(), {"version": version})
@@ -224,7 +229,7 @@ async def export_model(request: web.Request) -> web.StreamResponse:
 @routes.put("/v1/admin/versions/{version}/pin")
 @routes.delete("/v1/admin/versions/{version}/pin")
 async def set_pinned(request: web.Request) -> web.Response:
-    action = administration.set_pinned(_get_version(request), request.method == "PUT")
+    action = round_control.set_pinned(_get_version(request), request.method == "PUT")
     return await _apply_action(request, action)
 
 
@@ -235,13 +240,13 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await _read_body(request, _RollbackBody)
-    return await _apply_action(request, administration.request_rollback(body.version))
+    return await _apply_action(request, round_control.request_rollback(body.version))
 
 
 @routes.post("/v1/admin/rounds/{closed_round}/reject")
 async def reject_round(request: web.Request) -> web.Response:
     number = parse_integer("closed_round", request.match_info["closed_round"])
-    return await _apply_action(request, administration.reject_round(number))
+    return await _apply_action(request, round_control.reject_round(number))
 
 
 @routes.get("/v1/admin/audit")

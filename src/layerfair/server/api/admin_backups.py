@@ -8,7 +8,7 @@ from aiohttp import web
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Origin
 from layerfair.backup.snapshot import end_backup, start_backup
-from layerfair.coordinator.holds import RENEWAL_SECONDS, renew_hold
+from layerfair.coordinator.backup_holds import RENEWAL_SECONDS, renew_hold
 from layerfair.errors import RequestError
 from layerfair.server.api.admin import parse_token
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer

@@ -172,7 +172,7 @@ async def get_metrics(request: web.Request) -> web.Response:
         *_list_request_metrics(request.app[COUNTERS]),
     ]
     if number := status.committed_version:
-        for summary, _ in await node.ledger.list_summaries(range(number, number + 1)):
+        for summary, _ in await node.lookup.list_summaries(range(number, number + 1)):
             metrics += [*list_score_metrics(summary), *_list_report_metrics(summary)]
     body = generate_latest(_Scrape(metrics))
     return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})

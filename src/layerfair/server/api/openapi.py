@@ -25,7 +25,9 @@ routes = web.RouteTableDef()
 
 
 def _describe_content(content: Content) -> dict[str, Any]:
-    return {"content": {name: {"schema": one} for name, one in content.items()}} if content else {}
+    return (
+        {"content": {name: {"schema": entry} for name, entry in content.items()}} if content else {}
+    )
 
 
 def _describe_errors(operation: Operation) -> dict[str, Any]:
@@ -48,15 +50,15 @@ def _describe_operation(operation: Operation) -> dict[str, Any]:
         for name in re.findall(r"{(\w+)}", operation.route)
     ] + [
         {
-            "in": one.location,
-            "name": one.name,
-            "required": one.is_required,
-            "description": one.description,
-            "schema": one.schema,
+            "in": entry.location,
+            "name": entry.name,
+            "required": entry.is_required,
+            "description": entry.description,
+            "schema": entry.schema,
         }
-        for one in operation.parameters
+        for entry in operation.parameters
     ]
-    headers = {name: {"schema": one} for name, one in operation.response_headers.items()}
+    headers = {name: {"schema": entry} for name, entry in operation.response_headers.items()}
     responses = {
         str(status): {"description": HTTPStatus(status).phrase}
         | _describe_content(content)

@@ -78,7 +78,9 @@ SCHEMAS: dict[str, Schema] = {
     "MemberSettingsPatch": create_map(allow_null(_SCALAR)),
     **_generate_schemas(Problem, Receipt, Status, Report, ListedSummary),
     "Settings": create_object(_SETTINGS),
-    "SettingsPatch": create_object({}, **{k: allow_null(one) for k, one in _SETTINGS.items()}),
+    "SettingsPatch": create_object(
+        {}, **{k: allow_null(schema) for k, schema in _SETTINGS.items()}
+    ),
     "SettingsState": create_object(
         {"settings": refer_to("Settings"), "overrides": create_object({}, **_SETTINGS)}
     ),

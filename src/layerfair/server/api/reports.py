@@ -68,7 +68,7 @@ class ReportCache:
                 self._next_build_at = time.monotonic() + time.thread_time() - started_at
 
     async def get_report(self, node: Node, number: int, revision: int | None) -> _CachedReport:
-        key = (number, revision, await node.ledger.count_evaluations(number))
+        key = (number, revision, await node.lookup.count_evaluations(number))
         if cached := self._reports.get(key):
             return cached
         async with self.pace_build():
@@ -83,7 +83,7 @@ class ReportCache:
 async def _load_report(node: Node, number: int, revision: int | None) -> _CachedReport:
     schema = await node.read_schema(number)
     tensor_names = {layer.name: layer.tensor_names for layer in schema.layers}
-    return _CachedReport(build_report(await node.ledger.get_round(number), tensor_names, revision))
+    return _CachedReport(build_report(await node.lookup.get_round(number), tensor_names, revision))
 
 
 REPORTS = web.AppKey("reports", ReportCache)
@@ -108,7 +108,7 @@ async def get_report(request: web.Request) -> web.Response:
             f"format must be one of {', '.join(REPORT_FORMATS)}, received {output_format!r:.80}",
         )
     if text == "latest":
-        number = await node.ledger.get_committed_version()
+        number = await node.lookup.get_committed_version()
     else:
         number = parse_integer("round_number", text)
     revision = get_query_integer(request, "revision")
@@ -124,17 +124,17 @@ async def get_report(request: web.Request) -> web.Response:
 
 @routes.get("/v1/report-summaries")
 async def list_report_summaries(request: web.Request) -> web.Response:
-    ledger, member_id = request.app[NODE].ledger, request[CALLER].member_id
+    lookup, member_id = request.app[NODE].lookup, request[CALLER].member_id
     limit = get_query_integer(request, "limit", MAX_SUMMARY_COUNT)
     limit = MAX_SUMMARY_COUNT if limit is None else limit
     first_round = get_query_integer(request, "first_round")
-    stop = await ledger.get_committed_version() + 1
+    stop = await lookup.get_committed_version() + 1
     start = max(1, stop - limit if first_round is None else first_round)
     numbers = range(start, min(stop, start + limit))
     is_anonymous = await _find_restricted_member_id(request) is not None
     async with request.app[REPORTS].pace_build():
         summaries: list[ListedSummary] = []
-        for summary, own in await ledger.list_summaries(numbers, member_id):
+        for summary, own in await lookup.list_summaries(numbers, member_id):
             if is_anonymous:
                 summary = anonymize_summary(summary, own["own_scores"], own["own_metrics"])
             summaries.append({**summary, **own})

@@ -67,15 +67,15 @@ async def put_update(request: web.Request) -> web.Response:
 
     # A duplicate gets its receipt however stale it has become, and however full the disk is.
     snapshot = await node.metadata.read(*submission.list_keys())
-    fate = await node.ledger.find_fate(member_id, submission.update_id, snapshot)
-    if fate is None:
+    outcome = await node.lookup.find_outcome(member_id, submission.update_id, snapshot)
+    if outcome is None:
         check_admissible(snapshot, submission)
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     if not node.schema_version == schema_version <= submission.base.version:
         node = replace(node, schema=await node.read_schema(submission.base.version))
     if size > (limit := get_max_file_size(node.schema)):
         raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
-    if fate is None:
+    if outcome is None:
         await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
         if node.network.local.get_free_bytes() < node.reserved_bytes + size:
             raise RequestError(
@@ -85,23 +85,23 @@ async def put_update(request: web.Request) -> web.Response:
     with open_spool(node.scratch.uploads, path, request.content, offset, size) as spool:
         file = await open_update_file(node, spool)
         stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
-        if fate is None:
+        if outcome is None:
             receipt = await ingest_update(node, submission, snapshot, spool, stream, offset > 0)
         else:
             digest = await stream.process_batches(node)
             # Receiving the body may have taken minutes, in which the receipt can have changed.
-            fate = await node.ledger.find_fate(member_id, submission.update_id) or fate
-            receipt = match_duplicate(fate, digest)
+            outcome = await node.lookup.find_outcome(member_id, submission.update_id) or outcome
+            receipt = match_duplicate(outcome, digest)
     return web.json_response(vars(receipt))
 
 
 @routes.get(_UPDATE_PATH)
 async def get_receipt(request: web.Request) -> web.Response:
     member_id, update_id = get_member_id(request), parse_update_id(request.match_info["update_id"])
-    fate = await request.app[NODE].ledger.find_fate(member_id, update_id)
-    if fate is None:
+    outcome = await request.app[NODE].lookup.find_outcome(member_id, update_id)
+    if outcome is None:
         raise RequestError("update_not_found", f"update_id {update_id!r} has not been admitted")
-    return web.json_response(vars(fate.receipt))
+    return web.json_response(vars(outcome.receipt))
 
 
 @routes.get("/v1/uploads/{upload_id}")

@@ -34,7 +34,9 @@ def evaluate_holds(snapshot: Snapshot, now: float) -> tuple[int, list[str]]:
     """Return the last held revision, and the keys of the expired holds."""
     holds = {entry.key: decode_json(Hold, entry.value) for entry in snapshot.list(keys.HOLDS)}
     live_revisions = (hold.last_revision for hold in holds.values() if hold.expires_at > now)
-    return max(live_revisions, default=0), [k for k, one in holds.items() if one.expires_at <= now]
+    return max(live_revisions, default=0), [
+        k for k, hold in holds.items() if hold.expires_at <= now
+    ]
 
 
 async def renew_hold(metadata: MetadataStore, backup_id: str) -> None:

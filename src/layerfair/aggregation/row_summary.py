@@ -33,7 +33,7 @@ class RowSummary:
     # (live row index, stored row index) of each probe.
     probe_pairs: list[tuple[int, int]]
 
-    def get_agreements(self, is_included: BoolArray) -> FloatArray:
+    def get_cosine_similarities(self, is_included: BoolArray) -> FloatArray:
         """Return the cosine between each included live update and its member's stored update."""
         return np.array(
             [
