@@ -2,10 +2,10 @@
 
 import re
 import uuid
-from typing import Annotated, TypeVar
+from operator import attrgetter
+from typing import Any, TypeVar
 
 from aiohttp import web
-from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 
 from layerfair.admin_actions import enrollment, round_control
 from layerfair.admin_actions.audit import (
@@ -20,7 +20,6 @@ from layerfair.admin_actions.member_settings import change_member_settings
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
-from layerfair.protocol.kit import validate_member_id
 from layerfair.rounds import keys
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import find_best_version
@@ -35,6 +34,7 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
+from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
@@ -43,36 +43,8 @@ from layerfair.server.node import NODE
 MAX_AUDIT_ENTRY_COUNT = 1000
 routes = web.RouteTableDef()
 
-# Member IDs travel in bodies, because URL normalization would change the IDs "." and "..".
-MemberId = Annotated[str, AfterValidator(validate_member_id)]
-CredentialHash = Annotated[str, Field(pattern="^[0-9a-f]{64}$")]
 
-
-class _Body(BaseModel):
-    model_config = ConfigDict(extra="forbid", strict=True)
-
-
-class _MemberBody(_Body):
-    member_id: MemberId
-
-
-class _CredentialBody(_MemberBody):
-    credential_hash: CredentialHash
-
-
-class _AdministratorBody(_Body):
-    credential_hash: CredentialHash
-
-
-class _EnrollmentBody(_Body):
-    members: list[_CredentialBody]
-
-
-class _RollbackBody(_Body):
-    version: int = Field(ge=0, lt=10**12)
-
-
-BodyType = TypeVar("BodyType", bound=_Body)
+BodyType = TypeVar("BodyType", bound=documents.RequestBody)
 
 
 async def _read_body(request: web.Request, body_type: type[BodyType]) -> BodyType:
@@ -133,20 +105,21 @@ async def list_members(request: web.Request) -> web.Response:
         keys.build_range(keys.MEMBERS),
         keys.build_range(keys.LATEST_EVALUATIONS),
     )
-    latest = {
-        record.member_id: {
-            "last_known_version": record.version,
-            "last_known_accuracy": record.accuracy,
-        }
-        for record in list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
-    }
-    unknown = {"last_known_version": None, "last_known_accuracy": None}
-    members = sorted(
-        list_records(snapshot, keys.MEMBERS, Member), key=lambda record: record.member_id
-    )
+    evaluations = list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+    latest = {evaluation.member_id: evaluation for evaluation in evaluations}
+
+    def describe_member(member: Member) -> dict[str, Any]:
+        evaluation = latest.get(member.member_id)
+        return documents.ListedMember(
+            **vars(member),
+            last_known_version=evaluation.version if evaluation else None,
+            last_known_accuracy=evaluation.accuracy if evaluation else None,
+        ).model_dump()
+
+    members = sorted(list_records(snapshot, keys.MEMBERS, Member), key=attrgetter("member_id"))
     return web.json_response(
         {
-            "members": [vars(record) | latest.get(record.member_id, unknown) for record in members],
+            "members": list(map(describe_member, members)),
             "published_version": get_record(snapshot, keys.PUBLISHED, Published).version,
             "audit_entry_count": get_entry_count(snapshot),
         }
@@ -156,7 +129,7 @@ async def list_members(request: web.Request) -> web.Response:
 @routes.post("/v1/admin/members")
 async def add_members(request: web.Request) -> web.Response:
     credential_hashes: dict[str, str] = {}
-    for member in (await _read_body(request, _EnrollmentBody)).members:
+    for member in (await _read_body(request, documents.Enrollment)).members:
         if member.member_id in credential_hashes:
             raise RequestError("invalid_request", f"member {member.member_id!r} is listed twice")
         credential_hashes[member.member_id] = member.credential_hash
@@ -165,20 +138,20 @@ async def add_members(request: web.Request) -> web.Response:
 
 @routes.post("/v1/admin/members/rotate")
 async def rotate_credential(request: web.Request) -> web.Response:
-    body = await _read_body(request, _CredentialBody)
+    body = await _read_body(request, documents.Credential)
     action = enrollment.rotate_credential(body.member_id, body.credential_hash)
     return await _apply_action(request, action)
 
 
 @routes.post("/v1/admin/members/revoke")
 async def revoke_member(request: web.Request) -> web.Response:
-    body = await _read_body(request, _MemberBody)
+    body = await _read_body(request, documents.MemberReference)
     return await _apply_action(request, enrollment.revoke_member(body.member_id))
 
 
 @routes.put("/v1/admin/credential")
 async def rotate_administrator_credential(request: web.Request) -> web.Response:
-    credential_hash = (await _read_body(request, _AdministratorBody)).credential_hash
+    credential_hash = (await _read_body(request, documents.AdministratorCredential)).credential_hash
     action = enrollment.rotate_administrator_credential(
         request[CALLER].credential_key, credential_hash
     )
@@ -194,24 +167,23 @@ async def list_versions(request: web.Request) -> web.Response:
     summaries = await request.app[NODE].lookup.find_summaries([item.version for item in records])
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     best_version = find_best_version([s for s in summaries if s["version"] >= schema_version])
-    no_scores: dict[str, object] = {"evaluation_count": None, "headline": None, "metrics": {}}
-    scores = {
-        summary["version"]: {name: value for name, value in summary.items() if name in no_scores}
-        for summary in summaries
-    }
-    versions = [
-        {
-            "version": retained.version,
-            "digest": retained.model.digest,
-            "size_bytes": retained.model.reference.size,
-            "published_at": retained.published_at,
-            "is_pinned": retained.is_pinned,
-            "is_best": retained.version == best_version,
-            **scores.get(retained.version, no_scores),
-        }
-        for retained in records
-    ]
-    return web.json_response({"versions": versions})
+    summary_by_version = {summary["version"]: summary for summary in summaries}
+
+    def describe_version(retained: RetainedVersion) -> dict[str, Any]:
+        summary = summary_by_version.get(retained.version)
+        return documents.ListedVersion(
+            version=retained.version,
+            digest=retained.model.digest,
+            size_bytes=retained.model.reference.size,
+            published_at=retained.published_at,
+            is_pinned=retained.is_pinned,
+            is_best=retained.version == best_version,
+            evaluation_count=summary["evaluation_count"] if summary else None,
+            headline=summary["headline"] if summary else None,
+            metrics=summary["metrics"] if summary else {},
+        ).model_dump()
+
+    return web.json_response({"versions": list(map(describe_version, records))})
 
 
 @routes.get("/v1/admin/versions/{version}/model", allow_head=False)
@@ -239,7 +211,7 @@ async def request_rollback(request: web.Request) -> web.Response:
         raise RequestError(
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
-    body = await _read_body(request, _RollbackBody)
+    body = await _read_body(request, documents.Rollback)
     return await _apply_action(request, round_control.request_rollback(body.version))
 
 

@@ -12,7 +12,6 @@ from layerfair.server.api.downloads import MAX_WAIT_SECONDS
 from layerfair.server.api.openapi_schemas import (
     COUNT,
     DIGEST,
-    MEMBER_ID,
     NUMBER,
     STRING,
     TOKEN,
@@ -72,6 +71,7 @@ _MODEL_HEADERS = {
     QUANTIZED_HEADER: STRING,
     "ETag": STRING,
 }
+_MEMBER_LIST_FIELDS = {"published_version": COUNT, "audit_entry_count": COUNT}
 _REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
 _OFFSET = Parameter("query", "offset", COUNT, "The first byte to send.")
 
@@ -200,12 +200,12 @@ _ADMINISTRATOR_OPERATIONS = (
     ),
     Operation(
         "GET /v1/admin/members", "listMembers", "administrator", "List the members",
-        {200: _as_list("members", "Member", published_version=COUNT, audit_entry_count=COUNT)},
+        {200: _as_list("members", "ListedMember", **_MEMBER_LIST_FIELDS)},
     ),
     Operation(
         "POST /v1/admin/members", "addMembers", "administrator",
         "Enroll all of these members or none, with the hashes of their credentials",
-        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_list("members", "Credential"),
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_json("Enrollment"),
     ),
     Operation(
         "POST /v1/admin/members/rotate", "rotateCredential", "administrator",
@@ -215,17 +215,17 @@ _ADMINISTRATOR_OPERATIONS = (
     Operation(
         "POST /v1/admin/members/revoke", "revokeMember", "administrator", "Revoke a member",
         _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
-        _as_json(create_object({"member_id": MEMBER_ID})),
+        _as_json("MemberReference"),
     ),
     Operation(
         "PUT /v1/admin/credential", "rotateAdministratorCredential", "administrator",
         "Replace the administrator's own credential",
         _NO_CONTENT, ["conflict"], [_REQUEST_ID],
-        _as_json(create_object({"credential_hash": DIGEST})),
+        _as_json("AdministratorCredential"),
     ),
     Operation(
         "GET /v1/admin/versions", "listVersions", "administrator", "List the retained versions",
-        {200: _as_list("versions", "Version")},
+        {200: _as_list("versions", "ListedVersion")},
     ),
     Operation(
         "GET /v1/admin/versions/{version}/model", "exportModel", "administrator",
@@ -246,7 +246,7 @@ _ADMINISTRATOR_OPERATIONS = (
         "Close the open round and publish a retained version's weights as its version",
         _NO_CONTENT, ["not_found", "conflict"],
         [Parameter("query", "request_id", TOKEN, _REQUEST_ID.description, True)],
-        _as_json(create_object({"version": COUNT})),
+        _as_json("Rollback"),
     ),
     Operation(
         "POST /v1/admin/rounds/{closed_round}/reject", "rejectRound", "administrator",

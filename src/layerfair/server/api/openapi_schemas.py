@@ -5,25 +5,25 @@ from typing import Any
 from pydantic import TypeAdapter
 from pydantic.json_schema import GenerateJsonSchema
 
-from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH
+from layerfair.admin_actions.audit import AuditEntry
+from layerfair.backup.manifest import Manifest
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.problems import Problem
 from layerfair.protocol.receipts import Receipt
-from layerfair.protocol.report import ListedSummary, Report
+from layerfair.protocol.report import Count, ListedSummary, Report
 from layerfair.protocol.status import Status
 from layerfair.rounds.member_settings import NAME_PATTERN
 from layerfair.rounds.records import LiveSettings
+from layerfair.server.api import admin_documents as documents
+from layerfair.server.api.parsing import REQUIRED_EVALUATION_FIELDS
 
 Schema = dict[str, Any]
 
 STRING: Schema = {"type": "string"}
 NUMBER: Schema = {"type": "number"}
-BOOLEAN: Schema = {"type": "boolean"}
-COUNT: Schema = {"type": "integer", "minimum": 0}
-FRACTION: Schema = {"type": "number", "minimum": 0, "maximum": 1}
-TIME: Schema = {"type": "number", "description": "Seconds since 1970-01-01 UTC."}
-DIGEST: Schema = {"type": "string", "pattern": "^[0-9a-f]{64}$", "description": "SHA-256 hex."}
+COUNT = TypeAdapter(Count).json_schema()
+DIGEST = TypeAdapter(documents.Digest).json_schema()
 TOKEN: Schema = {"type": "string", "pattern": "^[A-Za-z0-9_-]{1,64}$"}
-MEMBER_ID: Schema = {"type": "string", "minLength": 1, "maxLength": MAX_MEMBER_ID_LENGTH}
 
 
 def create_object(required: dict[str, Schema], **optional: Schema) -> Schema:
@@ -47,13 +47,14 @@ def refer_to(name: str) -> Schema:
 
 
 class _UntitledSchemaGenerator(GenerateJsonSchema):
+    ignored_warning_kinds = GenerateJsonSchema.ignored_warning_kinds | {"non-serializable-default"}
+
     def field_title_should_be_set(self, schema: object) -> bool:
         return False
 
 
 _SCALAR = {"type": ["number", "boolean", "string"]}
 _SETTINGS = LiveSettings.model_json_schema()["properties"]
-_EVALUATION = {"loss": allow_null(NUMBER), "sample_count": COUNT}
 
 
 def _generate_schemas(*types: type) -> dict[str, Schema]:
@@ -67,16 +68,24 @@ def _generate_schemas(*types: type) -> dict[str, Schema]:
 
 
 SCHEMAS: dict[str, Schema] = {
-    "Evaluation": create_object(
-        {"digest": DIGEST, **_EVALUATION},
-        accuracy=allow_null(FRACTION),
-        metrics=allow_null(create_map(allow_null(NUMBER))),
-        uses_local_tensors=BOOLEAN,
-        confusion_matrix=allow_null(create_array(create_array(COUNT))),
-    ),
     "MemberSettings": create_map(_SCALAR) | {"propertyNames": {"pattern": NAME_PATTERN}},
     "MemberSettingsPatch": create_map(allow_null(_SCALAR)),
-    **_generate_schemas(Problem, Receipt, Status, Report, ListedSummary),
+    **_generate_schemas(
+        Problem,
+        Receipt,
+        Status,
+        Report,
+        ListedSummary,
+        Evaluation,
+        AuditEntry,
+        Manifest,
+        documents.AdministratorCredential,
+        documents.Enrollment,
+        documents.ListedMember,
+        documents.ListedVersion,
+        documents.MemberReference,
+        documents.Rollback,
+    ),
     "Settings": create_object(_SETTINGS),
     "SettingsPatch": create_object(
         {}, **{k: allow_null(schema) for k, schema in _SETTINGS.items()}
@@ -84,52 +93,9 @@ SCHEMAS: dict[str, Schema] = {
     "SettingsState": create_object(
         {"settings": refer_to("Settings"), "overrides": create_object({}, **_SETTINGS)}
     ),
-    "Credential": create_object({"member_id": MEMBER_ID, "credential_hash": DIGEST}),
-    "Member": create_object(
-        {
-            "member_id": MEMBER_ID,
-            "credential_hash": DIGEST,
-            "enrolled_at": TIME,
-            "revoked_at": allow_null(TIME),
-            "last_known_version": allow_null(COUNT),
-            "last_known_accuracy": allow_null(FRACTION),
-        }
-    ),
-    "Version": create_object(
-        {
-            "version": COUNT,
-            "digest": DIGEST,
-            "size_bytes": COUNT,
-            "published_at": TIME,
-            "is_pinned": BOOLEAN,
-            "is_best": BOOLEAN,
-            "evaluation_count": allow_null(COUNT),
-            "headline": allow_null(refer_to("Headline")),
-            "metrics": create_map(refer_to("Metric")),
-        }
-    ),
-    "AuditEntry": create_object(
-        {
-            "number": COUNT,
-            "time": TIME,
-            "action": STRING,
-            "details": {"type": "object"},
-            "request_id": TOKEN,
-            "address": allow_null(STRING),
-        }
-    ),
-    "BackupManifest": create_object(
-        {
-            "format_version": {"enum": [1, 2]},
-            "created_at": TIME,
-            "published_version": COUNT,
-            "ca_certificate": STRING,
-            "model_schema": STRING,
-            "configured_settings": {"type": "object"},
-            "objects": create_array(create_object({"object_id": TOKEN, "size": COUNT})),
-            "entries": create_array({"type": "array", "prefixItems": [STRING, STRING, COUNT]}),
-        }
-    ),
 }
 # The settings are defined in a higher layer than `protocol`.
 SCHEMAS["Status"]["properties"]["settings"] = refer_to("Settings")
+# A request binds the evaluation to a digest.
+SCHEMAS["Evaluation"]["properties"]["digest"] = DIGEST
+SCHEMAS["Evaluation"]["required"] = sorted(REQUIRED_EVALUATION_FIELDS)

@@ -15,7 +15,7 @@ from layerfair.rounds.evaluations import BoundEvaluation
 
 MAX_JSON_BYTES = 256 * 1024
 BODY_TIMEOUT_SECONDS = 120
-_REQUIRED_FIELDS = {"digest", "loss", "sample_count"}
+REQUIRED_EVALUATION_FIELDS = {"digest", "loss", "sample_count"}
 _KNOWN_FIELDS = {"digest", *(field.name for field in fields(Evaluation))}
 
 
@@ -76,8 +76,8 @@ async def read_json_object(request: web.Request) -> dict[str, Any]:
 
 
 def parse_evaluation(member_id: str, version: int, document: dict[str, Any]) -> BoundEvaluation:
-    if missing := _REQUIRED_FIELDS - document.keys():
-        raise InvalidUpdateError(f"the evaluation lacks the field(s) {', '.join(sorted(missing))}")
+    if missing := REQUIRED_EVALUATION_FIELDS - document.keys():
+        raise InvalidUpdateError(f"the evaluation lacks {', '.join(sorted(missing))}")
     if unknown := document.keys() - _KNOWN_FIELDS:
         raise InvalidUpdateError(f"the evaluation has the unknown field {min(unknown)!r:.80}")
     digest = document.pop("digest")

@@ -2,6 +2,7 @@
 
 Each worker locks one file and is its only writer. The lock ends with the process, and the worker
 that replaces it continues the same counters, so that totals never decrease while the server runs.
+prometheus_client's multiprocess mode adds a file per restart, and dies of SIGBUS on a full disk.
 """
 
 import fcntl

@@ -1,0 +1,63 @@
+"""The bodies of the administrator's routes. These types also generate their OpenAPI schemas."""
+
+from typing import Annotated
+
+from pydantic import AfterValidator, BaseModel, ConfigDict, Field
+
+from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
+from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
+
+# Member IDs travel in bodies, because URL normalization would change the IDs "." and "..".
+MemberId = Annotated[
+    str,
+    AfterValidator(validate_member_id),
+    Field(json_schema_extra={"minLength": 1, "maxLength": MAX_MEMBER_ID_LENGTH}),
+]
+Digest = Annotated[str, Field(pattern="^[0-9a-f]{64}$", description="SHA-256 hex.")]
+
+
+class RequestBody(BaseModel):
+    model_config = ConfigDict(extra="forbid", strict=True)
+
+
+class MemberReference(RequestBody):
+    member_id: MemberId
+
+
+class Credential(MemberReference):
+    credential_hash: Digest
+
+
+class AdministratorCredential(RequestBody):
+    credential_hash: Digest
+
+
+class Enrollment(RequestBody):
+    members: list[Credential]
+
+
+class Rollback(RequestBody):
+    version: int = Field(ge=0, lt=10**12)
+
+
+class ListedMember(BaseModel):
+    member_id: str
+    credential_hash: Digest
+    enrolled_at: Timestamp
+    revoked_at: Timestamp | None
+    last_known_version: Count | None
+    last_known_accuracy: Fraction | None
+
+
+class ListedVersion(BaseModel):
+    """A retained version. It has no scores until its round is committed."""
+
+    version: Count
+    digest: Digest
+    size_bytes: Count
+    published_at: Timestamp
+    is_pinned: bool
+    is_best: bool
+    evaluation_count: Count | None
+    headline: Headline | None
+    metrics: dict[str, Metric]
