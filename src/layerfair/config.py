@@ -24,7 +24,13 @@ from pydantic import (
 from layerfair._support.paths import describe_missing_file
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, StepEncoding
-from layerfair.protocol.policy import POLICY_SETTINGS, Strategy
+from layerfair.protocol.policy import (
+    DEFAULT_MAX_STALENESS,
+    DEFAULT_RETAINED_VERSIONS,
+    DEFAULT_STRATEGY,
+    POLICY_SETTINGS,
+    Strategy,
+)
 from layerfair.protocol.report import Visibility
 
 CONFIG_FILE_NAME = "layerfair.toml"
@@ -86,9 +92,9 @@ class RoundSettings(Settings):
     round_seconds: PositiveNumber = 600
     evaluation_timeout: float = Field(default=120, ge=0)
     min_updates: Count = 1
-    max_staleness: int = Field(default=6, ge=0)
-    retained_versions: Count = 144
-    strategy: Strategy = "projected"
+    max_staleness: int = Field(default=DEFAULT_MAX_STALENESS, ge=0)
+    retained_versions: Count = DEFAULT_RETAINED_VERSIONS
+    strategy: Strategy = DEFAULT_STRATEGY
     priority_exponent: float = _create_policy_field("priority_exponent")
     max_step_ratio: float = _create_policy_field("max_step_ratio")
     history_half_life: float = _create_policy_field("history_half_life")

@@ -149,7 +149,7 @@ def test_member_list_does_not_undo_a_revocation(cluster, tmp_path):
     run_command(cluster.admin_kit, "member", "revoke", "member-001")
     output = run_command(cluster.admin_kit, "member", "add", "--csv", tmp_path / "list.csv")
     assert "Added 1" in output
-    assert "revoked member(s) 'member-001'" in output
+    assert "1 revoked member: 'member-001'" in output
     assert_refused(cluster.member_kits["member-001"])
 
 

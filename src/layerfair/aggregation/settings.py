@@ -5,7 +5,10 @@ from numbers import Real
 from typing import get_args
 
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.policy import POLICY_SETTINGS
+from layerfair.protocol.policy import (
+    DEFAULT_STRATEGY,
+    POLICY_SETTINGS,
+)
 from layerfair.protocol.policy import Strategy as Strategy
 
 # Increases whenever the same inputs and settings give another step.
@@ -31,7 +34,7 @@ _RANGES = {
 class AggregationSettings:
     """Half-lives and ages are in rounds."""
 
-    strategy: Strategy = "projected"
+    strategy: Strategy = DEFAULT_STRATEGY
     # The step size starts at 1 and adapts. These override that for experiments: equal bounds fix
     # it, at a cost of up to 11 points (journal/step-size.md). `max_step_ratio` still applies.
     initial_step_size: float | None = None

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from layerfair._support.text import format_count
 from layerfair.cli import provisioning_options as options
 from layerfair.cli.output import format_size, format_time
 from layerfair.cli.session_options import KitDirectory, Timeout, connect
@@ -35,7 +36,7 @@ def _describe_backup(manifest: "Manifest") -> str:
     size = format_size(sum(reference.size for reference in manifest.objects))
     return (
         f"version {manifest.published_version} at {format_time(manifest.created_at)}, "
-        f"with {len(manifest.objects)} object(s) of {size}"
+        f"with {format_count(len(manifest.objects), 'object')} of {size}"
     )
 
 

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from layerfair._support.text import format_count
 from layerfair.cli.member_settings import set_member_settings
 from layerfair.cli.output import format_percentage, format_time, print_json, print_table
 from layerfair.cli.provisioning_options import IdColumn
@@ -86,10 +87,13 @@ def add_members(
             ["Member", "Kit"],
             ([member_id, issuer.get_kit_directory(member_id)] for member_id in added_ids),
         )
-        typer.echo(f"Added {len(added_ids)} member(s). Send each its own kit, privately.")
+        typer.echo(
+            f"Added {format_count(len(added_ids), 'member')}. Send each its own kit, privately."
+        )
     if revoked_ids:
         typer.echo(
-            f"Skipped revoked member(s) {', '.join(map(repr, revoked_ids))}. "
+            f"Skipped {format_count(len(revoked_ids), 'revoked member')}: "
+            f"{', '.join(map(repr, revoked_ids))}. "
             "To enroll one again, name it: `layerfair member add MEMBER_ID`."
         )
     if enrolled_ids := [member_id for member_id in named_ids if member_id not in added_ids]:
@@ -98,7 +102,7 @@ def add_members(
             "`layerfair member rotate` issues a new kit"
         )
     if skipped_count := len(requested_ids) - len(added_ids):
-        typer.echo(f"Skipped {skipped_count} member(s) that were already enrolled.")
+        typer.echo(f"Skipped {format_count(skipped_count, 'already enrolled member')}.")
 
 
 @app.command("list")

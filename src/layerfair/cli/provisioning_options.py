@@ -1,11 +1,12 @@
 """Options shared by the commands that provision a deployment."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, get_args
 
 import typer
 
 from layerfair.errors import ConfigurationError
+from layerfair.protocol import policy
 from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, STEP_BIT_COUNTS
 
 if TYPE_CHECKING:
@@ -57,13 +58,23 @@ MinUpdates = Annotated[
     int | None, typer.Option(help="Updates that a round needs to close.", show_default="1")
 ]
 MaxStaleness = Annotated[
-    int | None, typer.Option(help="Versions that an update may lag behind.", show_default="6")
+    int | None,
+    typer.Option(
+        help="Versions that an update may lag behind.",
+        show_default=str(policy.DEFAULT_MAX_STALENESS),
+    ),
 ]
 RetainedVersions = Annotated[
-    int | None, typer.Option(help="Model versions to keep.", show_default="144")
+    int | None,
+    typer.Option(
+        help="Model versions to keep.", show_default=str(policy.DEFAULT_RETAINED_VERSIONS)
+    ),
 ]
 Strategy = Annotated[
-    str | None, typer.Option(help="projected, min-norm or average.", show_default="projected")
+    str | None,
+    typer.Option(
+        help=f"One of {', '.join(get_args(policy.Strategy))}.", show_default=policy.DEFAULT_STRATEGY
+    ),
 ]
 StepEncoding = Annotated[
     str | None,

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from layerfair._support.text import format_count
 from layerfair.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -83,6 +84,6 @@ def _format_result(result: "CheckResult") -> str:
     ]
     for check, count in Counter(violation.check for violation in result.violations).items():
         details = [violation.detail for violation in result.violations if violation.check == check]
-        lines.append(f"{check}: {count} violation(s)")
+        lines.append(f"{check}: {format_count(count, 'violation')}")
         lines += [f"  {detail}" for detail in details[:_EXAMPLES_PER_CHECK]]
     return "\n".join(lines if result.violations else [*lines, "No violation."])

@@ -36,12 +36,15 @@ from layerfair.in_process.row_matrix import (
 )
 from layerfair.in_process.threads import MapFunction, open_thread_pool
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.policy import (
+    DEFAULT_MAX_STALENESS,
+    DEFAULT_RETAINED_VERSIONS,
+)
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE, check_delta_values
 
 Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 
-_MAX_RETAINED_VERSIONS = 144
 _RETAINED_BYTES = 2**29
 # Below this model size, contention for the GIL costs more than threads gain.
 _MIN_THREADED_COORDINATES = 200_000
@@ -92,7 +95,7 @@ class FairAggregator:
         # rounds needs. In one process, rounding saves no bytes. See journal/compact-encodings.md.
         encodings: Encodings = EXACT_ENCODINGS,
         initial_version: int = 0,
-        max_staleness: int = 6,
+        max_staleness: int = DEFAULT_MAX_STALENESS,
         retained_version_count: int | None = None,
         thread_count: int | None = None,
         # False keeps references to the deltas as history, which saves their size in memory and
@@ -107,7 +110,9 @@ class FairAggregator:
             self.settings = replace(self.settings, strategy=strategy)
         if retained_version_count is None:
             model_bytes = sum(array.nbytes for array in initial_weights.values())
-            retained_version_count = min(_MAX_RETAINED_VERSIONS, _RETAINED_BYTES // model_bytes + 1)
+            retained_version_count = min(
+                DEFAULT_RETAINED_VERSIONS, _RETAINED_BYTES // model_bytes + 1
+            )
         if thread_count is None:
             is_large = self.schema.coordinate_count >= _MIN_THREADED_COORDINATES
             thread_count = count_usable_cpus() if is_large else 1

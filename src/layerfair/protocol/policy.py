@@ -5,6 +5,9 @@ from typing import Literal, NamedTuple
 # "average" is the plain uniform mean of the live updates, for comparison. It has no guarantee
 # except the regression guard.
 Strategy = Literal["projected", "min-norm", "average"]
+DEFAULT_STRATEGY: Strategy = "projected"
+DEFAULT_MAX_STALENESS = 6
+DEFAULT_RETAINED_VERSIONS = 144
 
 
 class NumericSetting(NamedTuple):

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 
 from layerfair._support.serialization import encode_json
+from layerfair._support.text import format_count
 from layerfair.archive.lookup import RoundLookup, list_outcome_keys
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.config import RoundSettings
@@ -63,8 +64,8 @@ def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
     if staleness > max_staleness:
         raise RequestError(
             "stale_update",
-            f"base version {version} is {staleness} version(s) old, and max_staleness is "
-            f"{max_staleness}; fetch the latest model and train again",
+            f"base version {version} is {format_count(staleness, 'version')} old, and "
+            f"max_staleness is {max_staleness}; fetch the latest model and train again",
         )
     return plan_evaluation(snapshot, submission.base)
 

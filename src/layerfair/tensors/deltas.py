@@ -7,6 +7,7 @@ import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair._support.text import format_count
 from layerfair.errors import InvalidUpdateError
 from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, TensorSpec
 
@@ -31,7 +32,8 @@ def check_delta_layout(
     unexpected = [name for name in received_shapes if name not in expected_shapes]
     if missing or unexpected:
         problems = [
-            f"{len(names)} {kind} tensor(s): {', '.join(f'{name!r:.200}' for name in names[:8])}"
+            format_count(len(names), f"{kind} tensor")
+            + f": {', '.join(f'{name!r:.200}' for name in names[:8])}"
             for kind, names in (("missing", missing), ("unexpected", unexpected))
             if names
         ]
