@@ -1,20 +1,23 @@
 """Quantized uploads and step downloads through real servers."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
 import safetensors.numpy
-from support.cluster import restart_server, start_cluster
+from support.cluster import restart_server, start_cluster, wait_until
 from support.commands import run_command
 from support.compact import Member, create_weights
+from support.injection import wait_until_healthy
 from support.members import EVALUATION
 from support.raw_api import RawApi, connect_members
 
 from layerfair.client.delta_file import create_delta_file
 from layerfair.client.held_model import HeldModel
 from layerfair.cluster.local import LocalCluster
-from layerfair.config import RoundSettings
+from layerfair.config import Limits, RoundSettings
+from layerfair.storage.scratch import Scratch
 from layerfair.tensors.model_file import write_model
 from layerfair.tensors.quantization import round_values
 
@@ -151,3 +154,29 @@ def test_malformed_compact_updates_are_refused_with_the_cause(tmp_path):
             assert response.problem == (422, "invalid_update")
             assert cause in response.json["detail"]
         assert member.raw.put_update("valid", model, b"".join(file.iterate_blocks())).status == 200
+
+
+def test_fetched_tiles_are_kept_in_memory_when_the_disk_has_no_room(tmp_path):
+    limits = Limits(reserved_disk_bytes=int(0.7 * shutil.disk_usage(tmp_path).free))
+    weights = {"a.weight": np.zeros(90_001, np.float32)}
+    with start_cluster(
+        tmp_path, weights, 3, min_updates=2, limits=limits, **FAST_ROUNDS
+    ) as cluster:
+        wait_until_healthy(cluster)
+        scratches = [Scratch(server.data_directory) for server in cluster.servers]
+        first, second, _ = connect_members(cluster)
+        model = first.fetch_model()
+        assert first.put_update("before", model).status == 200
+        cluster.servers[2].kill()
+        wait_until(lambda: second.put_update("after", model).status == 200)
+        assert first.fetch_model(after_version=0).weights["a.weight"].any()
+        on_disk, in_memory = (
+            [path for scratch in scratches for path in scratch.tile_directories[index].glob("*")]
+            for index in (0, 1)
+        )
+        assert in_memory
+        assert not on_disk
+        cluster.servers[2].start()
+        wait_until(lambda: not any(path.exists() for path in in_memory))
+    for scratch in scratches:
+        scratch.reset()

@@ -41,6 +41,15 @@ async def test_slow_server_is_awaited_while_it_is_required():
     assert list(errors) == [2]
 
 
+async def test_only_a_server_without_heartbeats_is_dropped_before_the_hedge_time():
+    table = PeerTable(3)
+    for max_age, expected_indexes in ((60, [0, 1, 2]), (0.01, [0, 2])):
+        table.set_health(1, ServerHealth())
+        calls = {0: return_result("a"), 1: asyncio.sleep(1), 2: return_result("c")}
+        results, _ = await gather_with_hedge(table, calls, 2, 60, max_heartbeat_age=max_age)
+        assert sorted(results) == expected_indexes
+
+
 async def test_duplicate_replaces_a_stalled_call():
     stalled = asyncio.Future()
     calls = iter([stalled, return_result("duplicate")])

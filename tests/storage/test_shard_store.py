@@ -8,7 +8,7 @@ from layerfair.storage.codec import encode_stripes
 from layerfair.storage.layout import ObjectReference, get_layout
 from layerfair.storage.shards import RecordAddress, ShardStore, ShardWrite
 
-REFERENCE = ObjectReference("update-1", 10_000_000)
+REFERENCE = ObjectReference("update-1", 12_000_000)
 LAYOUT = get_layout(REFERENCE.size, 3)
 
 

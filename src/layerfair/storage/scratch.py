@@ -43,8 +43,9 @@ class Scratch:
         if shutil.disk_usage(on_disk).free > 2 * reserved_bytes + size:
             return on_disk
         with suppress(OSError):
-            usage = shutil.disk_usage(in_memory.parent)
-            if usage.used + size < min(_MAX_SHARED_MEMORY_BYTES, usage.total // 2):
+            used_bytes = sum(512 * path.stat().st_blocks for path in in_memory.glob("*"))
+            free_bytes = shutil.disk_usage(in_memory.parent).free
+            if size < min(_MAX_SHARED_MEMORY_BYTES - used_bytes, free_bytes // 2):
                 in_memory.mkdir(mode=0o700, exist_ok=True)
                 return in_memory if in_memory in self.list_tile_directories() else None
         return None
