@@ -39,7 +39,7 @@ TUNED_TASK_NAMES = ("flights", "bookings", "stops", "diamonds", "wabash")
 TUNED_STRATEGIES = ("uniform", "loss-weighted", "fedlf")
 SHIFT_TASK_NAMES = ("drift", "drift-gradual", "drift-repeated", "five-weeks")
 RECOVERY_ROUND_COUNT = 10
-NO_HISTORY = "fair:history_half_life=0.1"
+NO_HISTORY = "fair:max_history_age=0"
 WHOLE_MODEL = "fair:whole_model=true"
 ATTACK_NAMES = {
     "demo-epochs": [name for name in ATTACKS if name != "honest"],
