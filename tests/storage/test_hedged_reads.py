@@ -20,16 +20,19 @@ CONTENT = os.urandom(1_000_000)
 
 @dataclass(frozen=True)
 class StallingNetwork(ShardNetwork):
-    """Real shard stores. Reads from `stalled_indexes` block until `resumed` is set."""
+    """Reads from `stalled_indexes` and listings of `unreachable_indexes` wait for `resumed`."""
 
     stores: list = field(default_factory=list)
     stalled_indexes: set = field(default_factory=set)
+    unreachable_indexes: set = field(default_factory=set)
     resumed: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def append(self, server_index, write, records):
         self.stores[server_index].append(write, records)
 
     async def list_shards(self, server_index, query):
+        if server_index in self.unreachable_indexes:
+            await self.resumed.wait()
         return answer_query(self.stores[server_index], query)
 
     async def read_records(self, server_index, addresses):
@@ -72,5 +75,17 @@ async def test_object_is_not_reported_lost_while_a_read_is_pending(stored_object
     for index in (1, 2):
         network.stores[index].delete_objects({reference.object_id})
     network.stalled_indexes.add(3)
+    asyncio.get_running_loop().call_later(1, network.resumed.set)
+    assert await read_object(network, reference) == CONTENT
+
+
+async def test_listing_of_a_slow_server_is_awaited_only_if_necessary(stored_object, monkeypatch):
+    monkeypatch.setattr("layerfair.storage.reader._MIN_HEDGE_SECONDS", 3600)
+    network, reference = stored_object
+    network.unreachable_indexes.add(3)
+    network.table.mark_slow(3)
+    assert await asyncio.wait_for(read_object(network, reference), 8) == CONTENT
+    for index in (1, 2):
+        network.stores[index].delete_objects({reference.object_id})
     asyncio.get_running_loop().call_later(1, network.resumed.set)
     assert await read_object(network, reference) == CONTENT

@@ -13,6 +13,7 @@ from layerfair.storage.layout import CODEC_HEADER_BYTES, ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.shards import RecordAddress
 
+_SLOW_LISTING_SECONDS = 0.2
 _MIN_HEDGE_SECONDS = 3.0
 _PREFETCH_BATCH_COUNT = 4
 
@@ -210,12 +211,32 @@ class ObjectReader:
 async def open_reader(
     network: ShardNetwork, object_ids: Iterable[str], is_intact_required: bool = False
 ) -> ObjectReader:
-    """Ask every server that is up which shards of these objects it holds."""
-    query = ShardQuery(list(object_ids), is_intact_required)
+    """Ask every server that is up which shards of these objects it holds.
+
+    A server that is marked slow gets a short timeout, unless the others hold too few shards.
+    """
+    query, table = ShardQuery(list(object_ids), is_intact_required), network.table
+    slow_indexes = set(table.list_up()).difference(table.select_servers())
+    reader = await _query_holders(network, query, slow_indexes)
+    if slow_indexes & reader.unresponsive_servers and any(
+        len({shard for _, shard in reader.holders.get(object_id, ())}) < table.majority_count
+        for object_id in query.object_ids
+    ):
+        return await _query_holders(network, query, set())
+    return reader
+
+
+async def _query_holders(
+    network: ShardNetwork, query: ShardQuery, slow_indexes: set[int]
+) -> ObjectReader:
+    async def list_shards(index: int) -> dict[str, list[int]]:
+        async with asyncio.timeout(_SLOW_LISTING_SECONDS if index in slow_indexes else None):
+            return await network.list_shards(index, query)
+
     listings, _ = await gather_with_hedge(
         network.table,
-        {index: network.list_shards(index, query) for index in network.table.list_up()},
-        required_count=network.table.majority_count,
+        {index: list_shards(index) for index in network.table.list_up()},
+        required_count=network.table.majority_count - len(slow_indexes),
         min_hedge_seconds=_MIN_HEDGE_SECONDS,
     )
     holders: dict[str, list[tuple[int, int]]] = defaultdict(list)
