@@ -51,7 +51,7 @@ def _list_version_times(history: History) -> list[float]:
     """Return, in order, when a member first received each version that applies an update."""
     times: dict[int, float] = {}
     for event in history.select_events("model", 200):
-        if history.final_reports.get(event.response["version"], {}).get("updates"):
+        if history.final_reports.get(event.response["version"], {}).get("updates") != []:
             times.setdefault(event.response["version"], event.end)
     return list(times.values())
 
