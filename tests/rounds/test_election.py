@@ -1,5 +1,7 @@
 import asyncio
 
+import pytest
+
 from layerfair.coordinator.election import Election
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerTable, ServerHealth
@@ -44,7 +46,15 @@ async def test_server_that_sees_no_majority_does_not_coordinate(store):
     assert term_revisions == []
 
 
-async def test_holder_that_answers_but_reaches_no_majority_has_the_short_lease(store, monkeypatch):
+@pytest.mark.parametrize(
+    "health",
+    [
+        ServerHealth(is_coordinator=True, problems=(ServerProblem(code="no_majority", detail=""),)),
+        ServerHealth(is_coordinator=False),
+    ],
+    ids=["isolated", "restarted"],
+)
+async def test_holder_that_answers_but_cannot_renew_has_the_short_lease(store, monkeypatch, health):
     monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS", float("inf"))
     monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS_WHEN_DOWN", 0)
     term_revisions = []
@@ -54,9 +64,9 @@ async def test_holder_that_answers_but_reaches_no_majority_has_the_short_lease(s
 
     await run_steps(create_election(store, 0, coordinate), 1)
     successor = create_election(store, 1, coordinate)
+    successor.table.set_health(0, ServerHealth(is_coordinator=True))
     await run_steps(successor, 2)
     assert len(term_revisions) == 1
-    problem = ServerProblem(code="no_majority", detail="")
-    successor.table.set_health(0, ServerHealth(problems=(problem,)))
+    successor.table.set_health(0, health)
     await run_steps(successor, 1)
     assert len(term_revisions) == 2

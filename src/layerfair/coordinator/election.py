@@ -75,9 +75,12 @@ class Election:
     def _is_lease_expired(self, holder: int | None) -> bool:
         if holder is None or holder == self.server_index:
             return True
-        is_isolated = self.table.get_health(holder).has_problem("no_majority")
-        is_eligible = self.table.is_up(holder) and not (
-            is_isolated or self.table.list_successors(holder)
+        health = self.table.get_health(holder)
+        is_eligible = (
+            self.table.is_up(holder)
+            and health.is_coordinator  # False after a restart.
+            and not health.has_problem("no_majority")
+            and not self.table.list_successors(holder)
         )
         lease_seconds = _LEASE_SECONDS if is_eligible else _LEASE_SECONDS_WHEN_DOWN
         return time.monotonic() - self._heartbeat_seen_at > lease_seconds

@@ -32,6 +32,7 @@ class ServerHealth:
     disk_latency_seconds: float = 0.0
     """The median duration of the latest synced probe writes."""
     worker_restart_count: int = 0
+    is_coordinator: bool = False
     excluded_indexes: tuple[int, ...] = ()
     """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
     failed_attempt_count: int = 0

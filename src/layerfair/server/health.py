@@ -109,6 +109,7 @@ class HealthMonitor:
         if coordinator:
             health = replace(
                 health,
+                is_coordinator=True,
                 excluded_indexes=tuple(coordinator.exclusions.list_excluded()),
                 failed_attempt_count=coordinator.failed_attempt_count,
                 last_attempt_error=coordinator.last_attempt_error,
