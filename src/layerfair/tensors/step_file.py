@@ -4,6 +4,7 @@ It is a prefix, a table of records, and the records' payloads. See docs/encoding
 """
 
 import struct
+import threading
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -28,6 +29,17 @@ _RECORD = struct.Struct("<QI4s?BdQI")
 # Codes have no repetitions but runs of zeros, so short matches would only cost time and bytes.
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
 _EXACT_BIT_COUNT = BIT_COUNTS["float32"]
+
+
+class _ZstandardContexts(threading.local):
+    """One pair per thread. Creating a context takes as long as decompressing a payload."""
+
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _ZstandardContexts()
 
 
 class StepFileError(ValueError):
@@ -71,14 +83,13 @@ class PayloadEncoder:
         return dequantize_values(codes, scales, len(values))
 
     def build_payload(self) -> bytes:
-        compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
-        return b"".join([*self._scales, compressor.compress(b"".join(self._codes))])
+        return b"".join([*self._scales, _contexts.compressor.compress(b"".join(self._codes))])
 
 
 def _decompress_frame(frame: bytes | memoryview, size: int) -> bytes:
     if (actual_size := zstandard.frame_content_size(frame)) != size:
         raise StepFileError(f"a payload holds {actual_size} bytes, expected {size}")
-    return zstandard.decompress(frame)
+    return _contexts.decompressor.decompress(frame)
 
 
 def read_blocks(
