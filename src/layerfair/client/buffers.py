@@ -20,7 +20,7 @@ from layerfair.tensors import Weights
 _MIN_REUSED_BYTES = 4 << 20
 _ALIGNMENT_BYTES = 64
 # No lock: deque operations are atomic, and a finalizer can run at any point in any thread.
-_free_mappings: deque[mmap.mmap] = deque(maxlen=4)
+_free_mappings: deque[mmap.mmap] = deque(maxlen=8)
 
 
 def _release_mapping(mapping: mmap.mmap) -> None:

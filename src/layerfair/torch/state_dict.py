@@ -13,6 +13,7 @@ import torch
 from numpy.typing import NDArray
 from torch import nn
 
+from layerfair.client.buffers import copy_weights
 from layerfair.errors import InvalidModelError
 from layerfair.tensors.grouping import match_names
 from layerfair.tensors.model_file import (
@@ -81,7 +82,8 @@ def load_arrays(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
     """Copy `arrays` into the tensors with those normalized names, and keep the other tensors."""
     module = unwrap_module(module)
     key_by_name = {normalize_name(key): key for key in module.state_dict()}
-    state = {key_by_name[name]: _convert_to_tensor(array) for name, array in arrays.items()}
+    copies = copy_weights(arrays)  # PyTorch ignores an array's read-only flag.
+    state = {key_by_name[name]: _convert_to_tensor(array) for name, array in copies.items()}
     module.load_state_dict(state, strict=False)
 
 
@@ -116,7 +118,6 @@ def convert_to_array(name: str, tensor: torch.Tensor) -> NDArray[Any]:
 
 
 def _convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
-    """Return a copy, because PyTorch ignores the array's read-only flag."""
     if array.dtype == DTYPE_BY_CODE["BF16"]:
-        return torch.from_numpy(array.view(np.int16).copy()).view(torch.bfloat16)
-    return torch.from_numpy(array.copy())
+        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    return torch.from_numpy(array)
