@@ -13,6 +13,7 @@ Round 1 has no history, and from round 3 on all live members hold the previous v
 import argparse
 import json
 import multiprocessing
+import os
 import signal
 import sys
 import tempfile
@@ -110,6 +111,8 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
             target=monitor_servers, args=(arguments, group_ids)
         )
         process.start()
+        # Sampling memory takes half a core, so it may run outside the cores that taskset selects.
+        os.sched_setaffinity(process.pid, range(os.cpu_count()))
         try:
             run_members(workload, options)
         finally:
