@@ -42,3 +42,17 @@ No result is trusted: see rounding-margin.md. If nothing can be verified, the la
 | One layer, 600 rows, whole-problem DAQP instead, one run | 0.13-0.35 s | 0.09-0.35 s |
 
 Wrong guess: that 8 threads would divide those times. They took 0.84-2.7 s and 1.3-2.9 s, since a solve is hundreds of short NumPy calls that each hand over the GIL. `FairAggregator` therefore solves serially. Parallel solves need processes.
+
+## Thousands of rows
+
+At 5,000 rows of the round benchmark's updates, over a thousand variables violate at the start and about 50 are free at the optimum. Releasing a limited block, which gained nothing at 600 rows, now matters (54c800d): an iteration releases the 128 most violating variables, or as many as are free. CPU seconds of the first solve, one run each:
+
+| Live rows / all rows | Free at the optimum | Release all | Limited block |
+|---|---|---|---|
+| 1,400 / 2,000 | 42 | 0.33 | 0.011 |
+| 3,500 / 5,000 | 44 | 0.61 | 0.026 |
+| 5,000 / 5,000 | 66 | 1.24 | 0.036 |
+| 3,500 / 5,000, `min-norm` | 1,129 | 2.0 | 0.48 |
+| 5,000 / 5,000, pure noise | 1,363 | 0.34 | 0.72 |
+
+The worst case found is a layer that the updates block: 5,000 rows of pure noise in 2,001 dimensions. It was stopped after 100 s, in DAQP. With the working set limited to 1,024 variables (70ee3ac) the layer is reported as blocked after 21 s, of which pivoting takes 16 s.

@@ -1,0 +1,38 @@
+# Gram matrices with thousands of rows
+
+## Problem
+
+At 5,000 rows, one layer's matrix is 200 MB in float64 and 50 MB as a packed float32 triangle. Workers held dense matrices, every pass rebuilt each layer through M x M index arrays, and every close sent a whole triangle from each server to the coordinator.
+
+## Changes (02fdd93)
+
+Each stage ran alone, in six alternating runs on a saturated AMD EPYC VM. Times are CPU seconds. A first touch of memory cost up to several seconds per GB there, which explains the wide ranges.
+
+| Stage | Change | Before | After |
+|---|---|---|---|
+| Worker, 5,000 new rows | Passes of at most 2.1 million entries a layer; only new rows are held | 521 MB | 150 MB |
+| Last reduce, 5 layers, 64 of 5,000 rows replaced | float32 triangles, compacted in place; workers apply the plan's row order | 3.7-6.0 s, 1,648 MB | 0.08-0.16 s, 422-475 MB |
+| The same with 600 rows | | 43-53 ms | 5-8 ms |
+| Its response, 5,000 rows | The coordinator keeps the whole-model matrix | 50 MB | 1.3 MB |
+| Solve of one layer, 5,000 rows | Layers are unpacked one at a time; three solves run at once | 0.6-4.2 s, 594 MB | 0.8-2.8 s, 529 MB |
+| Verification | The coordinator does it from the row norms | A stage on all servers | None, unless a layer fails |
+
+The solve's time is a tie: it is dominated by touching two dense matrices. qp-solver.md has the solver itself.
+
+## Other costs per member
+
+With 5,000 members, 3,500 of them live, planning takes 21-127 ms, decoding the admissions 33-47 ms, decoding the solve request 50-62 ms and encoding the checkpoint 22 ms. The assessment takes 0.6-2.7 s and up to 640 MB. Wrong guess: that JSON would matter; only the weighted sum's vectors became base64.
+
+Two background costs of the control process were larger (75815b7). The catalog scan of every second took 0.3 s with 8,500 objects. It now takes 0.16 s, and scans are limited to 1,000 objects a second. Python's full garbage collection took 0.1 s for the imported modules alone, which are now frozen.
+
+## After a failure
+
+A new coordinator computed every row again: 5.5-7 s of the reference load's 12 s from close to downloadable.
+
+| Option | Assessment (only the last was built) |
+|---|---|
+| Recompute only the lost layers | Needs a row set per layer, and the largest layer can be 40% of the model. |
+| Keep each layer on two servers | Covers the loss of any server, but doubles the reduce stage and its memory in every round. |
+| The coordinator keeps no layers, and its successor resumes the others' (dff0726) | Adds no traffic to a healthy round. The loss of another server still recomputes every row. |
+
+Two changes to the degraded read were measured and dropped. Opening a shard once per request cut a record from 10-15 to 6-10 microseconds, and one `decode` in place of four `reconstruct` calls cut a stripe from 27-45 to 15-25. By extrapolation each saves under 2 core-seconds of a reference round, and `decode` returns no codec headers.
