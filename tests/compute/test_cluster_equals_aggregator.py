@@ -121,12 +121,12 @@ def test_cluster_model_equals_fair_aggregator(
         model, history_shares = clients[0].fetch_model(), []
         for round_number in range(1, ROUND_COUNT + 1):
             updates = []
-            for position in range(LIVE_COUNT):
+            for live_index in range(LIVE_COUNT):
                 # Mid-round, so that one round mixes healthy and degraded writes.
-                if round_number == 3 and position == 4:
+                if round_number == 3 and live_index == 4:
                     for server in cluster.servers[:killed_count]:
                         server.kill()
-                index = (5 * round_number + position) % MEMBER_COUNT
+                index = (5 * round_number + live_index) % MEMBER_COUNT
                 trained = train_weights(model.weights, index, round_number)
                 evaluation = Evaluation((1 + index % 3) / (1 + 0.1 * round_number), 0.5, 100)
                 clients[index].submit_update(model, trained, evaluation, timeout=120)

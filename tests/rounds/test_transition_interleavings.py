@@ -29,8 +29,7 @@ from layerfair.rounds.reports import build_report
 from layerfair.rounds.schedule import decide_action
 from layerfair.rounds.state import read_round_state
 from layerfair.server.admission import Submission, plan_admission
-from layerfair.storage.layout import ObjectReference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import ObjectReference, StoredModel
 
 MEMBER_IDS = ("a", "b", "c/d")
 SETTINGS = RoundSettings(max_staleness=2)

@@ -12,7 +12,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import OpenRound, Replacement, get_record, get_revisions
 from layerfair.storage.catalog import Intent
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import StoredModel
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.model_file import (
     BUFFERS_METADATA_KEY,

@@ -31,7 +31,7 @@ from layerfair.compute.triangles import (
 )
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
 
 logger = logging.getLogger(__name__)
@@ -71,7 +71,7 @@ class GramMemory:
     """The coordinator's record of the rows whose Gram entries the servers hold."""
 
     layer_count: int
-    session: messages.Session | None = None
+    session: messages.GramSession | None = None
     row_ids: tuple[str, ...] = ()
     summary: GrowingTriangle = field(default_factory=GrowingTriangle)
     """The Gram matrix of these rows over all trainable layers."""
@@ -91,7 +91,9 @@ class RoundJob:
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
 
-    async def update_grams(self, row_ids: Sequence[str], member_count: int = 0) -> messages.Session:
+    async def update_grams(
+        self, row_ids: Sequence[str], member_count: int = 0
+    ) -> messages.GramSession:
         """Compute only the entries that earlier passes did not. Rows are immutable objects.
 
         A session that runs out of rows starts over, so a new one has room for `member_count` more.
@@ -108,7 +110,7 @@ class RoundJob:
             max_row_count = len(row_ids) + max(len(row_ids), member_count)
             # The coordinator keeps no layers, so that its successor can resume the session.
             others = tuple(index for index in self.server_indexes if index != own_index)
-            session = messages.Session(uuid.uuid4().hex, others or (own_index,), max_row_count)
+            session = messages.GramSession(uuid.uuid4().hex, others or (own_index,), max_row_count)
             cached_ids, self.grams.summary = (), GrowingTriangle(session.max_row_count)
         required_ids = set(row_ids)
         kept = tuple(i for i, row_id in enumerate(cached_ids) if row_id in required_ids)
@@ -254,7 +256,7 @@ def _extend_summary(
     new_rows = np.zeros(request.new_entry_count)
     for response in responses:
         new_rows += safetensors.numpy.load(response).get("summary", 0)
-    summary.replace_rows(build_entry_mask(request.kept_positions), new_rows)
+    summary.replace_rows(build_entry_mask(request.kept_indexes), new_rows)
 
 
 def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) -> RoundJob:

@@ -22,11 +22,11 @@ from layerfair.compute.assignment import split_share
 from layerfair.compute.messages import (
     PARTIALS_PATH,
     GramRequest,
+    GramSession,
     PartialsRequest,
     ReduceRequest,
     ReplanRequest,
     ResumeRequest,
-    Session,
     SolveRequest,
 )
 from layerfair.compute.row_objects import get_tile_layout
@@ -67,7 +67,9 @@ class GramService:
         self._control = control
         self._pool = pool
         self._layout = get_tile_layout(schema, control.table.server_count)
-        self._layers = [LayerShape(one.name, one.size, one.is_buffer) for one in schema.layers]
+        self._layers = [
+            LayerShape(layer.name, layer.size, layer.is_buffer) for layer in schema.layers
+        ]
         self._pass: _Pass | None = None
 
     async def resume_session(self, request: ResumeRequest) -> bytes:
@@ -96,7 +98,7 @@ class GramService:
         return await asyncio.to_thread(encode_summary)
 
     async def compute_partials(self, request: GramRequest) -> bytes:
-        kept_count, current = len(request.kept_positions), _Pass(request)
+        kept_count, current = len(request.kept_indexes), _Pass(request)
         if kept_count and self._server_index in request.session.server_indexes:
             current = replace(self._get_pass(request.session), request=request, partials={})
         self._pass = current
@@ -177,7 +179,7 @@ class GramService:
         task: Callable[[Worker, tasks.Partition, T], Awaitable[dict[int, LayerStep]]],
         partitions: Sequence[tasks.Partition],
         request: T,
-        session: Session,
+        session: GramSession,
     ) -> bytes:
         """Run `task` on as many partitions at a time as the memory limit allows."""
         row_count = len(self._get_pass(session).total_row_ids)
@@ -197,7 +199,7 @@ class GramService:
     ) -> bytes:
         """Sum in the order of `parts`, so that the result does not depend on timing."""
         request = current.request
-        is_kept = build_entry_mask(request.kept_positions)
+        is_kept = build_entry_mask(request.kept_indexes)
         summary = np.zeros(request.new_entry_count)
         new_rows = np.empty_like(summary)
         for index in layer_indexes:
@@ -212,7 +214,7 @@ class GramService:
                 summary += new_rows
         return safetensors.numpy.save({"summary": narrow_entries(summary)})
 
-    def _get_pass(self, session: Session) -> _Pass:
+    def _get_pass(self, session: GramSession) -> _Pass:
         if self._pass is None or self._pass.request.session != session:
             raise UnavailableError(
                 f"session {session.session_id} was replaced, or the server has restarted"
@@ -220,7 +222,7 @@ class GramService:
         return self._pass
 
 
-def _assign_layers(layers: Sequence[LayerShape], session: Session) -> dict[int, list[int]]:
+def _assign_layers(layers: Sequence[LayerShape], session: GramSession) -> dict[int, list[int]]:
     """Return the layer indexes by server: whole partitions, with similar numbers of layers."""
     assigned: dict[int, list[int]] = {index: [] for index in session.server_indexes}
     # Partitions for more rows are unions of those for fewer, so layers never change servers.

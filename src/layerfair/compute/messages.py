@@ -11,8 +11,7 @@ from pydantic import PlainSerializer, PlainValidator
 from layerfair.aggregation import Assessment, RoundPlan, Row
 from layerfair.aggregation.step_rounding import LayerStep
 from layerfair.compute.triangles import get_triangle_size
-from layerfair.storage.layout import ObjectReference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import ObjectReference, StoredModel
 
 RESUME_PATH = "/compute/resume"
 GRAM_PATH = "/compute/gram"
@@ -47,7 +46,7 @@ _Float64Vector = Annotated[
 
 
 @dataclass(frozen=True)
-class Session:
+class GramSession:
     """Servers that keep Gram matrices from one pass to the next, each for its own layers."""
 
     session_id: str
@@ -73,32 +72,32 @@ class ResumeRequest:
 class GramRequest:
     """Starts a pass, which computes the rows that follow the kept ones."""
 
-    session: Session
+    session: GramSession
     row_ids: tuple[str, ...]
-    kept_positions: tuple[int, ...]
+    kept_indexes: tuple[int, ...]
     """Where the first rows were in the previous pass."""
     owner_indexes: tuple[int, ...]
     """The servers that read rows."""
 
     @property
     def new_entry_count(self) -> int:
-        return get_triangle_size(len(self.row_ids)) - get_triangle_size(len(self.kept_positions))
+        return get_triangle_size(len(self.row_ids)) - get_triangle_size(len(self.kept_indexes))
 
 
 @dataclass(frozen=True)
 class ReduceRequest:
-    session: Session
+    session: GramSession
 
 
 @dataclass(frozen=True)
 class PartialsRequest:
-    session: Session
+    session: GramSession
     layer_indexes: tuple[int, ...]
 
 
 @dataclass(frozen=True)
 class SolveRequest:
-    session: Session
+    session: GramSession
     row_order: tuple[int, ...]
     """The index of each of the plan's rows in the latest pass."""
     plan: RoundPlan
@@ -151,7 +150,7 @@ class CombineResult:
 
 @dataclass(frozen=True)
 class ReplanRequest:
-    session: Session
+    session: GramSession
     row_order: tuple[int, ...]
     rows: tuple[Row, ...]
     steps: dict[int, LayerStep]

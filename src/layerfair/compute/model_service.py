@@ -14,8 +14,7 @@ from layerfair.compute.assignment import split_chunks, split_share
 from layerfair.compute.messages import AssembleRequest, AssembleResult, CombineRequest, JobRequest
 from layerfair.compute.row_objects import get_row_encoding, get_tile_layout
 from layerfair.compute.worker import WorkerPool
-from layerfair.storage.layout import ObjectReference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import ObjectReference, StoredModel
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema

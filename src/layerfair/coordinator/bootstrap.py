@@ -17,8 +17,7 @@ from layerfair.rounds.records import Identity, Member, OpenRound, Published
 from layerfair.rounds.transitions import list_version_records
 from layerfair.rpc import PeerTable
 from layerfair.storage.catalog import declare_intent
-from layerfair.storage.layout import create_reference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
 # Servers start a moment apart, and a write without one of them costs extra shards and a repair.

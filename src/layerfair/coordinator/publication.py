@@ -43,8 +43,7 @@ from layerfair.rounds.records import (
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import publish_round
 from layerfair.storage.catalog import declare_intent
-from layerfair.storage.layout import ObjectReference, create_reference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import ObjectReference, StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
 logger = logging.getLogger(__name__)

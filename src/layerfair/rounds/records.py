@@ -12,8 +12,7 @@ from layerfair.protocol.encodings import Encoding, StepEncoding
 from layerfair.protocol.policy import Strategy
 from layerfair.protocol.report import EvaluationState
 from layerfair.rounds import keys
-from layerfair.storage.layout import ObjectReference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import ObjectReference, StoredModel
 
 T = TypeVar("T")
 

@@ -17,7 +17,7 @@ from layerfair.rounds.records import (
     get_record,
     get_revisions,
 )
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import StoredModel
 
 
 @dataclass(frozen=True)

@@ -32,6 +32,14 @@ class ObjectReference:
         return get_layout(self.size, server_count, int(text) if text.isdecimal() else None)
 
 
+@dataclass(frozen=True)
+class StoredModel:
+    """A model or step file, and its SHA-256 digest."""
+
+    reference: ObjectReference
+    digest: str
+
+
 def create_reference(kind: str, size: int, chunk_size: int | None = None) -> ObjectReference:
     """Every write attempt gets a new ID, so that two attempts never share a shard."""
     prefix = kind if chunk_size is None else f"{kind}-{chunk_size}"

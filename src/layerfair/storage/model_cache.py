@@ -18,19 +18,13 @@ from typing import BinaryIO
 from xxhash import xxh3_64_digest
 
 from layerfair.errors import UnavailableError
-from layerfair.storage.layout import CHECKSUM_BYTES, ObjectReference
+from layerfair.storage.layout import CHECKSUM_BYTES, ObjectReference, StoredModel
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import open_reader
 
 BLOCK_BYTES = 512 * 1024
 _LOCK_POLL_SECONDS = 0.02
 _RETAINED_COUNT = 2
-
-
-@dataclass(frozen=True)
-class StoredModel:
-    reference: ObjectReference
-    digest: str
 
 
 @dataclass(frozen=True)

@@ -23,8 +23,7 @@ from layerfair.server.api.admin import parse_token
 from layerfair.server.node import NODE, Node
 from layerfair.server.spool import Spool
 from layerfair.storage.catalog import declare_intent
-from layerfair.storage.layout import create_reference
-from layerfair.storage.model_cache import StoredModel
+from layerfair.storage.layout import StoredModel, create_reference
 from layerfair.storage.writer import create_memory_source, write_object
 
 _OPTIONS_HEADER = "Layerfair-Model-Options"

@@ -22,7 +22,8 @@ from layerfair.server.api.conditional import get_byte_range, is_not_modified, sa
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
 from layerfair.server.node import NODE
-from layerfair.storage.model_cache import BLOCK_BYTES, StoredModel
+from layerfair.storage.layout import StoredModel
+from layerfair.storage.model_cache import BLOCK_BYTES
 
 MAX_WAIT_SECONDS = 60
 _WATCH_SECONDS = 2.0
