@@ -274,7 +274,7 @@ class ServerConfig:
 
     @property
     def identity_path(self) -> Path:
-        """The certificate and its private key share a file, so that renewal is atomic."""
+        """The one file of the certificate and its private key, which makes renewal atomic."""
         return self.directory / "server.pem"
 
     @property

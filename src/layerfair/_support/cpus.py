@@ -4,7 +4,7 @@ import os
 
 
 def count_usable_cpus() -> int:
-    """Unlike `os.cpu_count`, respect the affinity mask that taskset or a container has set."""
+    """Count the CPUs in the affinity mask, which taskset or a container may have narrowed."""
     if hasattr(os, "sched_getaffinity"):
         return len(os.sched_getaffinity(0))
     return os.cpu_count() or 1

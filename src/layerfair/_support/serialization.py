@@ -19,7 +19,7 @@ def encode_json(value: Any) -> bytes:
 
 
 def decode_json(value_type: type[T], encoded: bytes, *, is_partial: bool = False) -> T:
-    """Refuse unknown fields, which encoding the value again would drop, unless `is_partial`."""
+    """Decode `encoded` as `value_type`. Unknown fields are an error unless `is_partial`."""
     extra: Literal["ignore", "forbid"] = "ignore" if is_partial else "forbid"
     value: T = _get_adapter(value_type).validate_json(encoded, extra=extra)
     return value

@@ -12,7 +12,10 @@ _MAX_RETRANSMISSION_MILLISECONDS = 3000
 
 
 def limit_retransmission_timeout(connection: socket.socket) -> None:
-    """Otherwise a connection that lost packets in a burst can stay idle long after it has ended."""
+    """Cap the TCP retransmission timeout.
+
+    Otherwise a connection that lost packets in a burst can stay idle long after it has ended.
+    """
     if sys.platform == "linux":
         with suppress(OSError):
             connection.setsockopt(
@@ -21,7 +24,10 @@ def limit_retransmission_timeout(connection: socket.socket) -> None:
 
 
 def limit_unsent_bytes(connection: socket.socket) -> None:
-    """Otherwise megabytes wait in the send buffer, and upload progress runs ahead of the link."""
+    """Set TCP_NOTSENT_LOWAT where the platform has it.
+
+    Otherwise megabytes wait in the send buffer, and upload progress runs ahead of the link.
+    """
     if option := _TCP_NOTSENT_LOWAT_BY_PLATFORM.get(sys.platform):
         with suppress(OSError):  # Sandboxes that emulate Linux may lack the option.
             connection.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
@@ -36,7 +42,10 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
 
 
 def limit_receive_buffer(connection: socket.socket, size: int) -> None:
-    """Do nothing where net.core.rmem_max is lower: any setting would end the kernel's tuning."""
+    """Set SO_RCVBUF.
+
+    Do nothing where net.core.rmem_max is lower: any setting would end the kernel's tuning.
+    """
     with socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
         if probe.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= size:
@@ -44,6 +53,9 @@ def limit_receive_buffer(connection: socket.socket, size: int) -> None:
 
 
 def listen_on_port(host: str, port: int, is_shared: bool = False) -> socket.socket:
-    """Raise OSError if the port is in use. Connections in TIME_WAIT do not count."""
+    """Return a listening socket.
+
+    Raise OSError if the port is in use. Connections in TIME_WAIT do not count.
+    """
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     return socket.create_server((host, port), family=family, reuse_port=is_shared)

@@ -77,7 +77,10 @@ def _reserve_space(directory: Path, manifest: Manifest) -> None:
 def create_backup(
     session: AdminSession, directory: Path, on_progress: ProgressCallback
 ) -> Manifest:
-    """Objects are immutable, so those that an interrupted attempt has copied are reused."""
+    """Copy a snapshot and its objects into the backup directory.
+
+    Objects are immutable, so those that an interrupted attempt has copied are reused.
+    """
     _prepare_directory(directory)
     target = f"/v1/admin/backups/{uuid.uuid4().hex}"
 

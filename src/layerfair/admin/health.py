@@ -50,7 +50,10 @@ def _describe_probe(probe: Probe) -> str:
 
 
 def _find_problem(session: AdminSession, url: str) -> str | None:
-    """Ask this very server, since the others' view of a restarted server can be out of date."""
+    """Return why one server does not report a healthy deployment, if it does not.
+
+    The request goes to `url`, since the other servers may not have noticed its restart.
+    """
 
     def attempt(call: Call) -> str | None:
         call.url = url

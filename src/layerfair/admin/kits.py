@@ -38,7 +38,10 @@ def fetch_member_list(session: AdminSession) -> dict[str, dict[str, Any]]:
 
 
 def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
-    """The error suggests a similar ID, or the one whose kit directory is named `member_id`."""
+    """Raise unless `member_id` is in the member list.
+
+    The error suggests a similar ID, or the one whose kit directory is named `member_id`.
+    """
     if member_id in known_ids:
         return
     ids_by_alias = {

@@ -89,7 +89,10 @@ class RestoreResult:
 def _choose_first_version(
     backup: Backup, snapshot: Snapshot, last_version: int | None, member_list: _MemberList | None
 ) -> int:
-    """By default, allow for twice the rounds that fit into the time since the backup."""
+    """Return the version number under which the backup's weights are published.
+
+    By default, allow for twice the rounds that fit into the time since the backup.
+    """
     manifest = backup.manifest
     settings = get_settings(snapshot, RoundSettings(**manifest.configured_settings))
     if last_version is None:
@@ -203,7 +206,7 @@ def _copy_settings(config: ServerConfig, backup: Backup, has_same_hosts: bool) -
 
 
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
-    """`backup` must be verified. On an error nothing is left behind."""
+    """Write a deployment that starts from the verified `backup`. An error leaves no files."""
     deployment, snapshot = Deployment(directory.absolute()), backup.manifest.build_snapshot()
     config = plan.source.load_server_configs()[0]
     _check_source(plan.source, backup)

@@ -63,7 +63,10 @@ def get_entry_count(snapshot: Snapshot) -> int:
 
 
 def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origin) -> Transaction:
-    """Comparing the entry count also serializes all administrative actions."""
+    """Extend a transaction by its audit entry.
+
+    Comparing the entry count also serializes all administrative actions.
+    """
     number, transaction = get_entry_count(snapshot) + 1, change.transaction
     entry = AuditEntry(number, time.time(), name, change.details, origin.request_id, origin.address)
     guards = get_revisions(snapshot, keys.AUDIT_COUNT)
@@ -79,7 +82,10 @@ def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origi
 
 
 async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) -> None:
-    """A retry changes nothing, even if later actions have reversed the first attempt."""
+    """Plan and commit `action`, with its audit entry.
+
+    A retry changes nothing, even if later actions have reversed the first attempt.
+    """
     request_key = keys.build_key(keys.AUDIT_REQUESTS, origin.request_id)
     request_text = json.dumps([action.name, action.arguments], sort_keys=True)
     digest = hashlib.sha256(request_text.encode()).hexdigest()

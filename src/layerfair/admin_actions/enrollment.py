@@ -88,7 +88,7 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
 
 
 def rotate_administrator_credential(credential_key: str, credential_hash: str) -> Action:
-    """`credential_key` is the caller's."""
+    """Replace the administrator's credential, which is stored under `credential_key`."""
     new_key = keys.build_key(keys.CREDENTIALS, credential_hash)
 
     def plan_change(snapshot: Snapshot) -> Change | None:
@@ -104,7 +104,10 @@ def rotate_administrator_credential(credential_key: str, credential_hash: str) -
 
 
 def revoke_member(member_id: str) -> Action:
-    """The next round to close rejects the member's pending update and drops its history."""
+    """Mark the member as revoked, and delete its credential.
+
+    The next round to close rejects the member's pending update and drops its history.
+    """
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         member = _get_member(snapshot, member_id)

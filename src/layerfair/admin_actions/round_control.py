@@ -24,7 +24,7 @@ from layerfair.rounds.records import (
 
 
 def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
-    """A value of None in `patch` drops that override, so the configured value applies again."""
+    """Merge `patch` into the overrides. None drops one, so the configured value applies."""
     if unknown := patch.keys() - LiveSettings.model_fields.keys():
         raise RequestError(
             "invalid_request",
@@ -54,7 +54,7 @@ def list_version_keys(version: int) -> list[str]:
 
 
 def get_retained_version(snapshot: Snapshot, version: int) -> RetainedVersion:
-    """`snapshot` has `list_version_keys`."""
+    """Return `version` from a snapshot of `list_version_keys`, or raise RequestError."""
     if retained := find_record(snapshot, keys.build_key(keys.VERSIONS, version), RetainedVersion):
         return retained
     latest = get_record(snapshot, keys.PUBLISHED, Published).version
@@ -63,7 +63,10 @@ def get_retained_version(snapshot: Snapshot, version: int) -> RetainedVersion:
 
 
 def set_pinned(version: int, is_pinned: bool) -> Action:
-    """Retention compares the same key, so a version is either pinned or reported as expired."""
+    """Pin or unpin `version`.
+
+    Retention compares the same key, so a version is either pinned or reported as expired.
+    """
     version_key = keys.build_key(keys.VERSIONS, version)
 
     def plan_change(snapshot: Snapshot) -> Change | None:

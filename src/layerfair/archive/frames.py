@@ -17,6 +17,7 @@ _FRAME_HEADER = struct.Struct("<QI")  # Round number, then the length of the com
 class ArchivedRound:
     committed: CommittedRound
     fates: tuple[UpdateOutcome, ...]
+    """The outcomes of the round's updates, under the name that format version 1 stored."""
     format_version: Literal[1, 2] = 2
 
 

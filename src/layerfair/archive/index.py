@@ -106,7 +106,7 @@ class ArchiveIndex:
         self._unsummarized_numbers: list[int] = []
 
     def get_watermark(self) -> int:
-        """It can exceed the last round's number, since restoring a backup skips numbers."""
+        """Return the last indexed round, counting the numbers that restoring a backup skipped."""
         return int(self._query("SELECT coalesce(max(last_round), 0) FROM watermarks")[0][0])
 
     def find_outcome(self, member_id: str, update_id: str) -> UpdateOutcome | None:

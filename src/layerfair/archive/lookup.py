@@ -1,4 +1,4 @@
-"""Answer for any round or update, whether it is still in metadata or already archived."""
+"""Look up rounds and receipts, in the metadata or else in the archive's index."""
 
 import asyncio
 import time
@@ -69,7 +69,7 @@ class RoundLookup:
         )
 
     async def get_round(self, number: int) -> CommittedRound:
-        """`number` must be a committed round."""
+        """Return the record and evaluations of the committed round `number`."""
         round_key = keys.build_key(keys.ROUNDS, number)
         snapshot = await self.metadata.read(round_key, keys.build_range(keys.EVALUATIONS, number))
         if record := find_record(snapshot, round_key, RoundRecord):

@@ -51,7 +51,10 @@ def compute_file_digest(path: Path) -> str:
 
 
 def complete_backup(directory: Path, manifest_content: bytes, digests: Mapping[str, str]) -> None:
-    """`digests` has the name of every object, and those files must be durable."""
+    """Write the manifest and then the checksums, which mark the backup as complete.
+
+    `digests` has the name of every object, and those files must be durable.
+    """
     replace_file(directory / MANIFEST_NAME, manifest_content)
     digests = {MANIFEST_NAME: hashlib.sha256(manifest_content).hexdigest(), **digests}
     lines = (f"{digest}  {name}\n" for name, digest in digests.items())

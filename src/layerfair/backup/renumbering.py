@@ -116,7 +116,10 @@ def _shift_fields(prefix: str, value: bytes, version: int, offset: int) -> bytes
 
 
 def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
-    """As after a rollback, the restored version is its own last good version."""
+    """Add `offset` to every version number in `state`.
+
+    As after a rollback, the restored version is its own last good version.
+    """
     return replace(
         state,
         version=state.version + offset,

@@ -89,7 +89,7 @@ async def _load_object(
 
 
 async def _load_metadata(backup: Backup, metadata: MetadataStore) -> None:
-    """Credentials come last, so that no request sees a part of the state."""
+    """Write the backup's metadata, credentials last, so that no request sees a part of it."""
     last: dict[str, bytes] = {}
     batch: dict[str, bytes] = {}
     batch_bytes = 0

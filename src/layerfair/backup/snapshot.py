@@ -33,7 +33,9 @@ _EXCLUDED_PREFIXES = (
 async def start_backup(
     config: ServerConfig, metadata: MetadataStore, network: ShardNetwork, origin: Origin
 ) -> Manifest:
-    """The request ID identifies the backup. A retry takes a new snapshot.
+    """Hold the current objects, and return their manifest.
+
+    The request ID identifies the backup. A retry takes a new snapshot.
 
     The hold precedes the snapshot. A release that has not seen the hold therefore deletes only
     objects that were unreachable before the snapshot.

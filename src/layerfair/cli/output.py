@@ -13,7 +13,7 @@ def print_json(document: Any) -> None:
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """A header that starts with ">" marks a right-aligned column."""
+    """Print aligned columns. A header that starts with ">" marks a right-aligned one."""
     from rich.cells import cell_len
 
     lines = [[header.removeprefix(">") for header in headers]]

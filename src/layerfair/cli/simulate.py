@@ -135,7 +135,7 @@ def _add_fair_options(label: str, **options: str | None) -> str:
 
 
 def _validate_plot_path(path: Path) -> None:
-    """Fail before the runs rather than after them."""
+    """Raise if no plot can be written to the path, before any simulation runs."""
     if find_spec("matplotlib") is None:
         raise ConfigurationError("--plot requires matplotlib: install the 'plot' extra")
     if path.suffix.lower() not in _PLOT_SUFFIXES:

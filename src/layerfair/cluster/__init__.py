@@ -1,1 +1,1 @@
-"""Provisioning, supervision of the metadata backend, etcd membership and local clusters."""
+"""Provisioning of deployment directories, and clusters on one machine."""

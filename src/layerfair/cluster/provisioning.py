@@ -172,7 +172,7 @@ def _write_servers(deployment: Deployment, plan: DeploymentPlan) -> list[ServerC
 
 
 def write_deployment(deployment: Deployment, plan: DeploymentPlan) -> None:
-    """`deployment` must come from `stage_deployment`."""
+    """Write the authority, server directories and kits into a `stage_deployment` result."""
     if not plan.servers:
         raise ConfigurationError("a deployment needs at least one server")
     member_ids = [validate_member_id(member_id) for member_id in plan.member_ids]

@@ -17,7 +17,10 @@ class ChunkShare:
 
 @lru_cache(maxsize=4)
 def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, ChunkShare]:
-    """One owner takes all of a stripe's absent chunks, so that the stripe is decoded once."""
+    """Assign every chunk to an available server.
+
+    One owner takes all of a stripe's absent chunks, so that the stripe is decoded once.
+    """
     home: dict[int, list[int]] = {index: [] for index in owner_indexes}
     substitute: dict[int, list[int]] = {index: [] for index in owner_indexes}
     owner_by_stripe: dict[int, int] = {}

@@ -183,7 +183,10 @@ async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) ->
 async def publish_closed_round(
     term: Term, job: RoundJob, state: RoundState, guard_snapshot: Snapshot
 ) -> None:
-    """Nothing is agreed before the final transaction, so any coordinator may start over."""
+    """Compute the closed round, store its objects and commit its publication.
+
+    Nothing is agreed before the final transaction, so any coordinator may start over.
+    """
     previous, number = state.published, state.published.version + 1
     round_key = keys.build_key(keys.ROUNDS, number)
     admissions = keys.build_range(keys.ADMISSIONS, number)

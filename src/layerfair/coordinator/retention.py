@@ -66,7 +66,10 @@ async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
 
 
 async def release_objects(term: Term) -> None:
-    """An object that one snapshot shows to be unreachable never becomes reachable again."""
+    """Delete the catalog records of unreachable objects, and expired holds.
+
+    An object that one snapshot shows to be unreachable never becomes reachable again.
+    """
     await release_replaced_values(term.metadata)
     snapshot = await term.metadata.read(
         keys.PUBLISHED,
@@ -95,7 +98,7 @@ async def release_objects(term: Term) -> None:
 
 
 def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[ObjectReference]:
-    """`checkpoint` is that of the snapshot's published version."""
+    """Return the objects that `snapshot` and its published version's `checkpoint` reference."""
     published = get_record(snapshot, keys.PUBLISHED, Published)
     references = [
         published.model.reference,

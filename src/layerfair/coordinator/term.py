@@ -1,4 +1,4 @@
-"""The state that the tasks of one coordinator term share."""
+"""The state of one coordinator term, and the fencing of its transactions (P4)."""
 
 from collections import Counter
 from dataclasses import dataclass, field, replace

@@ -43,7 +43,10 @@ class _JsonFormatter(logging.Formatter):
 
 
 def _trim_heap_periodically() -> None:
-    """glibc itself releases only the top of the heap, so memory would stay at its highest peak."""
+    """Return free heap pages to the kernel at intervals.
+
+    glibc itself releases only the top of the heap, so memory would stay at its highest peak.
+    """
     libc = ctypes.CDLL(None)
     while True:
         # Under libfaketime, time.sleep raises EINVAL.
@@ -68,7 +71,7 @@ def initialize_process(config: ServerConfig) -> None:
 
 
 def initialize_child_process(config: ServerConfig) -> None:
-    """Also exit as soon as the parent does, however it ends."""
+    """Initialize a worker process, and make it exit as soon as its parent does."""
 
     def exit_with_parent() -> None:
         if parent := multiprocessing.parent_process():
@@ -82,7 +85,10 @@ def initialize_child_process(config: ServerConfig) -> None:
 
 @cache
 def get_process_context() -> ForkServerContext:
-    """Children fork from one process that has imported the server, and share its memory."""
+    """Return the fork server's multiprocessing context.
+
+    Children fork from one process that has imported the server, and share its memory.
+    """
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Parallelism comes from processes.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["layerfair.server.main"])
@@ -90,6 +96,6 @@ def get_process_context() -> ForkServerContext:
 
 
 def start_fork_server() -> None:
-    """Let it import the server while the caller does; otherwise the first fork waits for that."""
+    """Start the fork server early, so that its imports overlap with the caller's."""
     get_process_context()
     forkserver.ensure_running()

@@ -50,7 +50,7 @@ def hash_credential(credential: str) -> str:
 
 
 def is_same_certificate(first_pem: bytes, second_pem: bytes) -> bool:
-    """Ignores line endings, which a transfer in text mode changes."""
+    """Compare two PEM files, ignoring line endings, which a transfer in text mode changes."""
     return first_pem.split() == second_pem.split()
 
 

@@ -1,1 +1,1 @@
-"""The round state machine, open -> closed -> published -> committed, and its coordinator."""
+"""The round state machine (open, closed, published, committed), its records and reports."""

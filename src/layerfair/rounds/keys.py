@@ -39,7 +39,7 @@ EVALUATIONS = "evaluation/"  # StoredEvaluation, by version and member
 
 
 def build_key(prefix: str, *parts: str | int) -> str:
-    """Numbers sort in numeric order, and text cannot contain the separator."""
+    """Join `parts` into a key. Numbers are zero-padded, and text is percent-encoded."""
     return prefix + "/".join(
         f"{part:012d}" if isinstance(part, int) else quote(part, safe="") for part in parts
     )

@@ -33,7 +33,7 @@ def create_authentication_error() -> RequestError:
 
 
 async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
-    """Read linearizably, so that a revocation takes effect at once on every server."""
+    """Return the credential's owner. The read is linearizable, so a revocation applies at once."""
     key = keys.build_key(keys.CREDENTIALS, credential_hash)
     identity = find_record(await metadata.read(key), key, Identity)
     if identity is None:

@@ -1,4 +1,4 @@
-"""The outcome of an admitted update, derived from its record and its round's."""
+"""The outcome of an admitted update, derived from its record and its round's (P1)."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -17,7 +17,7 @@ class UpdateOutcome:
 def derive_outcome(
     update: Update, committed_version: int, rejections: Mapping[str, str]
 ) -> UpdateOutcome:
-    """`rejections` are those of the update's round, if it is published."""
+    """Return the update's outcome. `rejections` are those of its round, if that is published."""
     reason = rejections.get(update.member_id)
     if update.superseded_by is not None:
         reason = f"superseded by update {update.superseded_by!r} in the same round"

@@ -247,7 +247,7 @@ def find_record(snapshot: Snapshot, key: str, record_type: type[T]) -> T | None:
 
 
 def get_record(snapshot: Snapshot, key: str, record_type: type[T]) -> T:
-    """For a key that is absent only before the first start has finished, or after a race."""
+    """Return the record, or raise UnavailableError: the caller may retry if the key is absent."""
     record = find_record(snapshot, key, record_type)
     if record is None:
         raise UnavailableError(f"metadata key {key!r} does not exist at present")

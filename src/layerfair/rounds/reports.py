@@ -1,4 +1,4 @@
-"""Build a round's report from its record and the evaluations of its version, with no I/O."""
+"""Build a round's report from its record and the evaluations of its version (P5), with no I/O."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass

@@ -134,7 +134,7 @@ class ScoreTable:
 def build_score_table(
     evaluations: Iterable[StoredEvaluation], last_known: Mapping[str, LastKnownScores | None]
 ) -> ScoreTable:
-    """The table is empty if nobody has scores of this version, since no figure would be its own."""
+    """Merge `evaluations` and `last_known`. The table is empty if no evaluation has scores."""
     current = {entry.member_id: entry for entry in evaluations if entry.state == "evaluated"}
     if not current:
         return ScoreTable({})

@@ -95,7 +95,7 @@ def publish_round(
     published: Published,
     rejections_revision: int = 0,
 ) -> Transaction:
-    """Fix the version, its digest and the outcome of each update. The objects must be durable.
+    """Record the version, its digest and each update's outcome. The objects must be durable.
 
     `rejections_revision` is that of an administrator's rejection of the round, or 0 without one.
     """

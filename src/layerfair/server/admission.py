@@ -1,4 +1,4 @@
-"""Admit a durable update to whichever round is open, at most once per update ID."""
+"""Admit a durable update to whichever round is open, at most once per update ID (P1)."""
 
 from dataclasses import dataclass, replace
 
@@ -73,7 +73,10 @@ def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
 def plan_admission(
     snapshot: Snapshot, submission: Submission, content_digest: str, reference: ObjectReference
 ) -> Transaction:
-    """Comparing the archive key fails the admission if a duplicate was archived meanwhile."""
+    """Return the transaction that records the update in the open round.
+
+    Comparing the archive key fails the admission if a duplicate was archived meanwhile.
+    """
     evaluation_writes, base = check_admissible(snapshot, submission), submission.base
     update = Update(
         member_id=base.member_id,

@@ -105,7 +105,10 @@ def get_upload_size(path: Path) -> int:
 def open_spool(
     directory: Path, path: Path | None, body: StreamReader, offset: int, total_size: int
 ) -> Iterator[Spool]:
-    """A named file is kept after any failure that a retry could overcome."""
+    """Yield the upload's spool, in the file at `path` or else in an anonymous one.
+
+    A named file is kept after any failure that a retry could overcome.
+    """
     with tempfile.TemporaryFile(dir=directory) if path is None else _open_named(path) as file:
         if (size := os.fstat(file.fileno()).st_size) < offset:
             raise RequestError(

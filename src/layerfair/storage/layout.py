@@ -27,7 +27,10 @@ class ObjectReference:
     size: int
 
     def get_layout(self, server_count: int) -> "Layout":
-        """An ID is KIND-CHUNK_SIZE-UUID, or KIND-UUID if the chunk size follows from `size`."""
+        """Return the object's layout on `server_count` servers.
+
+        An ID is KIND-CHUNK_SIZE-UUID, or KIND-UUID if the chunk size follows from `size`.
+        """
         text = self.object_id.rpartition("-")[0].rpartition("-")[2]
         return get_layout(self.size, server_count, int(text) if text.isdecimal() else None)
 
@@ -41,7 +44,7 @@ class StoredModel:
 
 
 def create_reference(kind: str, size: int, chunk_size: int | None = None) -> ObjectReference:
-    """Every write attempt gets a new ID, so that two attempts never share a shard."""
+    """Return a reference with a new ID, so that two write attempts never share a shard."""
     prefix = kind if chunk_size is None else f"{kind}-{chunk_size}"
     return ObjectReference(f"{prefix}-{uuid.uuid4().hex}", size)
 

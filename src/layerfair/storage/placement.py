@@ -1,4 +1,4 @@
-"""Which shards each server must hold for an object to survive the loss of any f servers."""
+"""Which shards each server must hold for an object to survive the loss of any f servers (P3)."""
 
 import itertools
 from collections.abc import Mapping, Sequence

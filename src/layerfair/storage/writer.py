@@ -1,4 +1,4 @@
-"""Write an object so that it meets the durability invariant."""
+"""Write an object so that it survives the loss of any f servers (P1, P3)."""
 
 import errno
 import logging

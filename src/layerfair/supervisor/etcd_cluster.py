@@ -41,7 +41,7 @@ async def read_cluster_state(store: EtcdStore) -> ClusterState:
 
 
 async def publish_position(store: EtcdStore, state: ClusterState, record: DiskRecord) -> None:
-    """The comparison keeps a delayed request from moving the position backward."""
+    """Write the disk's position to etcd. A delayed request cannot move it backward."""
     key = POSITIONS_PREFIX + record.server_name
     puts = {key: _POSITION_ADAPTER.dump_json(record.position)}
     await store.commit(Transaction({key: state.key_revisions.get(key, 0)}, puts))

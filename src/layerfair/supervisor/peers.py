@@ -123,7 +123,7 @@ class Peers:
 
     @asynccontextmanager
     async def connect_to_voter(self, reports: dict[str, PeerReport]) -> AsyncIterator[EtcdStore]:
-        """Pick at random, so that a retry is likely to avoid a voter that is cut off."""
+        """Connect to a random voter, so that a retry is likely to avoid one that is cut off."""
         voters = [s for s in self.list_others() if s.name in reports and reports[s.name].is_voting]
         if not voters:
             raise UnavailableError("no other server with a running etcd member is reachable")

@@ -83,7 +83,7 @@ def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLCo
 
 
 def create_api_context(config: ServerConfig) -> ssl.SSLContext:
-    """For the API port. Members authenticate with a credential, not a certificate."""
+    """Return the API port's context, which requests no client certificate."""
     return _create_context(config, ssl.PROTOCOL_TLS_SERVER)
 
 

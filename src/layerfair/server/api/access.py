@@ -18,7 +18,7 @@ _accepted_hashes: set[str] = set()
 
 @web.middleware
 async def control_access(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Everything needs a credential unless its route is named "public-*"."""
+    """Authenticate, authorize and rate-limit a request, unless its route is named "public-*"."""
     route, limiter = request.match_info.route, request.app[LIMITER]
     scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
     credential_hash = hash_credential(credential.strip())

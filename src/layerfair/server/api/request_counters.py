@@ -79,7 +79,7 @@ COUNTERS = web.AppKey("request_counters", RequestCounters)
 
 @web.middleware
 async def count_requests(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Must be outside `report_problems`, whose codes it counts."""
+    """Count each response by its code. This middleware must precede `report_problems`."""
     counters, body_end_times = request.app[COUNTERS], []
     is_update = request.method == "PUT" and request.path.startswith("/v1/updates/")
     if is_update:

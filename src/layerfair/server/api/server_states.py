@@ -35,7 +35,7 @@ def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[Se
 
 
 def list_server_statuses(node: Node, is_administrator: bool) -> tuple[ServerStatus, ...]:
-    """The administrator's fields stay unset for members."""
+    """Return each server's status, with its disk figures only if `is_administrator`."""
     statuses = []
     for index, address in enumerate(node.config.servers):
         state, problems = _assess_server(node, index)

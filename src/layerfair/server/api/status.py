@@ -31,7 +31,7 @@ async def get_health(request: web.Request) -> web.Response:
 
 @routes.get("/readyz", name="public-readiness")
 async def get_readiness(request: web.Request) -> web.Response:
-    """Unlike the status, whose credential check needs a majority, this works in an outage."""
+    """Answer 200 if this server is ready. It reads no metadata, so it works without a majority."""
     node = request.app[NODE]
     table, name = node.table, node.config.address.name
     if not is_peer_table_current(node):
@@ -76,7 +76,7 @@ def _list_delay_reasons(node: Node, closed_seconds: float) -> Iterator[str]:
 
 
 def _describe_failed_attempts(coordinator: ServerHealth, number: int, has_details: bool) -> str:
-    """The error can name a member, so only the administrator gets the details."""
+    """Describe the failures. The last error can name a member, so it needs `has_details`."""
     description = f"its computation has failed {coordinator.failed_attempt_count} times"
     if not has_details:
         return description
