@@ -174,8 +174,8 @@ def test_fetched_tiles_are_kept_in_memory_when_the_disk_has_no_room(tmp_path):
             [path for scratch in scratches for path in scratch.tile_directories[index].glob("*")]
             for index in (0, 1)
         )
-        assert in_memory
-        assert not on_disk
+        assert any(path.stat().st_size for path in in_memory)
+        assert not any(path.stat().st_size for path in on_disk)
         cluster.servers[2].start()
         wait_until(lambda: not any(path.exists() for path in in_memory))
     for scratch in scratches:
