@@ -200,7 +200,7 @@ _ADMINISTRATOR_OPERATIONS = (
     ),
     Operation(
         "GET /v1/admin/members", "listMembers", "administrator", "List the members",
-        {200: _as_list("members", "ListedMember", **_MEMBER_LIST_FIELDS)},
+        {200: _as_list("members", "Member", **_MEMBER_LIST_FIELDS)},
     ),
     Operation(
         "POST /v1/admin/members", "addMembers", "administrator",
@@ -225,7 +225,7 @@ _ADMINISTRATOR_OPERATIONS = (
     ),
     Operation(
         "GET /v1/admin/versions", "listVersions", "administrator", "List the retained versions",
-        {200: _as_list("versions", "ListedVersion")},
+        {200: _as_list("versions", "Version")},
     ),
     Operation(
         "GET /v1/admin/versions/{version}/model", "exportModel", "administrator",

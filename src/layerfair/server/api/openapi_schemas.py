@@ -99,3 +99,7 @@ SCHEMAS["Status"]["properties"]["settings"] = refer_to("Settings")
 # A request binds the evaluation to a digest.
 SCHEMAS["Evaluation"]["properties"]["digest"] = DIGEST
 SCHEMAS["Evaluation"]["required"] = sorted(REQUIRED_EVALUATION_FIELDS)
+# Generated clients use these names.
+SCHEMAS["BackupManifest"] = SCHEMAS.pop("Manifest")
+SCHEMAS["Member"] = SCHEMAS.pop("ListedMember")
+SCHEMAS["Version"] = SCHEMAS.pop("ListedVersion")
