@@ -4,7 +4,12 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from layerfair._support.concurrency import gather_or_cancel, repeat_forever, wait_for_first
+from layerfair._support.concurrency import (
+    gather_or_cancel,
+    get_first_result,
+    repeat_forever,
+    wait_for_first,
+)
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
@@ -19,7 +24,7 @@ from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.replacement import publish_replacement
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
 from layerfair.coordinator.term import Term
-from layerfair.errors import LayerfairError
+from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
@@ -36,6 +41,9 @@ _FAILURE_DETECTION_SECONDS = 0.3
 # Exclusions find any faulty minority in fewer attempts, so further ones can be less frequent.
 _MAX_FAST_ATTEMPT_COUNT = 30
 _SLOW_RETRY_SECONDS = 3.0
+# Restarting a short attempt gains nothing, and problems that alternate must not abort every one.
+_MIN_ABORT_SECONDS = 3.0
+_MAX_ABORT_COUNT = 3
 
 
 @dataclass
@@ -161,7 +169,8 @@ class Coordinator:
         job.timings["precompute"] = time.monotonic() - started_at
         self.term.is_publishing = True
         try:
-            await publish_closed_round(self.term, job, state, guard_snapshot)
+            publication = publish_closed_round(self.term, job, state, guard_snapshot)
+            await get_first_result([publication, self._watch_servers(job)])
             self.exclusions.record_success(job.server_indexes)
             self.term.loss_counts.clear()
             self.failed_attempt_count, self.last_attempt_error = 0, ""
@@ -175,6 +184,20 @@ class Coordinator:
         finally:
             self.term.is_publishing = False
             job.release()
+
+    async def _watch_servers(self, job: RoundJob) -> None:
+        """Raise UnavailableError when a server of `job` has a problem that a new job avoids."""
+        await asyncio.sleep(_MIN_ABORT_SECONDS)
+        while True:
+            for index in job.server_indexes:
+                if (
+                    self.failed_attempt_count < _MAX_ABORT_COUNT
+                    and not job.control.table.get_health(index).can_run_rounds
+                    and index not in self._create_job().server_indexes
+                ):
+                    name = self.term.config.servers[index].name
+                    raise UnavailableError(f"{name} became degraded during the attempt")
+            await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
 
     def _record_failure(self, error: Exception) -> None:
         self.failed_attempt_count += 1

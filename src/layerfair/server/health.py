@@ -30,6 +30,7 @@ _MIN_SLOW_DISK_SECONDS = 0.5
 _SLOW_DISK_FACTOR = 4
 _DISK_PROBE_CONTENT = bytes(512)
 _DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
+_DISK_SLOW_DETAIL = "writes to the disk take far longer than on the other servers"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
 
 
@@ -60,7 +61,7 @@ class HealthMonitor:
         try:
             self._disk_latency_seconds = await probe
             if self._is_disk_slow():
-                failure = "writes to the disk take far longer than on the other servers"
+                failure = _DISK_SLOW_DETAIL
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
             failure = None if is_full else f"a write to the disk failed: {error.strerror}"
@@ -136,11 +137,22 @@ class HealthMonitor:
         )
 
     async def _measure_disk_latency(self) -> float:
-        """Return the median duration of a few synced writes, in seconds."""
-        durations = []
-        for _ in range(_DISK_PROBE_WRITE_COUNT):
+        """Return the median duration of a few synced writes, in seconds.
+
+        A slow disk is reported as soon as a lower bound of that median shows it.
+        """
+        durations = [0.0] * _DISK_PROBE_WRITE_COUNT
+        for index in range(_DISK_PROBE_WRITE_COUNT):
             write = self._disk_executor.submit(self._write_disk_probe)
-            durations.append(await asyncio.wrap_future(write))
+            await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
+            while not write.done():
+                durations[index] += _DISK_PROBE_SPACING_SECONDS
+                if (latency := statistics.median(durations)) > self._disk_latency_seconds:
+                    self._disk_latency_seconds = latency
+                    if self._is_disk_slow():
+                        self._set_problem("disk_failing", _DISK_SLOW_DETAIL)
+                await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
+            durations[index] = write.result()
             await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
         return statistics.median(durations)
 
