@@ -63,6 +63,13 @@ def test_limit_follows_a_lasting_increase_of_every_norm():
     assert result.weights["n.weight"].min() > 1
 
 
+def test_tiny_first_update_does_not_limit_the_members_that_join_later():
+    aggregator = create_aggregator()
+    aggregator.aggregate([create_update(0, 1e-15)])
+    result = aggregator.aggregate([create_update(member, 1.0) for member in range(1, 5)])
+    assert result.weights["n.weight"].min() > 0.5
+
+
 @pytest.mark.parametrize("running_mean", [0.0, 0.01])
 @pytest.mark.parametrize("member_count", [2, 3, 40])
 def test_extreme_buffer_is_bounded_and_its_member_named(member_count, running_mean):

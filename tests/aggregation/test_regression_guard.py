@@ -57,6 +57,20 @@ def test_decline_of_one_third_of_the_members_at_a_time_is_detected():
     assert result.base_version == 0
 
 
+def test_majority_that_yields_to_a_minority_after_its_data_shifted_causes_no_restore():
+    aggregator = create_aggregator()
+    for minority, majority in [(0.3, 0.2)] * 3 + [(1.5, 0.2)] + [(0.6, 0.28)] * 20:
+        result = run_round(aggregator, range(30), [minority] * 10 + [majority] * 20)
+        assert not result.restore_reason
+    assert aggregator.state.last_good_version == aggregator.version - 1
+
+
+def test_lasting_jump_of_every_loss_by_less_than_the_ratio_is_restored():
+    aggregator = create_aggregator()
+    results = [run_round(aggregator, range(30), loss) for loss in (0.5, 0.4, 0.72, 0.72)]
+    assert results[-1].base_version == 1
+
+
 def test_noisy_losses_without_a_trend_cause_no_restore():
     aggregator, generator = create_aggregator(), np.random.default_rng(1)
     for _ in range(300):

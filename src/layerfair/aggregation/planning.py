@@ -17,6 +17,7 @@ from layerfair.aggregation.policies.losses import (
 )
 from layerfair.aggregation.policies.outliers import record_alignments
 from layerfair.aggregation.policies.regression import (
+    accept_shift,
     discard_versions,
     is_discarded,
     judge_version,
@@ -149,7 +150,7 @@ def _apply_losses(state: AggregatorState, reports: Reports) -> AggregatorState:
     if not trend.has_shifted:
         return replace(state, losses=losses, step=adapt_limit(state.step, trend.progress))
     return replace(
-        state,
+        accept_shift(state),
         losses={member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()},
         step=replace(state.step, limit_share=1.0),
         history={

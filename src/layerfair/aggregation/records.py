@@ -90,8 +90,8 @@ class StepState:
     applied_size: float
     # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
     limit_share: float = 1.0
-    # Moving average of `LossTrend.progress`. It starts high: nothing has been learned yet.
-    progress: float = 1.0
+    # Moving average of `LossTrend.progress`.
+    progress: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -132,7 +132,7 @@ class AggregatorState:
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
     guard_reports: dict[str, GuardReport] = field(default_factory=dict)
-    # Sum over recent versions of the median log loss ratio to the good version, less a tolerance.
+    # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
     regression_excess: float = 0.0
     # By member, the clipped norm of its latest nonzero update, over the trainable layers.
     update_norms: dict[str, float] = field(default_factory=dict)

@@ -18,7 +18,8 @@ _MAX_WEIGHTED_NORM_RATIO = 2.0
 def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
     """Return each member's latest nonzero update norm, given the whole-model `norms` of the rows.
 
-    New norms are clipped by the earlier ones, so the median grows by at most `max_norm_ratio`.
+    New norms are clipped by the earlier ones, so the median grows by at most `max_norm_ratio`
+    unless most members are new.
     """
     live: dict[str, float] = {}
     stored: dict[str, float] = {}
@@ -27,7 +28,7 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
             (live if row.kind == "live" else stored)[row.member_id] = norm
     # State of format 1 has stored updates but no norms.
     earlier = stored | plan.state.update_norms
-    limit = plan.settings.max_norm_ratio * _get_median_norm(earlier or live)
+    limit = plan.settings.max_norm_ratio * _get_median_norm(live | earlier)
     return earlier | {member_id: min(norm, limit) for member_id, norm in live.items()}
 
 

@@ -22,7 +22,7 @@ from layerfair.aggregation.settings import AggregationSettings
 # The smallest number of reports whose median one member cannot choose.
 _QUORUM = 3
 # Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
-_TOLERATED_SHARE = 0.25
+_TOLERATED_SHARE = 1 / 3
 # A good version of this age yields to any version within the tolerance: the data may have changed
 # since, and its losses may have been low by chance.
 _MAX_GOOD_VERSION_AGE = 1000
@@ -48,8 +48,11 @@ def judge_version(
     limit = math.log(settings.regression_loss_ratio)
     tolerance = _TOLERATED_SHARE * limit
     median_change = get_lower_median(changes)
-    # A cumulative sum (Page, 1954) detects a sharp increase at once, and a small one that lasts.
-    if state.regression_excess + median_change > limit:
+    outlier_limit = compute_outlier_limit(len(state.guard_reports))
+    # The majority's losses may rise a little while the worst-off members gain more.
+    change = min(median_change, _compute_mean_change(scale, panel, outlier_limit))
+    # A cumulative sum (Page, 1954) also detects a small increase that lasts.
+    if max(median_change, state.regression_excess + change) > limit:
         failed_count = int(np.isinf(changes).sum())
         return state, (
             f"of {len(panel)} evaluations up to version {state.version}, {failed_count} failed and "
@@ -57,20 +60,17 @@ def judge_version(
             f"{state.last_good_version}; the weights of version {state.last_good_version} "
             "were restored"
         )
-    excess = max(0.0, state.regression_excess + median_change - tolerance)
+    excess = max(0.0, state.regression_excess + change - tolerance)
     state = replace(state, regression_excess=excess)
 
-    is_latest = np.array([report.version == state.version for report in panel])
+    latest = [report for report in panel if report.version == state.version]
     allowance = tolerance * min(
         1, (state.version - state.last_good_version) / _MAX_GOOD_VERSION_AGE
     )
-    skipped_count = compute_outlier_limit(len(state.guard_reports))
     if all(
-        get_lower_median(values) <= tolerance
-        and compute_winsorized_mean(values[np.isfinite(values)], skipped_count) <= allowance
-        for values in (changes, changes[is_latest])
+        _compute_mean_change(scale, part, outlier_limit) <= allowance for part in (panel, latest)
     ):
-        state = _accept_version(state, scale, get_lower_median(changes[is_latest]))
+        state = _accept_version(state, scale, get_lower_median(_compute_changes(scale, latest)))
     return state, None
 
 
@@ -122,6 +122,19 @@ def _compute_changes(scale: LossScale, panel: list[GuardReport]) -> FloatArray:
     return np.array(changes)
 
 
+def _compute_mean_change(scale: LossScale, panel: list[GuardReport], outlier_limit: int) -> float:
+    """Return the log ratio of the mean loss to the mean good loss, or infinity if most failed."""
+    pairs = [
+        (scale.to_positive(report.loss), scale.to_positive(report.good_loss))
+        for report in panel
+        if report.loss is not None and report.good_loss is not None
+    ]
+    if 2 * len(pairs) < len(panel):
+        return math.inf
+    mean, good_mean = (compute_winsorized_mean(row, outlier_limit) for row in np.array(pairs).T)
+    return math.log(mean / good_mean)
+
+
 def _accept_version(state: AggregatorState, scale: LossScale, change: float) -> AggregatorState:
     """Make the latest version the good one. The log ratio `change` stands in for absent members."""
 
@@ -140,6 +153,22 @@ def _accept_version(state: AggregatorState, scale: LossScale, change: float) -> 
         guard_reports={key: update_reference(value) for key, value in state.guard_reports.items()},
         regression_excess=0.0,
     )
+
+
+def accept_shift(state: AggregatorState) -> AggregatorState:
+    """Make the latest version the good one after a shift that affected only a minority's data.
+
+    If most members' losses rose, the version may be at fault, and the guard keeps its references.
+    """
+    if state.regression_excess or not _select_panel(state):
+        return state
+    reports = {
+        member_id: replace(report, good_loss=report.loss)
+        if report.version == state.version
+        else report
+        for member_id, report in clear_references(state.guard_reports).items()
+    }
+    return replace(state, last_good_version=state.version, guard_reports=reports)
 
 
 def discard_versions(state: AggregatorState, restore_version: int) -> AggregatorState:
