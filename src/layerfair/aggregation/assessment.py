@@ -68,6 +68,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         # Only an update that was trained on the latest version has seen the last step.
         alignment=_measure_alignment(rows, mean * (rows.ages == 0)),
         coverage=float(live_priority / (live_priority + overdue_priority)),
+        live_count=int(is_live.sum()),
     )
 
 

@@ -9,6 +9,7 @@ _CHANGED_DEFAULTS = {
     "initial_step_size": 1.0,
     "min_step_size": 0.01,
     "max_step_size": 300.0,
+    "momentum": 0.7,
     "max_priority_ratio": 10.0,
 }
 

@@ -10,7 +10,6 @@ from layerfair.aggregation.policies.history import (
     select_stored_members,
 )
 from layerfair.aggregation.policies.losses import (
-    RECENT_ROUND_COUNT,
     Reports,
     measure_trend,
     record_losses,
@@ -24,6 +23,7 @@ from layerfair.aggregation.policies.regression import (
 )
 from layerfair.aggregation.policies.step_size import (
     adapt_limit,
+    adapt_momentum,
     choose_step,
     shrink_step,
     start_step_state,
@@ -70,6 +70,7 @@ def plan_round(
         base_version, restore_reason = state.last_good_version, regression
     else:
         state = _apply_losses(state, reports)
+        settings = adapt_momentum(settings, state.step)
         rows = _select_rows(settings, state, updates)
         return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
 
@@ -138,27 +139,13 @@ def _collect_reports(
 
 
 def _apply_losses(state: AggregatorState, reports: Reports) -> AggregatorState:
-    """Record `reports`, and adapt the step limit to their trend.
-
-    A shift of the data resets the limit. It also expires the stored updates of overdue members,
-    which describe the old data and will not be replaced soon.
-    """
+    """Record `reports`, and adapt the step limit to their trend."""
     losses = record_losses(state.losses, reports)
-    if state.step is None:
-        return replace(state, losses=losses)
     trend = measure_trend(state.losses, losses)
-    if not trend.has_shifted:
-        return replace(state, losses=losses, step=adapt_limit(state.step, trend.progress))
-    return replace(
-        accept_shift(state),
-        losses={member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()},
-        step=replace(state.step, limit_share=1.0),
-        history={
-            member_id: stored
-            for member_id, stored in state.history.items()
-            if state.version - stored.base_version <= RECENT_ROUND_COUNT
-        },
-    )
+    if trend.has_shifted:
+        state = accept_shift(state)
+        losses = {member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()}
+    return replace(state, losses=losses, step=state.step and adapt_limit(state.step, trend))
 
 
 def _remove_members(state: AggregatorState, removed_ids: set[str]) -> AggregatorState:

@@ -90,8 +90,10 @@ class StepState:
     applied_size: float
     # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
     limit_share: float = 1.0
-    # Moving average of `LossTrend.progress`.
+    # The latest `LossTrend.progress`.
     progress: float = 0.0
+    # Moving average over the positive part of the alignment. Starting at 1 warms up the momentum.
+    mean_square_alignment: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -206,6 +208,8 @@ class Assessment:
     alignment: float | None = None
     # The live members' share of the priority of the live and the overdue members.
     coverage: float = 1.0
+    # Live updates that are not outliers.
+    live_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -42,8 +42,8 @@ class AggregationSettings:
     max_step_size: float | None = None
     # Upper bound on the length of a step, relative to the typical norm of the members' updates.
     max_step_ratio: float = POLICY_SETTINGS["max_step_ratio"].default
-    # Weight of the previous direction in the target of the `projected` strategy.
-    momentum: float = 0.7
+    # Largest weight of the previous direction in the target of the `projected` strategy.
+    momentum: float = 0.8
     # priority = (loss / median live loss) ** priority_exponent
     priority_exponent: float = POLICY_SETTINGS["priority_exponent"].default
     # Upper bound on a priority, relative to the median member's. It bounds what a false loss gains.

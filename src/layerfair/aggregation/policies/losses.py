@@ -9,7 +9,7 @@ from typing import Self
 import numpy as np
 
 from layerfair.aggregation.ranks import compute_outlier_limit, compute_winsorized_mean
-from layerfair.aggregation.records import MemberLoss
+from layerfair.aggregation.records import FloatArray, MemberLoss
 
 # Member ID -> (version, loss). The loss is None if the evaluation failed.
 Reports = Mapping[str, tuple[int, float | None]]
@@ -68,6 +68,8 @@ def record_losses(losses: Mapping[str, MemberLoss], reports: Reports) -> dict[st
 class LossTrend:
     # How far the mean of the new losses is below that of the smoothed ones, as a share in [-1, 1].
     progress: float = 0.0
+    # The progress that the change since each member's previous report would give if it lasted.
+    latest_progress: float = 0.0
     # Whether jumps of losses outnumber falls by more than dishonesty or chance can explain.
     has_shifted: bool = False
 
@@ -76,7 +78,10 @@ def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLo
     """Compare each loss that `record_losses` added in `after` with the same member's average."""
     scale = LossScale.from_losses(before)
     values = [
-        [scale.to_positive(value) for value in (old.smoothed, new.smoothed, new.latest)]
+        [
+            *map(scale.to_positive, (old.smoothed, old.latest, new.smoothed, new.latest)),
+            new.version - old.version,
+        ]
         for member_id, old in sorted(before.items())
         if (new := after[member_id]).version > old.version
         and old.smoothed is not None
@@ -84,15 +89,22 @@ def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLo
     ]
     if not values:
         return LossTrend()
-    previous, smoothed, latest = np.array(values).T
+    old_smoothed, old_latest, smoothed, latest, intervals = np.array(values).T
     outlier_limit = compute_outlier_limit(len(before))
     clipped_count = min(outlier_limit, (len(values) - 1) // 3)
-    decrease = compute_winsorized_mean(previous - latest, clipped_count)
+
+    def compute_progress(decreases: FloatArray, references: FloatArray) -> float:
+        decrease = compute_winsorized_mean(decreases, clipped_count)
+        return min(1.0, max(-1.0, decrease / compute_winsorized_mean(references, clipped_count)))
+
     # `smoothed` has decayed toward `latest` for a member that returns from a long absence. It may
     # only have been forgotten, so it is no evidence of a shift.
     jump_count = np.count_nonzero(latest > _SHIFT_LOSS_RATIO * smoothed)
     fall_count = np.count_nonzero(smoothed > _SHIFT_LOSS_RATIO * latest)
     return LossTrend(
-        progress=max(-1.0, decrease / compute_winsorized_mean(previous, clipped_count)),
+        progress=compute_progress(old_smoothed - latest, old_smoothed),
+        latest_progress=compute_progress(
+            (old_latest - latest) * RECENT_ROUND_COUNT / intervals, old_latest
+        ),
         has_shifted=bool(jump_count - fall_count > max(outlier_limit, math.sqrt(len(values)))),
     )

@@ -15,6 +15,8 @@ from layerfair.aggregation.settings import AggregationSettings
 _EXCESS_LOSS_EXPONENT = 4.0
 # While losses fall faster than this, a member above its ceiling may just not be fitted yet.
 _FAST_PROGRESS = 0.1
+# At 2, one member of 40 with a negated update and a false loss costs the others over 2 points.
+_MAX_INFLUENCE_RATIO = 1.5
 
 
 def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -> FloatArray:
@@ -40,13 +42,13 @@ def compute_priorities(
 
     A low loss may only mean easy labels, so it never lowers a priority. Sample counts are
     unverifiable, so they are not used. A member's influence is its priority times its norm. The 5%
-    with the most get at most `max_norm_ratio` times that of the next member.
+    with the most get at most `_MAX_INFLUENCE_RATIO` times that of the next member.
     """
     logarithms = settings.priority_exponent * np.log(np.maximum(loss_ratios, 1))
     priorities = np.exp(np.minimum(logarithms, np.log(settings.max_priority_ratio)))
     priorities *= loss_ratios > 0
     influences = priorities * norms
     if count := int(np.count_nonzero(influences)):
-        limit = settings.max_norm_ratio * get_ranked_value(influences, count // MEMBERS_PER_OUTLIER)
+        limit = _MAX_INFLUENCE_RATIO * get_ranked_value(influences, count // MEMBERS_PER_OUTLIER)
         priorities *= limit / np.maximum(influences, limit)
     return np.asarray(priorities)

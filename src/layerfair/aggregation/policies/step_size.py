@@ -9,7 +9,7 @@ unless the members' losses keep falling. Measurements: journal/policy-redesign.m
 import math
 from dataclasses import replace
 
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, LossTrend
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
 
@@ -17,8 +17,8 @@ from layerfair.aggregation.settings import AggregationSettings
 # 0, at the edge of stability. A fixed positive setpoint is out of reach for noisy updates.
 _SIZE_DECAY = 0.015
 # The relative fall of the losses per `RECENT_ROUND_COUNT` rounds that keeps the limit constant.
-# Without any progress the limit halves in 28 rounds, which anneals the noise of attendance.
-_REQUIRED_PROGRESS = 0.025
+# Without any progress the limit halves in 35 rounds, which anneals the noise of attendance.
+_REQUIRED_PROGRESS = 0.02
 
 
 def start_step_state(settings: AggregationSettings) -> StepState:
@@ -26,17 +26,28 @@ def start_step_state(settings: AggregationSettings) -> StepState:
     return StepState(base_size=size, applied_size=size)
 
 
-def adapt_limit(state: StepState, progress: float) -> StepState:
-    """Scale the limit by `progress`, which is `LossTrend.progress`."""
-    share = state.limit_share * math.exp(progress - _REQUIRED_PROGRESS)
-    average = state.progress + (progress - state.progress) / RECENT_ROUND_COUNT
-    return replace(state, limit_share=min(1.0, share), progress=average)
+def adapt_limit(state: StepState, trend: LossTrend) -> StepState:
+    """Scale the limit by the latest change of the losses, or reset it after a shift of the data."""
+    if trend.has_shifted:
+        return replace(state, limit_share=1.0)
+    share = state.limit_share * math.exp(trend.latest_progress - _REQUIRED_PROGRESS)
+    return replace(state, limit_share=min(1.0, share), progress=trend.progress)
+
+
+def adapt_momentum(settings: AggregationSettings, state: StepState | None) -> AggregationSettings:
+    """Scale the momentum by the share of the mean update that the last direction did not predict.
+
+    Momentum averages that noise. Updates that are already smooth, as when the members' optimizers
+    keep their own momentum between rounds, would only be delayed, and the model would oscillate.
+    """
+    noise_share = 1 - state.mean_square_alignment if state else 0.0
+    return replace(settings, momentum=settings.momentum * noise_share)
 
 
 def shrink_step(state: StepState) -> StepState:
     """Respond to a discarded version as to the lowest possible alignment and progress."""
     size = min(1.0, state.base_size) / math.e
-    return StepState(size, size, state.limit_share / math.e, state.progress)
+    return replace(state, base_size=size, applied_size=size, limit_share=state.limit_share / math.e)
 
 
 def choose_step(
@@ -47,18 +58,27 @@ def choose_step(
         return replace(state, applied_size=1.0)
     if not length:
         return state
-    size = state.base_size
-    if assessment.alignment is not None:
-        size = size ** (1 - _SIZE_DECAY) * math.exp(assessment.alignment)
-    max_size = settings.max_step_ratio * assessment.typical_norm / length
-    # Slow progress never makes the step size less than 1, which is that of plain averaging.
-    share = max(state.limit_share, min(1.0, 1 / max_size))
+    size, mean_square = state.base_size, state.mean_square_alignment
+    if (alignment := assessment.alignment) is not None:
+        size = size ** (1 - _SIZE_DECAY) * math.exp(alignment)
+        mean_square += (min(1.0, max(0.0, alignment)) ** 2 - mean_square) / RECENT_ROUND_COUNT
+    # Going farther than the members did is safe only as far as averaging reduces their noise.
+    max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
+    max_size = max_ratio * assessment.typical_norm / length
+    # Only rising losses limit the size to less than 1, which is that of plain averaging.
+    min_limit = math.exp(min(0.0, state.progress) / _REQUIRED_PROGRESS)
+    share = max(state.limit_share, min(1.0, min_limit / max_size))
     size = min(size, share * max_size)
 
     def clamp_size(value: float) -> float:
         bounded = max(value, settings.min_step_size or 0.0)
         return min(bounded, settings.max_step_size or math.inf, max_size)
 
-    # The sampling error of the mean update grows with the inverse square root of the coverage.
-    applied_size = size * math.sqrt(assessment.coverage)
-    return StepState(clamp_size(size), clamp_size(applied_size), share, state.progress)
+    return replace(
+        state,
+        base_size=clamp_size(size),
+        # The sampling error of the mean update grows with the inverse square root of the coverage.
+        applied_size=clamp_size(size * math.sqrt(assessment.coverage)),
+        limit_share=share,
+        mean_square_alignment=mean_square,
+    )
