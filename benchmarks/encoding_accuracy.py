@@ -5,8 +5,8 @@
 A variant is UPLOAD_DTYPE/STEP_ENCODING. Every trainable tensor is quantized, however small. The
 layers of these tasks are small, so their steps get more bits than STEP_ENCODING. The suffix
 "/forced" rounds them like the layers of a 100 MB model, and accepts the conflicts that result.
-"/nearest-updates" and "/stochastic-steps" select the other rounding. Float32 runs are shared with
-benchmarks/fairness.py.
+The control "float32/float32/perturbed" changes every update value by one unit in the last place.
+Float32 runs are shared with benchmarks/fairness.py.
 """
 
 import argparse

@@ -13,7 +13,6 @@ from fairness_support.runs import run_task
 from layerfair import FairAggregator
 from layerfair.aggregation import step_rounding
 from layerfair.protocol.encodings import BIT_COUNTS
-from layerfair.tensors.quantization import round_values
 
 AUDIT_INTERVAL = 10
 # One of the 40 layers of a model with 25 million values.
@@ -50,11 +49,13 @@ def compute_min_cosine(rows, direction):
 class AuditedAggregator(FairAggregator):
     """Raises AssertionError if an audited round left a trainable tensor unrounded."""
 
-    def __init__(self, audit, *arguments, **options):
+    def __init__(self, audit, is_perturbed, *arguments, **options):
         super().__init__(*arguments, **options)
-        self._audit = audit
+        self._audit, self._is_perturbed = audit, is_perturbed
 
     def aggregate_matrix(self, updates, deltas, evaluations=None):
+        if self._is_perturbed:
+            deltas = np.nextafter(deltas, np.float32(0))
         self._deltas = dict(zip((update.member_id for update in updates), deltas, strict=True))
         return super().aggregate_matrix(updates, deltas, evaluations)
 
@@ -95,20 +96,11 @@ def plan_as_large_layer(plan_attempt, group, *arguments):
     return replace(step, max_scale=step.max_scale * math.sqrt(LARGE_LAYER_SIZE / group.size))
 
 
-def override_rounding(flags, values, bit_count, max_scale, rounding):
-    if rounding == "stochastic" and "nearest-updates" in flags:
-        rounding = "nearest"
-    elif max_scale < np.inf and "stochastic-steps" in flags:
-        rounding = "stochastic"
-    return round_values(values, bit_count, max_scale, rounding)
-
-
 def run_audited(task, label, seed, flags):
     """Return the result and its audit. benchmarks/encoding_accuracy.py describes the `flags`."""
     audit = Audit()
     replacements = {
-        "simulation.fair.FairAggregator": partial(AuditedAggregator, audit),
-        "in_process.encodings.round_values": partial(override_rounding, flags),
+        "simulation.fair.FairAggregator": partial(AuditedAggregator, audit, "perturbed" in flags),
     }
     if "forced" in flags:
         plan_attempt = partial(plan_as_large_layer, step_rounding._plan_attempt)
