@@ -14,7 +14,11 @@ from layerfair.client.errors import (
     ServerFailedError,
     parse_problem,
 )
-from layerfair.client.failover import StallMonitor
+from layerfair.client.failover import (
+    LONG_POLL_PROBE_INTERVAL_SECONDS,
+    PROBE_INTERVAL_SECONDS,
+    StallMonitor,
+)
 from layerfair.client.pool import ServerPool
 
 logger = logging.getLogger("layerfair.client")
@@ -123,6 +127,7 @@ class Call:
         headers: Mapping[str, str] | None = None,
         body: Iterable[Buffer] = (),
         stall_timeout: float = 10.0,
+        is_long_poll: bool = False,
     ) -> Iterator[Connection]:
         """Send one request to `url`, and yield the connection if the response is successful.
 
@@ -130,7 +135,8 @@ class Call:
         ready. It applies while the response is awaited; a body that stops moving is resumed on a
         new connection sooner. Each expiry doubles them, so that a slow server has enough time.
         """
-        monitor = StallMonitor(self._pool, self.url)
+        interval = LONG_POLL_PROBE_INTERVAL_SECONDS if is_long_poll else PROBE_INTERVAL_SECONDS
+        monitor = StallMonitor(self._pool, self.url, interval)
         phase_timeout = min(stall_timeout, _UPLOAD_STALL_SECONDS)
 
         def iterate_body() -> Iterator[Buffer]:
@@ -149,6 +155,7 @@ class Call:
         connect_timeout = min(_CONNECT_TIMEOUT_SECONDS, self.get_remaining_seconds())
         with self._pool.open_connection(self.url, connect_timeout) as connection:
             connection.send_request(method, target, headers, iterate_body(), check_stall)
+            monitor.probe_interval = PROBE_INTERVAL_SECONDS
             response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS
             if response.status >= 300:
                 retry_after = response.headers.get("Retry-After", "")

@@ -175,7 +175,9 @@ class Download:
             query["held_digest"] = held_digest
         target = f"/v1/model?{urlencode(query)}".removesuffix("?")
         state = self.state_file.read()
-        with call.open_response("GET", target, headers, stall_timeout=wait + 10) as connection:
+        with call.open_response(
+            "GET", target, headers, stall_timeout=wait + 10, is_long_poll=wait > 1
+        ) as connection:
             response = connection.response
             if response.status == 204:
                 connection.read_body()

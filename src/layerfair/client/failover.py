@@ -11,7 +11,9 @@ from collections.abc import Callable, Sequence
 from layerfair.client.errors import RetryableError, ServerFailedError
 from layerfair.client.pool import PROBE_TIMEOUT_SECONDS, Probe, ServerPool
 
-_PROBE_INTERVAL_SECONDS = 0.8
+PROBE_INTERVAL_SECONDS = 0.8
+# Hundreds of members wait for most of a round, and their probes would occupy a small server.
+LONG_POLL_PROBE_INTERVAL_SECONDS = 5.0
 _COMPARISON_DELAY_SECONDS = 1.0
 _MIN_FAILED_PROBE_SECONDS = 1.8
 # On a congested link every probe is slow, so the limit scales with the other servers' latency.
@@ -24,7 +26,8 @@ _SELECTION_POLL_SECONDS = 0.01
 class StallMonitor:
     """Probes the server of one request while that request transfers no bytes."""
 
-    def __init__(self, pool: ServerPool, url: str) -> None:
+    def __init__(self, pool: ServerPool, url: str, probe_interval: float) -> None:
+        self.probe_interval = probe_interval
         self._pool = pool
         self._url = url
         self._ready_at = 0.0
@@ -38,13 +41,13 @@ class StallMonitor:
         if self._probe and self._probe.is_ready:
             self._ready_at = self._probe.started_at + (self._probe.duration or 0)
         alive_at = max(active_at, self._ready_at)
-        if now - alive_at < _PROBE_INTERVAL_SECONDS:
+        if now - alive_at < self.probe_interval:
             self._probe, self._probe_error, self._other_probes = None, None, []
             return
         if self._probe is None or self._probe.error or self._probe.is_ready:
             self._probe_error = self._probe.error if self._probe else self._probe_error
             self._probe = self._pool.start_probe(self._url)
-        failing_seconds = now - alive_at - _PROBE_INTERVAL_SECONDS
+        failing_seconds = now - alive_at - self.probe_interval
         if failing_seconds > PROBE_TIMEOUT_SECONDS:
             raise RetryableError(f"no response for {now - active_at:.0f} s")
         if failing_seconds > _COMPARISON_DELAY_SECONDS:

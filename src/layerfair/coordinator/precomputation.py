@@ -18,6 +18,9 @@ logger = logging.getLogger(__name__)
 # A pass reads every row, so it waits for a batch of new ones or for a pause in arrivals.
 _BATCH_ROWS = 32
 _IDLE_SECONDS = 10.0
+# Decoding the rows costs as much as 50 new ones, so passes are larger until the close is near.
+_EARLY_BATCH_ROWS = 96
+_NEAR_CLOSE_SECONDS = 30.0
 _MIN_PRODUCTS = 2e10
 
 
@@ -56,12 +59,18 @@ class Precomputer:
         is_same_round = self._round_number == state.open_round.number
         new_count = state.update_count - (self._update_count if is_same_round else 0)
         is_idle = time.monotonic() - self._finished_at > _IDLE_SECONDS
-        # A pass that is still running at the close delays it.
         remaining_seconds = state.settings.round_seconds - open_seconds
+        missing_count = state.settings.min_updates - state.update_count
+        if (
+            remaining_seconds > _NEAR_CLOSE_SECONDS + 3 * self._duration
+            or missing_count > _EARLY_BATCH_ROWS
+        ):
+            return new_count >= _EARLY_BATCH_ROWS
+        # A pass that is still running at the close delays it.
         is_close_imminent = (
             not state.settings.paused
             and remaining_seconds < self._duration
-            and state.settings.min_updates - state.update_count < _BATCH_ROWS
+            and missing_count < _BATCH_ROWS
             and (remaining_seconds > 0 or not is_idle)
         )
         return not is_close_imminent and new_count >= (1 if is_idle else _BATCH_ROWS)
