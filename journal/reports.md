@@ -47,7 +47,8 @@ machine. Filtering the evaluated members once instead of once per score gained n
 
 Rebuilding the whole index for the new summaries made every server refuse uploads after an upgrade, for
 12 s per 32 rounds of 5,000 members. The index now keeps the first release's receipts and rounds, and adds
-the summaries in the background, newest first.
+the summaries in the background, newest first. After a wipe, uploads wait only for the receipts: 9 to 13 ms of
+CPU per round of 600 members and 86 to 114 ms for 5,000, against 8 to 20 ms and 132 to 144 ms for the summaries.
 
 ## Broken versions
 

@@ -86,3 +86,6 @@ def test_released_archive_index_answers_receipts_and_reports_without_a_rebuild(t
     index = ArchiveIndex(path.parent)
     assert index.get_round(index.get_watermark()).record.commitment
     assert index.find_outcome("regular", "update-1").receipt.state == "committed"
+    ((summary, own_results),) = index.list_summaries(range(1, 2), "regular")
+    assert summary["version"] == 1
+    assert own_results["own_accuracy"] is not None

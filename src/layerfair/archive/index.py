@@ -54,6 +54,7 @@ CREATE TABLE IF NOT EXISTS updates (
 """
 _SYNC_WAIT_SECONDS = 5.0
 _SUMMARY_BATCH_SECONDS = 0.3
+_MAX_UNSTORED_SUMMARY_COUNT = 8
 _COMPRESSION_LEVEL = 1
 
 
@@ -83,6 +84,13 @@ def _read_round(connection: sqlite3.Connection, number: int) -> CommittedRound:
             "report_not_found", f"round {number} was skipped when a backup was restored"
         )
     return decode_json(CommittedRound, zlib.decompress(rows[0][0]))
+
+
+def _summarize_for_member(
+    committed: CommittedRound, member_id: str | None
+) -> tuple[Summary, OwnResults | None]:
+    own = (entry for entry in committed.evaluations if entry.member_id == member_id)
+    return summarize_round(committed), next(map(describe_own_results, own), None)
 
 
 def _insert_summary(connection: sqlite3.Connection, number: int) -> None:
@@ -126,21 +134,27 @@ class ArchiveIndex:
     def list_summaries(
         self, numbers: range, member_id: str | None
     ) -> list[tuple[Summary, OwnResults | None]] | None:
-        """Return each summary with the results of `member_id`, or None if one is not built yet.
+        """Return each summary with the results of `member_id`, or None if many are not stored yet.
 
+        A few missing ones, such as those of pinned versions, are built here.
         Safe to call from any thread.
         """
         with closing(sqlite3.connect(self._path)) as connection:
             rows = connection.execute(
-                "SELECT summaries.summary, results FROM rounds"
+                "SELECT rounds.number, summaries.summary, results FROM rounds"
                 " LEFT JOIN summaries ON summaries.number = rounds.number LEFT JOIN member_results"
                 " ON member_results.number = rounds.number AND member_id = ?"
                 " WHERE rounds.number >= ? AND rounds.number < ? ORDER BY rounds.number",
                 (member_id, numbers.start, numbers.stop),
             ).fetchall()
-        if any(summary is None for summary, _ in rows):
-            return None
-        return [(from_json(summary), own and from_json(own)) for summary, own in rows]
+            if sum(summary is None for _, summary, _ in rows) > _MAX_UNSTORED_SUMMARY_COUNT:
+                return None
+            return [
+                (from_json(summary), own and from_json(own))
+                if summary
+                else _summarize_for_member(_read_round(connection, number), member_id)
+                for number, summary, own in rows
+            ]
 
     async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> None:
         """Index new rounds and one batch of summaries. With none left, wait for a change."""
