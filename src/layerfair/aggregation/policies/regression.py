@@ -22,7 +22,7 @@ from layerfair.aggregation.settings import AggregationSettings
 # The smallest number of reports whose median one member cannot choose.
 _QUORUM = 3
 # Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
-_TOLERATED_SHARE = 1 / 3
+_TOLERATED_SHARE = 0.2
 # A good version of this age yields to any version within the tolerance: the data may have changed
 # since, and its losses may have been low by chance.
 _MAX_GOOD_VERSION_AGE = 1000

@@ -65,9 +65,8 @@ def choose_step(
     # Going farther than the members did is safe only as far as averaging reduces their noise.
     max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
     max_size = max_ratio * assessment.typical_norm / length
-    # Only rising losses limit the size to less than 1, which is that of plain averaging.
-    min_limit = math.exp(min(0.0, state.progress) / _REQUIRED_PROGRESS)
-    share = max(state.limit_share, min(1.0, min_limit / max_size))
+    # Lack of progress never limits the size to less than 1, which is that of plain averaging.
+    share = max(state.limit_share, min(1.0, 1 / max_size))
     size = min(size, share * max_size)
 
     def clamp_size(value: float) -> float:
