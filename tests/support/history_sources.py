@@ -12,7 +12,7 @@ from layerfair.simulation.federation import build_federation
 from layerfair.simulation.weights import flatten_weights, get_tensor_slices
 
 LARGEST_MEMBER_COUNT = 5
-RESTORE_POSITION = 0.62
+RESTORE_FRACTION = 0.62
 RESTORE_DISTANCE = 20
 
 
@@ -29,7 +29,7 @@ class RoundResult:
 
 def get_restored_version(round_number, round_count):
     """Each history has one rollback. Return its target if it falls in `round_number`."""
-    is_restore = round_number == int(RESTORE_POSITION * round_count) and round_number > 1
+    is_restore = round_number == int(RESTORE_FRACTION * round_count) and round_number > 1
     return max(0, round_number - RESTORE_DISTANCE) if is_restore else None
 
 
@@ -62,8 +62,8 @@ class SyntheticSource:
 
     def generate_rounds(self):
         generator, member_count = np.random.default_rng(0), len(self.member_ids)
-        positions = np.arange(member_count) / member_count
-        groups = np.clip(np.floor((positions - 0.65) / 0.05), 0, 6).astype(int)
+        quantiles = np.arange(member_count) / member_count
+        groups = np.clip(np.floor((quantiles - 0.65) / 0.05), 0, 6).astype(int)
         presence = Attendance().draw_presence(generator, groups, self.round_count + 1)
         limits = np.where(groups > 0, 0.87, 0.95) + generator.normal(0, 0.012, member_count)
         half_counts = generator.integers(60, 250, member_count)

@@ -34,7 +34,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         ones = (1.0,) * len(plan.rows)
         return Assessment(ones, ones, (0.0,) * len(ones), ones, update_norms=update_norms)
     suspects = update_suspects(plan, rows)
-    is_outlier, has_suspected_veto = detect_outliers(plan, rows, suspects)
+    is_outlier, has_blocking_suspect = detect_outliers(plan, rows, suspects)
     is_live = rows.is_update & ~is_outlier
     is_member = is_live | rows.is_absent
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
@@ -58,10 +58,10 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     return Assessment(
         loss_ratios=tuple(np.minimum(loss_ratios, np.sqrt(settings.max_priority_ratio)).tolist()),
         priorities=tuple(priorities.tolist()),
-        fades=tuple(decay_weights.tolist()),
+        decay_weights=tuple(decay_weights.tolist()),
         norm_scales=tuple((norms * invert_norms(rows.norms)).tolist()),
         outlier_member_ids=outlier_ids,
-        has_suspected_veto=has_suspected_veto,
+        has_blocking_suspect=has_blocking_suspect,
         suspects=suspects,
         update_norms={key: norm for key, norm in update_norms.items() if key not in outlier_ids},
         typical_norm=compute_typical_norm(settings, update_norms),

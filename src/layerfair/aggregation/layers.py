@@ -137,7 +137,7 @@ def _solve_trainable(
         clipped_norms=clip_norms(norms * assessment.norm_scales, is_live, settings.max_norm_ratio),
         loss_ratios=np.array(assessment.loss_ratios),
         priorities=np.array(assessment.priorities),
-        fades=np.array(assessment.fades),
+        decay_weights=np.array(assessment.decay_weights),
         is_live=is_live,
         is_constraint=is_constraint,
         is_direction=np.array([row.kind == "direction" for row in plan.rows]),
@@ -155,7 +155,7 @@ def _solve_trainable(
         return LayerSolution(zeros, replace(report, status="blocked"))
     coefficients, history_share = live_direction.coefficients, 0.0
     is_fallback = live_direction.is_fallback
-    if settings.max_history_share > 0 and problem.fades.any():
+    if settings.max_history_share > 0 and problem.decay_weights.any():
         full_direction = solve_strategy(problem, live_direction)
         if full_direction is None:
             is_fallback = True

@@ -25,7 +25,10 @@ def migrate_state(fields: Any) -> Any:
     if not isinstance(fields, dict) or fields.get("format_version") != 1:
         return fields
     step = fields["step"]
-    return _remove_fields(fields, "typical_agreement", "recovery_round_count") | {
+    return _remove_fields(
+        fields, "typical_agreement", "recovery_round_count", "has_suspected_veto"
+    ) | {
+        "has_blocking_suspect": fields["has_suspected_veto"],
         "format_version": 2,
         # The stored size may have run away. It restarts at 1, and grows only if losses fall.
         "step": step

@@ -101,7 +101,7 @@ def finish_round(
         step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
-        has_suspected_veto=assessment.has_suspected_veto,
+        has_blocking_suspect=assessment.has_blocking_suspect,
         suspects=record_alignments(assessment.suspects, solutions),
     )
     return RoundOutcome(

@@ -130,7 +130,7 @@ class AggregatorState:
     losses: dict[str, MemberLoss] = field(default_factory=dict)
     history: dict[str, StoredUpdate] = field(default_factory=dict)
     # Whether a few updates blocked the last round, with no proof yet that they are outliers.
-    has_suspected_veto: bool = False
+    has_blocking_suspect: bool = False
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
     guard_reports: dict[str, GuardReport] = field(default_factory=dict)
@@ -195,11 +195,11 @@ class Assessment:
     # Weight in the fair mean, faded by age. Zero for outliers, probes and the direction.
     priorities: tuple[float, ...] = ()
     # Strength of an absent member's constraint. Zero for every other row.
-    fades: tuple[float, ...] = ()
+    decay_weights: tuple[float, ...] = ()
     # Factor that clips the whole-model norm of the row.
     norm_scales: tuple[float, ...] = ()
     outlier_member_ids: tuple[str, ...] = ()
-    has_suspected_veto: bool = False
+    has_blocking_suspect: bool = False
     suspects: dict[str, Suspect] = field(default_factory=dict)
     # The next value of `AggregatorState.update_norms`, and the norm that bounds the step.
     update_norms: dict[str, float] = field(default_factory=dict)

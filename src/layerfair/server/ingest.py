@@ -31,7 +31,7 @@ _PROBE_BYTES = 4 << 20
 _MAX_STREAMING_SECONDS = 200.0
 # A queued upload is read a little this often. A sender whose window stays closed backs off
 # exponentially, and would resume long after its turn has come.
-_TRICKLE_SECONDS = 2.0
+_QUEUED_READ_INTERVAL_SECONDS = 2.0
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
@@ -74,7 +74,9 @@ class UpdateStream:
             async with (
                 nullcontext()
                 if start and spool.received_size == spool.total_size
-                else self._slots.acquire(-stop, spool.receive_buffered, _TRICKLE_SECONDS)
+                else self._slots.acquire(
+                    -stop, spool.receive_buffered, _QUEUED_READ_INTERVAL_SECONDS
+                )
             ):
                 content = await self.read_range(start, stop, content_hash.update)
                 if writer:

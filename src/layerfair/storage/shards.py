@@ -93,7 +93,10 @@ class ShardStore:
             self._seal_shard(path, name)
 
     def _seal_shard(self, path: Path, name: str) -> None:
-        """Replace only a damaged shard: late duplicates can rebuild a sealed one with holes."""
+        """Make a complete shard durable and readable.
+
+        Replace only a damaged shard: late duplicates can rebuild a sealed one with holes.
+        """
         if is_damaged := (self._damaged / name).exists():
             path.rename(self._sealed / name)
         else:

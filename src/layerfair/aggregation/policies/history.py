@@ -32,7 +32,7 @@ def select_stored_members(
         if compute_decay_weight(settings, state.version - state.history[member_id].base_version)
     ]
     absent_ids = [member_id for member_id in usable_ids if member_id not in live_ids]
-    if not state.has_suspected_veto:
+    if not state.has_blocking_suspect:
         return absent_ids
     probe_ids = [member_id for member_id in usable_ids if member_id in live_ids]
     return absent_ids + probe_ids[:_MAX_PROBE_COUNT]

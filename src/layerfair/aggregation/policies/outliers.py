@@ -97,7 +97,7 @@ def record_alignments(
 def detect_outliers(
     plan: RoundPlan, rows: RowSummary, suspects: Mapping[str, Suspect]
 ) -> tuple[BoolArray, bool]:
-    """Return a flag per row, and the next value of `AggregatorState.has_suspected_veto`.
+    """Return a flag per row, and the next value of `AggregatorState.has_blocking_suspect`.
 
     Candidates that number more than max(1, 5% of the known members), absent ones included, or at
     least a third of the live members, are a minority to protect and none is flagged.
@@ -121,7 +121,7 @@ def detect_outliers(
     )
     # Deterministic updates also cancel exactly at a Pareto-stationary model. Stochastic ones cancel
     # in two consecutive rounds only if one was computed from the others.
-    similarities = rows.get_cosine_similarities(rows.is_update & plan.state.has_suspected_veto)
+    similarities = rows.get_cosine_similarities(rows.is_update & plan.state.has_blocking_suspect)
     is_stochastic = len(similarities) and np.median(similarities) < _DUPLICATE_COSINE
     if not (is_stochastic or is_unproven[indices[is_blocking]].all()):
         return is_outlier, True

@@ -3,7 +3,7 @@
 The direction is the min-norm point of the convex hull of the unit live updates, the history and
 the descent direction of -cos(1, losses), rescaled to the norm of the mean update. Up to scale that
 point minimizes |d|^2 subject to <u_i, d> >= 1, whose dual is a box-constrained QP. An absent
-member's right-hand side and multiplier bound are proportional to its fade.
+member's right-hand side and multiplier bound are proportional to its decay weight.
 """
 
 import numpy as np
@@ -70,7 +70,7 @@ def _solve_dual(
         problem.compute_multiplier_bounds(history_budget=initial.sum()),
         np.inf if fairness_row.any() else 0.0,
     )
-    margins = np.append(np.where(problem.is_constraint, 1.0, problem.fades), 1.0)
+    margins = np.append(np.where(problem.is_constraint, 1.0, problem.decay_weights), 1.0)
     objective_floor = -0.5 / _MIN_HULL_DISTANCE**2
     return solve_box_qp(
         BoxProblem(hessian, -margins, upper_bounds, _RIDGE, objective_floor), initial

@@ -19,7 +19,7 @@ class LayerProblem:
     clipped_norms: FloatArray
     loss_ratios: FloatArray
     priorities: FloatArray
-    fades: FloatArray
+    decay_weights: FloatArray
     # Live rows that are not outliers, and the subset that is nonzero in this layer.
     is_live: BoolArray
     is_constraint: BoolArray
@@ -36,7 +36,7 @@ class LayerProblem:
         """Return the coefficients of the priority-weighted mean of the clipped updates."""
         weights = self.priorities * self.is_live
         if use_history:
-            history_weights = self.priorities * (self.fades > 0)
+            history_weights = self.priorities * (self.decay_weights > 0)
             share = self.settings.max_history_share
             limit = weights.sum() * share / (1 - share)
             weights = weights + history_weights * (limit / max(limit, history_weights.sum()))
@@ -44,7 +44,7 @@ class LayerProblem:
 
     def compute_multiplier_bounds(self, history_budget: float) -> FloatArray:
         """Return upper bounds: none for live rows, `history_budget` in total for absent members."""
-        history_bounds = history_budget * self.fades / max(1.0, self.fades.sum())
+        history_bounds = history_budget * self.decay_weights / max(1.0, self.decay_weights.sum())
         return np.where(self.is_constraint, np.inf, history_bounds * (self.clipped_norms > 0))
 
 
