@@ -3,11 +3,12 @@
     python benchmarks/adapters.py
 
 A round is `run_member(round_count=1)` against one local server: two downloads, one upload and the
-aggregation, with almost no training.
+aggregation, with almost no training. The CPU time is the member's mean, without the server's.
 """
 
 import os
 import tempfile
+import time
 import timeit
 from functools import partial
 from pathlib import Path
@@ -38,8 +39,12 @@ class ShiftingClient(NumPyClient):
 
 
 def print_duration(label, function):
+    cpu_started_at = time.process_time()
     seconds = timeit.repeat(function, number=1, repeat=REPEAT_COUNT)
-    print(f"{label:62} {min(seconds):.3f}-{max(seconds):.3f} s", flush=True)
+    cpu_seconds = (time.process_time() - cpu_started_at) / REPEAT_COUNT
+    print(
+        f"{label:46} {min(seconds):.3f}-{max(seconds):.3f} s, CPU {cpu_seconds:.3f} s", flush=True
+    )
 
 
 def measure_evaluation(row_count):
