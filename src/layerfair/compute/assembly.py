@@ -5,7 +5,7 @@ import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import BinaryIO, Literal
 
 import numpy as np
 from xxhash import xxh3_128_hexdigest
@@ -95,6 +95,15 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> tuple[dict[int
     return records, file_size
 
 
+def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
+    """Write to a hole of a file that all workers share.
+
+    A write locks the file while it allocates pages. Reading first allocates them in parallel.
+    """
+    os.pread(file.fileno(), len(content), file.tell())
+    file.write(content)
+
+
 async def assemble_tiles(
     worker: Worker,
     job_id: str,
@@ -117,7 +126,7 @@ async def assemble_tiles(
             if payload is not None:
                 record = sources[piece.index].record
                 step_file.seek(record.payload_offset)
-                step_file.write(payload)
+                _write_new_pages(step_file, payload)
                 if record.bit_count <= 8:  # These codes fit in the int8 encoding unchanged.
                     codes, scales = read_blocks(record, payload)
                     direction = dequantize_values(codes, scales, piece.size)
@@ -130,9 +139,9 @@ async def assemble_tiles(
                 direction_file.seek(
                     piece.tile_index * tile_size + piece.offsets[direction_encoding]
                 )
-                direction_file.write(encoded.data)
+                _write_new_pages(direction_file, encoded.data)
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
-            model_file.write(content)
+            _write_new_pages(model_file, content)
 
         for first in range(0, len(tile_indexes), _BATCH_TILE_COUNT):
             batch = tile_indexes[first : first + _BATCH_TILE_COUNT]
