@@ -100,6 +100,59 @@ def test_false_losses_of_a_few_members_do_not_steer_the_step_limit(rate):
     assert actual.state.step.limit_share == expected.state.step.limit_share < 1
 
 
+@pytest.mark.parametrize(("noise", "expected"), [(0, 0), (100, 0.8)])
+def test_momentum_is_used_only_for_noisy_updates(noise, expected):
+    runner, generator = RoundRunner([SIZE]), np.random.default_rng(0)
+    for _ in range(40):
+        record = runner.run_round(1 + noise * generator.standard_normal((10, SIZE)))
+    assert record.plan.settings.momentum == pytest.approx(expected, abs=0.03)
+
+
+@pytest.mark.parametrize(("member_count", "expected"), [(1, 1), (4, 2), (16, 3)])
+def test_few_members_get_a_lower_step_limit(member_count, expected):
+    runner = RoundRunner([SIZE])
+    for index in range(5):
+        record = runner.run_round(np.ones((member_count, SIZE)), 0.9**index)
+    assert record.outcome.step_size == pytest.approx(expected, rel=1e-3)
+
+
+def test_long_local_training_buys_at_most_twice_the_median_weight():
+    direction = RoundRunner([5]).run_round(np.diag([1, 1, 1, 1, 100])).direction
+    assert direction[4] == pytest.approx(2 * direction[0])
+
+
+def test_average_strategy_is_the_plain_mean():
+    runner = RoundRunner([SIZE], strategy="average")
+    for member_count in (6, 4, 3):
+        deltas = generate_aligned_deltas(member_count, member_count)
+        deltas[0] *= -30
+        record = runner.run_round(deltas, np.arange(1, member_count + 1))
+        step = record.outcome.step_size * record.direction
+        np.testing.assert_allclose(step, deltas.mean(axis=0), atol=1e-5)
+        assert record.outcome.layers[0].min_cosine < 0
+
+
+def test_loss_on_zero_rows_has_no_effect():
+    counts = [0, 10, 10]
+    direction = RoundRunner([3]).run_round(np.eye(3), [9, 0.5, 0.5], sample_counts=counts).direction
+    assert direction[0] == direction[1] > 0
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_any_finite_losses_give_a_finite_step_and_state(strategy):
+    generator, adapter = np.random.default_rng(0), TypeAdapter(AggregatorState)
+    for member_count in [1, 2, 3, 7] * 10:
+        runner = RoundRunner([SIZE], strategy=strategy)
+        for seed in range(8):
+            losses = generator.choice([-1e30, -0.05, 0, 1e-300, 0.5, 1e30], member_count)
+            record = runner.run_round(generate_aligned_deltas(member_count, seed), losses)
+            step = record.outcome.step_size * record.direction
+            assert np.isfinite(step).all()
+            assert step.any() or record.plan.restore_reason
+            assert adapter.validate_json(adapter.dump_json(runner.state)) == runner.state
+
+
 def test_late_updates_do_not_change_the_step_size():
     runner = RoundRunner([SIZE])
     runner.run_round(generate_aligned_deltas(10))

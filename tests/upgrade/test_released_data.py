@@ -70,6 +70,8 @@ def test_released_aggregator_file_is_loaded(tmp_path):
     aggregator = FairAggregator.load(tmp_path / "aggregator.safetensors")
     base = load_file(tmp_path / "version-6.safetensors")
     np.testing.assert_equal(aggregator.weights, base)
+    assert aggregator.settings == FairAggregator(base).settings
+    assert aggregator.state.guard_reports.keys() == aggregator.state.losses.keys() != set()
     delta = {name: np.full(array.shape, 0.01, np.float32) for name, array in base.items()}
     result = aggregator.aggregate([MemberUpdate("regular", delta, 0.1, 100)])
     assert result.version == 7

@@ -3,6 +3,7 @@
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_norms, invert_norms
+from layerfair.aggregation.policies.outliers import INFLATED_NORM_RATIO
 from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
 from layerfair.aggregation.records import (
     Assessment,
@@ -13,8 +14,8 @@ from layerfair.aggregation.records import (
     RoundPlan,
 )
 
-# Honest batch counters differ as much as the members' row counts do, which can be 1,000-fold.
-_OUTLIER_NORM_RATIO = 1e4
+# A batch counter grows with the local step count, and a noisy update only with its square root.
+_OUTLIER_NORM_RATIO = INFLATED_NORM_RATIO**2
 
 
 def average_buffer(

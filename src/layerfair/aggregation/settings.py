@@ -36,26 +36,34 @@ class AggregationSettings:
 
     strategy: Strategy = DEFAULT_STRATEGY
     # The step size starts at 1 and adapts. These override that for experiments: equal bounds fix
-    # it, at a cost of up to 11 points (journal/step-size.md). `max_step_ratio` still applies.
+    # it, which costs accuracy (journal/fairness-components.md). `max_step_ratio` still applies.
     initial_step_size: float | None = None
     min_step_size: float | None = None
     max_step_size: float | None = None
     # Upper bound on the length of a step, relative to the typical norm of the members' updates.
+    # Healthy runs stay below about 5. Runs that collapsed reached 20 to 70.
     max_step_ratio: float = POLICY_SETTINGS["max_step_ratio"].default
     # Largest weight of the previous direction in the target of the `projected` strategy.
+    # It averages the noise of batches and attendance over about five rounds.
     momentum: float = 0.8
-    # priority = (loss / median live loss) ** priority_exponent
+    # priority = max(1, loss / median live loss) ** priority_exponent. Above 2, the worst members
+    # gain little more and the mean falls.
     priority_exponent: float = POLICY_SETTINGS["priority_exponent"].default
     # Upper bound on a priority, relative to the median member's. It bounds what a false loss gains.
     max_priority_ratio: float = 25.0
-    # Upper bound on the norm of a row, relative to the median norm.
+    # Upper bound on the norm of a row, relative to the median norm. It applies in each layer and
+    # buffer, where honest norms differ more than over the whole model.
     max_norm_ratio: float = 10.0
+    # Halves a late or stored update's weight in the mean. Its direction is soon out of date.
     staleness_half_life: float = 3.0
+    # Halves the strength of a stored update's constraint, which protects for much longer.
     history_half_life: float = POLICY_SETTINGS["history_half_life"].default
-    # A stored update expires after this age. Zero disables history.
+    # A stored update expires after this age, at 2% of its strength. Zero disables history.
     max_history_age: int = 800
+    # Against fully opposed history, this keeps a third of the live members' progress.
     max_history_share: float = 0.4
-    # A version is discarded when most members' losses grow by more than this factor.
+    # A version is discarded when most members' losses grow by more than this factor, which
+    # ordinary steps do not reach.
     regression_loss_ratio: float = 2.0
 
     def __post_init__(self) -> None:

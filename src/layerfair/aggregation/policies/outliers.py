@@ -24,7 +24,7 @@ _MIN_CHANGE = 0.005
 # Contradictory less other rounds that make an outlier: twice the most that honest members reached.
 _OUTLIER_SCORE = 10
 # Honest members' local step counts, and so their norms, differ up to 100-fold.
-_INFLATED_NORM_RATIO = 100.0
+INFLATED_NORM_RATIO = 100.0
 # Training is blocked when the constraints leave less than this fraction of the mean update.
 _BLOCKED_PROGRESS = 0.02
 # Above this cosine, two updates are copies. Stochastic training does not reach it.
@@ -146,7 +146,7 @@ def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> Bool
     is_unexplained = rows.is_absent | is_unproven | has_jumped
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
     is_inflated = (rows.loss_inflation > 1) & is_unexplained
-    is_inflated |= rows.norms > _INFLATED_NORM_RATIO * typical_norm
+    is_inflated |= rows.norms > INFLATED_NORM_RATIO * typical_norm
     # More local steps explain a long update, but not one that is an exact multiple of the mean.
     is_long = rows.norms > INFLATED_LOSS_RATIO * typical_norm
     mean = rows.norms * (rows.is_update & ~is_long)

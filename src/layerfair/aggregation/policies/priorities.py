@@ -29,7 +29,7 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -
     median = np.median(latest[is_live])
     # A loss that once fell is known to respond to training, so a later rise keeps its priority.
     ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)
-    reducible = latest / np.maximum(rows.loss_inflation, 1) ** _EXCESS_LOSS_EXPONENT
+    reducible = latest * np.maximum(rows.loss_inflation, 1) ** -_EXCESS_LOSS_EXPONENT
     stagnation = np.clip(1 - progress / _FAST_PROGRESS, 0, 1)
     reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * stagnation)
     return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)

@@ -19,8 +19,8 @@ from layerfair.aggregation.ranks import (
 from layerfair.aggregation.records import AggregatorState, FloatArray, GuardReport
 from layerfair.aggregation.settings import AggregationSettings
 
-# The smallest number of reports whose median one member cannot choose.
-_QUORUM = 3
+# The smallest number of reports whose median the outliers of a small alliance cannot choose.
+_QUORUM = 2 * compute_outlier_limit(1) + 1
 # Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
 _TOLERATED_SHARE = 0.2
 # A good version of this age yields to any version within the tolerance: the data may have changed
