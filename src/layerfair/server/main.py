@@ -80,7 +80,7 @@ async def _serve(config: ServerConfig) -> None:
         loop.add_signal_handler(signal_number, main_task.cancel)
     await _lock_data_directory(config)
     table = PeerTable(len(config.servers))
-    ShardStore(config.data_directory, config.server_index, table.server_count).prepare()
+    ShardStore(config.data_directory, table.server_count).prepare()
     prepare_index(config.data_directory)
 
     async def run_supervisor() -> None:

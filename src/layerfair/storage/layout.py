@@ -1,17 +1,22 @@
 """How an object is cut into stripes, fragments and shards.
 
-A stripe is N consecutive chunks of the object. Shard i is a file with chunk i of every stripe, so
-chunk c lies in shard c mod N. Each shard is stored on f + 1 servers. There is no parity.
+A stripe is k consecutive chunks of the object. Its fragments 0 to k - 1 are those chunks, and the
+rest are parity. A shard is a file with one fragment of every stripe, so any k distinct shards
+recover the object. Shard i < N is at home on server i, and rotates through the fragment indexes
+such that chunk c lies in shard c mod N. Shards from N on are extra parity for degraded writes.
+In a shard's file the chunks precede the parity, so that only the chunks occupy the page cache.
 """
 
 import uuid
 from dataclasses import dataclass
 from functools import lru_cache
 
+from layerfair._support.quorum import get_majority_count
+
 MAX_CHUNK_BYTES = 64 * 1024
 _CHUNK_ALIGNMENT_BYTES = 256
 CHECKSUM_BYTES = 8
-CODEC_HEADER_BYTES = 0
+CODEC_HEADER_BYTES = 80
 RECORD_PREFIX_BYTES = CHECKSUM_BYTES + CODEC_HEADER_BYTES
 _BATCH_BYTES = 4 << 20
 
@@ -44,11 +49,6 @@ def create_reference(kind: str, size: int, chunk_size: int | None = None) -> Obj
     return ObjectReference(f"{prefix}-{uuid.uuid4().hex}", size)
 
 
-def get_copy_count(server_count: int) -> int:
-    """Return f + 1, where f is a largest minority."""
-    return (server_count + 1) // 2
-
-
 @dataclass(frozen=True)
 class Layout:
     size: int
@@ -70,8 +70,24 @@ class Layout:
         """The number of chunks that hold more than padding."""
         return -(-self.size // self.chunk_size)
 
-    def get_record_offset(self, stripe_index: int) -> int:
-        return stripe_index * self.record_size
+    def get_fragment_index(self, shard_index: int, stripe_index: int) -> int:
+        if shard_index >= self.server_count:
+            return shard_index
+        return (shard_index - stripe_index * self.data_count) % self.server_count
+
+    def get_parity_offset(self, shard_index: int) -> int:
+        return self._count_chunks(shard_index, self.stripe_count) * self.record_size
+
+    def get_record_offset(self, shard_index: int, stripe_index: int) -> int:
+        chunk_count = self._count_chunks(shard_index, stripe_index)
+        if self.get_fragment_index(shard_index, stripe_index) < self.data_count:
+            return chunk_count * self.record_size
+        return self.get_parity_offset(shard_index) + (stripe_index - chunk_count) * self.record_size
+
+    def _count_chunks(self, shard_index: int, stripe_count: int) -> int:
+        if shard_index >= self.server_count:
+            return 0
+        return len(range(shard_index, stripe_count * self.data_count, self.server_count))
 
     def locate_chunk(self, chunk_index: int) -> tuple[int, int, int]:
         """Return the chunk's shard, its stripe, and the index of its record in the shard's file."""
@@ -95,7 +111,7 @@ class Layout:
 
 @lru_cache(maxsize=256)
 def get_layout(size: int, server_count: int, chunk_size: int | None = None) -> Layout:
-    data_count = server_count
+    data_count = get_majority_count(server_count)
     if chunk_size is not None:
         stripe_count = -(-size // (data_count * chunk_size))
         return Layout(size, server_count, data_count, stripe_count, chunk_size)

@@ -13,7 +13,6 @@ from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, list_objects
 from layerfair.storage.codec import Buffer, compute_fragment_checksum
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
-from layerfair.storage.placement import list_home_shards
 from layerfair.storage.reader import FragmentRequest, ObjectReader, open_reader
 from layerfair.storage.shards import RecordAddress, ShardWrite
 
@@ -35,10 +34,6 @@ class ShardMaintainer:
     _throttled_until: float = 0.0
 
     @property
-    def _home_shards(self) -> frozenset[int]:
-        return list_home_shards(self.network.server_index, self.network.table.server_count)
-
-    @property
     def is_complete(self) -> bool:
         return self.missing is not None and len(self.missing) <= max(4, len(self.objects) // 10)
 
@@ -58,13 +53,13 @@ class ShardMaintainer:
         self.missing = [
             reference
             for object_id, reference in self.objects.items()
-            if not self._home_shards.issubset(shards.get(object_id, ()))
+            if self.network.server_index not in shards.get(object_id, ())
         ]
 
     async def repair_shards(self) -> None:
         """Rebuild missing and damaged shards. One unreadable object does not block the others."""
         damaged = await asyncio.to_thread(self.network.local.list_damaged_shards)
-        shards = {(r.object_id, i) for r in self.missing or () for i in self._home_shards} | damaged
+        shards = {(r.object_id, self.network.server_index) for r in self.missing or ()} | damaged
         pending = sorted(shards)
         errors: dict[str, Exception] = {}
 
@@ -99,16 +94,13 @@ class ShardMaintainer:
         extras = {
             object_id: extra_indexes
             for object_id, indexes in (await asyncio.to_thread(local.list_shards)).items()
-            if (extra_indexes := set(indexes) - self._home_shards) and object_id in self.objects
+            if (extra_indexes := set(indexes) - {self.network.server_index})
+            and object_id in self.objects
         }
         if not extras or len(table.list_up()) < table.server_count:
             return
         reader = await open_reader(self.network, extras, is_intact_required=True)
-        home_shards = {
-            (index, shard_index)
-            for index in range(table.server_count)
-            for shard_index in list_home_shards(index, table.server_count)
-        }
+        home_shards = {(index, index) for index in range(table.server_count)}
         for object_id, shard_indexes in extras.items():
             if home_shards <= set(reader.holders.get(object_id, ())):
                 for shard_index in shard_indexes:
@@ -130,8 +122,14 @@ class ShardMaintainer:
     ) -> None:
         layout, object_id = self.network.get_layout(reference), reference.object_id
         writer_id = uuid.uuid4().hex
+        is_copy = any(
+            index != self.network.server_index and shard == shard_index
+            for index, shard in reader.holders.get(object_id, ())
+        )
         for stripes in layout.list_batches():
-            await self._throttle(len(stripes) * layout.chunk_size)
+            await self._throttle(
+                len(stripes) * (layout.chunk_size if is_copy else layout.stripe_size)
+            )
             requests = [FragmentRequest(reference, index, (shard_index,)) for index in stripes]
             parts: list[Buffer] = []
             for index, (fragment,) in zip(

@@ -67,5 +67,5 @@ class ShardNetwork:
 
 
 def open_shard_network(config: ServerConfig, table: PeerTable) -> ShardNetwork:
-    store = ShardStore(config.data_directory, config.server_index, table.server_count)
+    store = ShardStore(config.data_directory, table.server_count)
     return ShardNetwork(config.server_index, store, PeerClient(config, table, "peer_port"))

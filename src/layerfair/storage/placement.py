@@ -1,21 +1,29 @@
 """Which shards each server must hold for an object to survive the loss of any f servers (P3)."""
 
-from collections import Counter
+import itertools
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
 
-from layerfair.storage.layout import get_copy_count
+from layerfair._support.quorum import get_majority_count, get_minority_count
 
 Placement = Mapping[int, frozenset[int]]
 
 
-def list_home_shards(server_index: int, server_count: int) -> frozenset[int]:
-    """Chained declustering: shard i is on server i and on the f servers that follow it."""
-    return frozenset((server_index - i) % server_count for i in range(get_copy_count(server_count)))
-
-
 def is_durable(placement: Placement, server_count: int) -> bool:
-    copy_counts = Counter(shard for shards in placement.values() for shard in shards)
-    return all(copy_counts[i] >= get_copy_count(server_count) for i in range(server_count))
+    """Check the durability invariant by enumeration, independently of `plan_placement`."""
+    return _survives_any_minority(frozenset(placement.items()), server_count)
+
+
+@lru_cache(maxsize=1024)
+def _survives_any_minority(
+    holdings: frozenset[tuple[int, frozenset[int]]], server_count: int
+) -> bool:
+    data_count = get_majority_count(server_count)
+    survivor_count = len(holdings) - get_minority_count(server_count)
+    return survivor_count > 0 and all(
+        len(frozenset().union(*(shards for _, shards in survivors))) >= data_count
+        for survivors in itertools.combinations(holdings, survivor_count)
+    )
 
 
 def plan_placement(
@@ -23,18 +31,24 @@ def plan_placement(
 ) -> dict[int, frozenset[int]]:
     """Extend `stored` to a durable placement on `server_indexes`, which must be a majority.
 
-    An absent server's copies go to the least loaded servers. `rotation` breaks ties.
+    Absent servers' home shards are assigned before extra parity, since they hold raw chunks and
+    can be copied home later. `rotation` varies which servers take the larger share.
     """
-    placement = {
-        index: {*list_home_shards(index, server_count), *stored.get(index, ())}
-        for index in server_indexes
-    }
-    for shard_index in range(server_count):
-        candidates = sorted(
-            (index for index in placement if shard_index not in placement[index]),
-            key=lambda index: (len(placement[index]), (index + rotation) % server_count),
+    data_count = get_majority_count(server_count)
+    survivor_count = len(server_indexes) - get_minority_count(server_count)
+    share, remainder = divmod(data_count, survivor_count)
+    placement = {index: {index, *stored.get(index, ())} for index in server_indexes}
+    ordered = sorted(
+        server_indexes, key=lambda i: (len(placement[i]), (i + rotation) % server_count)
+    )
+    absent = [index for index in range(server_count) if index not in placement]
+    for rank, index in enumerate(ordered):
+        shards = placement[index]
+        # A sole survivor needs k distinct shards of its own, and may duplicate the others'.
+        used = shards if survivor_count == 1 else set().union(*placement.values())
+        unused = (
+            i for i in itertools.chain(absent, itertools.count(server_count)) if i not in used
         )
-        missing_count = get_copy_count(server_count) - (len(placement) - len(candidates))
-        for index in candidates[: max(0, missing_count)]:
-            placement[index].add(shard_index)
+        required_count = share + (remainder > 0 and rank >= survivor_count - remainder)
+        shards.update(list(itertools.islice(unused, max(0, required_count - len(shards)))))
     return {index: frozenset(shards) for index, shards in placement.items()}

@@ -1,4 +1,4 @@
-"""Read fragments from whichever servers hold them."""
+"""Read fragments from whichever servers hold them, decoding those that no server holds."""
 
 import asyncio
 from collections import defaultdict
@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
 from layerfair.rpc import gather_with_hedge
-from layerfair.storage.codec import Buffer, unwrap_record
+from layerfair.storage.codec import Buffer, recover_fragments, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.shards import RecordAddress
@@ -93,7 +93,9 @@ class ObjectReader:
             for task, _ in pending.values():
                 task.cancel()
         return [
-            [available[index] for index in r.shard_indexes]
+            recover_fragments(
+                self.network.get_layout(r.reference), r.stripe_index, available, r.shard_indexes
+            )
             for r, available in zip(requests, fragments, strict=True)
         ]
 
@@ -114,15 +116,15 @@ class ObjectReader:
                 yield content
 
     def _rank_holders(self, request: FragmentRequest) -> list[tuple[int, int]]:
-        """Prefer local shards, then fast servers, then the copy that is in the page cache."""
-        table = self.network.table
+        """Prefer fast servers, then local shards, then chunks, which are in the page cache."""
+        table, layout = self.network.table, self.network.get_layout(request.reference)
         rotation = hash((request.reference.object_id, request.stripe_index))
         return sorted(
             (h for h in self.holders.get(request.reference.object_id, ()) if table.is_up(h[0])),
             key=lambda holder: (
                 table.is_slow(holder[0]),
                 holder[0] != self.network.server_index,
-                holder[0] != holder[1],
+                layout.get_fragment_index(holder[1], request.stripe_index) >= layout.data_count,
                 (holder[0] + rotation) % table.server_count,
             ),
         )
@@ -155,21 +157,36 @@ class ObjectReader:
         available: dict[int, Buffer],
         candidates: list[tuple[int, int]],
     ) -> list[tuple[int, int]]:
-        """Choose the best remaining copy of each requested shard that was not read yet."""
-        reads = []
-        for shard_index in request.shard_indexes:
-            if shard_index in available:
-                continue
-            holder = next((holder for holder in candidates if holder[1] == shard_index), None)
-            if holder is None and not self.unresponsive_servers:
-                raise ObjectLostError(request.reference.object_id)
-            if holder is None:
-                raise UnavailableError(
-                    f"stripe {request.stripe_index} of object {request.reference.object_id} has "
-                    f"no readable copy in shard {shard_index}"
-                )
-            reads.append(holder)
-        return reads
+        """Choose between the requested shards and any k shards, by the cost of reading them."""
+        missing = [index for index in request.shard_indexes if index not in available]
+        data_count = self.network.get_layout(request.reference).data_count
+        required_count = data_count - len(available)
+        if not missing or required_count <= 0:
+            return []
+        best_holders: dict[int, tuple[int, int]] = {}
+        for holder in candidates:
+            if holder[1] not in available:
+                best_holders.setdefault(holder[1], holder)
+        options = []
+        if all(index in best_holders for index in missing):
+            options.append([best_holders[index] for index in missing])
+        if len(best_holders) >= required_count:
+            options.append(list(best_holders.values())[:required_count])
+        if not options and not self.unresponsive_servers:
+            raise ObjectLostError(request.reference.object_id)
+        if not options:
+            raise UnavailableError(
+                f"stripe {request.stripe_index} of object {request.reference.object_id} has "
+                f"{len(available) + len(best_holders)} of the {data_count} readable fragments "
+                "that it needs"
+            )
+        return min(
+            options,
+            key=lambda holders: (
+                any(self.network.table.is_slow(index) for index, _ in holders),
+                sum(index != self.network.server_index for index, _ in holders),
+            ),
+        )
 
     def _unwrap_records(
         self,

@@ -46,10 +46,9 @@ class RecordAddress:
 
 
 class ShardStore:
-    def __init__(self, data_directory: Path, server_index: int, server_count: int) -> None:
-        self._server_index = server_index
+    def __init__(self, data_directory: Path, server_count: int) -> None:
         self._server_count = server_count
-        self._root = data_directory / "replicas-v1"
+        self._root = data_directory / "shards-v1"
         self._sealed = self._root / "sealed"
         self._incoming = self._root / "incoming"
         self._damaged = self._root / "damaged"
@@ -88,9 +87,8 @@ class ShardStore:
                 or write.first_stripe // sync_stripe_count < stop_stripe // sync_stripe_count
             ):
                 os.fdatasync(file.fileno())
-                # A healthy round reads only the server's own shard.
-                if shard_index != self._server_index:
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                parity_offset = layout.get_parity_offset(shard_index)
+                os.posix_fadvise(file.fileno(), parity_offset, 0, os.POSIX_FADV_DONTNEED)
         if is_last:
             self._seal_shard(path, name)
 
@@ -117,7 +115,7 @@ class ShardStore:
         for address, layout in zip(addresses, layouts, strict=True):
             record, remaining = remaining[: layout.record_size], remaining[layout.record_size :]
             object_id = address.reference.object_id
-            offset = layout.get_record_offset(address.stripe_index)
+            offset = layout.get_record_offset(address.shard_index, address.stripe_index)
             try:
                 with open(self.get_path(object_id, address.shard_index), "rb", buffering=0) as file:
                     os.preadv(file.fileno(), [record], offset)
@@ -174,8 +172,19 @@ class ShardStore:
 
 
 def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:
-    if os.pwrite(descriptor, records, layout.get_record_offset(write.first_stripe)) != len(records):
-        raise OSError(errno.ENOSPC, f"a shard of {write.reference.object_id} was cut short")
+    """Write the chunks with one call and the parity with another."""
+    runs: dict[int, tuple[int, list[memoryview]]] = {}  # (start, records), by end offset.
+    for stripe_index, start in enumerate(
+        range(0, len(records), layout.record_size), write.first_stripe
+    ):
+        offset = layout.get_record_offset(write.shard_index, stripe_index)
+        run = runs[offset + layout.record_size] = runs.pop(offset, (offset, []))
+        run[1].append(records[start : start + layout.record_size])
+    for stop, (start, pieces) in runs.items():
+        if start + os.pwritev(descriptor, pieces, start) != stop:
+            raise OSError(
+                errno.ENOSPC, f"a shard of {write.reference.object_id} was written only partially"
+            )
 
 
 def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:
