@@ -17,7 +17,7 @@ from layerfair.client import StaleUpdateError, UpdateIdConflictError
 from layerfair.client.member import iterate_versions
 from layerfair.cluster.local import LocalCluster
 
-SETTINGS = {"round_seconds": 0.05, "evaluation_timeout": 0.2}
+SETTINGS = {"round_seconds": 0.05, "evaluation_timeout": 0.2, "step_encoding": "float32"}
 
 
 def create_new_weights():
@@ -61,7 +61,7 @@ def test_replacement_rejects_old_updates_and_keeps_the_history(tmp_path, new_mod
     options = {"layers": {"head": ["fc2.*"]}, "buffers": ["fc1.bias"], **SETTINGS}
     with (
         start_cluster(tmp_path / "cluster", **options) as cluster,
-        Client(cluster.member_kits["member-001"]) as client,
+        Client(cluster.member_kits["member-001"], upload_dtype="float32") as client,
     ):
         kit, old_report = cluster.admin_kit, check_round_moves_every_weight(client)
         run_command(kit, "cluster", "pause")
@@ -140,7 +140,7 @@ def test_invalid_repeated_and_concurrent_requests(tmp_path):
         wait_until(lambda: member.get_json("/v1/status")["open_round"] == 3)
         assert "replaces the model" in member.get_json("/v1/status")["waiting_reason"]
         assert member.put_update("late", first).problem == (409, "stale_update")
-        with Client(member.kit.directory) as client:
+        with Client(member.kit.directory, upload_dtype="float32") as client:
             client.submit_evaluation(client.fetch_model(), EVALUATION)
             assert client.fetch_model(1, timeout=60).weights.keys() == create_new_weights().keys()
             assert client.get_receipt("first").state == "committed"
@@ -153,7 +153,7 @@ def test_replacement_is_applied_once_despite_a_crash(tmp_path, monkeypatch, new_
     injector = Injector(tmp_path, monkeypatch)
     with (
         start_cluster(tmp_path / "cluster", **SETTINGS) as cluster,
-        Client(cluster.member_kits["member-001"]) as client,
+        Client(cluster.member_kits["member-001"], upload_dtype="float32") as client,
         ThreadPoolExecutor() as pool,
     ):
         injector.arm(point, "crash")
@@ -170,7 +170,7 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
     save_file(weights, tmp_path / "new.safetensors")
     with (
         start_cluster(tmp_path / "cluster", server_count=3, **SETTINGS) as cluster,
-        Client(cluster.member_kits["member-001"]) as client,
+        Client(cluster.member_kits["member-001"], upload_dtype="float32") as client,
     ):
         old_report = check_round_moves_every_weight(client)
         cluster.servers[0].wipe()
@@ -188,7 +188,7 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
     run_command(None, "backup", "restore", tmp_path / "backup", *arguments)
     with (
         LocalCluster.open(tmp_path / "restored") as restored,
-        Client(restored.member_kits["member-001"]) as client,
+        Client(restored.member_kits["member-001"], upload_dtype="float32") as client,
     ):
         assert list(list_layers(check_round_moves_every_weight(client))) == ["block"]
         assert client.get_report(1) == old_report
@@ -197,7 +197,7 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
 def test_pinned_version_of_the_old_model_is_never_the_best(tmp_path, new_model_path):
     with (
         start_cluster(tmp_path / "cluster", retained_versions=1, **SETTINGS) as cluster,
-        Client(cluster.member_kits["member-001"]) as client,
+        Client(cluster.member_kits["member-001"], upload_dtype="float32") as client,
     ):
 
         def publish_version(accuracy):
