@@ -53,7 +53,9 @@ def format_interval(samples):
     counts = np.array([len(sample) for sample in samples])
     variances = np.array([np.var(sample, ddof=1) for sample in samples]) / counts
     # Welch-Satterthwaite.
-    degrees_of_freedom = variances.sum() ** 2 / (variances**2 / (counts - 1)).sum()
+    degrees_of_freedom = (
+        variances.sum() ** 2 / (variances**2 / (counts - 1)).sum() if variances.any() else 1
+    )
     half_width = stats.t.ppf(0.975, degrees_of_freedom) * variances.sum() ** 0.5 / len(samples)
     return f"{np.mean([sample.mean() for sample in samples]):+.2f} ± {half_width:.2f}"
 
