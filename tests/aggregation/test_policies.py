@@ -92,6 +92,12 @@ def test_step_size_falls_to_one_unless_the_losses_keep_falling(first_loss, is_fa
     assert records[-1].outcome.step_size == pytest.approx(3.35 if is_falling else 1, abs=0.05)
 
 
+def test_fluctuating_losses_shrink_the_step_limit_faster_than_constant_ones():
+    constant, _ = run_rounds_with_losses([0.5] * 11)
+    fluctuating, _ = run_rounds_with_losses([0.5, 0.515] * 5 + [0.5])
+    assert fluctuating.state.step.limit_share < 0.6 * constant.state.step.limit_share
+
+
 @pytest.mark.parametrize("rate", [0.5, 2.0])
 def test_false_losses_of_a_few_members_do_not_steer_the_step_limit(rate):
     rates = np.where(np.arange(40) < 2, rate, 1.0)

@@ -19,6 +19,9 @@ _SIZE_DECAY = 0.015
 # The relative fall of the losses per `RECENT_ROUND_COUNT` rounds that keeps the limit constant.
 # Without any progress the limit halves in 35 rounds, which anneals the noise of attendance.
 _REQUIRED_PROGRESS = 0.02
+# A rise of the losses counts this much more than a fall, so losses that fluctuate shrink the limit.
+# Long steps cause both that and overfitting, which the reported losses do not always show.
+_RISE_WEIGHT = 1.5
 
 
 def start_step_state(settings: AggregationSettings) -> StepState:
@@ -30,7 +33,8 @@ def adapt_limit(state: StepState, trend: LossTrend) -> StepState:
     """Scale the limit by the latest change of the losses, or reset it after a shift of the data."""
     if trend.has_shifted:
         return replace(state, limit_share=1.0)
-    share = state.limit_share * math.exp(trend.latest_progress - _REQUIRED_PROGRESS)
+    progress = min(trend.latest_progress, _RISE_WEIGHT * trend.latest_progress)
+    share = state.limit_share * math.exp(progress - _REQUIRED_PROGRESS)
     return replace(state, limit_share=min(1.0, share), progress=trend.progress)
 
 

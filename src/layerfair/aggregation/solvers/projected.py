@@ -2,7 +2,7 @@
 
 It minimizes |d - target|^2 subject to <u_i, d> >= 0 through the dual, d = target + sum m_i u_i,
 as DualProj does (Quinton and Rey, 2024). Bounding an absent member's multiplier m_i makes its
-constraint soft.
+constraint soft. Those bounds sum to `max_norm_ratio` times |target|.
 """
 
 from dataclasses import replace
@@ -15,8 +15,6 @@ from layerfair.aggregation.solvers.box_qp import BoxProblem, BoxSolution, solve_
 from layerfair.aggregation.solvers.conflict_check import estimate_product_error
 from layerfair.aggregation.solvers.problem import Direction, LayerProblem
 
-# Sum of the absent members' multipliers, in units of |target|.
-_HISTORY_BUDGET = 10.0
 # The second ridge covers a Gram matrix that rounding made indefinite.
 _RIDGES = (1e-6, 2e-5)
 # The constraints' margin is this multiple of the errors that it has to absorb.
@@ -99,7 +97,7 @@ def _solve_dual(
         hessian=problem.cosines,
         linear=(problem.cosines @ target - margins) / scale,
         upper_bounds=problem.compute_multiplier_bounds(
-            _HISTORY_BUDGET * length if live_direction else 0.0
+            problem.settings.max_norm_ratio * length if live_direction else 0.0
         ),
         ridge=ridge,
         # The optimum is -|d - target|^2 / 2, so below this d is farther from the target than 0 is.
