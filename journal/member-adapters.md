@@ -41,5 +41,6 @@ rounds as one process: 0.99326793.
 | `wages`, learning rates 1 and 3 | 52.7 and 61.1; 60.3 and 62.0 | The lead shrinks as FedAvg is tuned. |
 | `wages`, FedAvg alone at 3, 6, 12 and 24 | 59.5, 62.5, 64.5, 59.3 | 12 is used for both strategies. |
 
-At that rate, on five other seeds, fair aggregation is behind FedAvg under noise (docs/privacy.md).
-Its own learning rate was not tuned.
+At that rate, on five other seeds, policy version 1 with a step limit was 2.7 and 5.9 points of mean
+AUC behind FedAvg at epsilon 8 and 3. Version 2 is 1.6 and 1.0 behind, and ties on the worst 10%
+(docs/privacy.md). Its own learning rate was not tuned.

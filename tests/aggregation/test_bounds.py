@@ -49,6 +49,20 @@ def test_members_alone_in_a_round_are_bounded_by_earlier_rounds(
             assert np.abs(array - base[name]).max() < 0.2
 
 
+@pytest.mark.parametrize(("extreme_count", "zero_count"), [(1, 0), (1, 1), (1, 19), (2, 38)])
+def test_extreme_update_is_ignored_before_any_norm_is_known(extreme_count, zero_count):
+    aggregator = create_aggregator()
+    updates = [create_update(member, 5e14, 5e14) for member in range(extreme_count)]
+    updates += [create_update(extreme_count + index, 0.0) for index in range(zero_count)]
+    for _ in range(3):
+        result = aggregator.aggregate(updates)
+        assert not result.rejections
+        assert not any(array.any() for array in result.weights.values())
+    expected = create_update(99)
+    actual = aggregator.aggregate([expected]).weights["n.weight"]
+    assert actual.mean() == pytest.approx(expected.delta["n.weight"].mean(), rel=0.7)
+
+
 def test_update_of_the_only_member_is_bounded_by_its_earlier_updates():
     aggregator = create_aggregator()
     aggregator.aggregate([create_update(0)])

@@ -3,6 +3,7 @@
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_norms, invert_norms
+from layerfair.aggregation.policies.norms import MAX_UNCONFIRMED_NORM
 from layerfair.aggregation.policies.outliers import INFLATED_NORM_RATIO
 from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
 from layerfair.aggregation.records import (
@@ -35,6 +36,9 @@ def average_buffer(
     known_count = max(len(assessment.update_norms), len(plan.state.losses))
     outlier_limit = compute_outlier_limit(known_count)
     reference = _compute_reference_norm(norms[is_live], outlier_limit)
+    # A variance has the square of the unit of other values.
+    if is_live.sum() == 1 and reference > MAX_UNCONFIRMED_NORM**2:
+        reference = 0.0
     buffer_norms = {layer.name: reference}
     if is_live.sum() <= min(2 * outlier_limit, known_count // 2):
         # Dishonest members could be half of this round, so earlier rounds bound it.
