@@ -34,7 +34,6 @@ from round_support.workload import Workload
 
 from layerfair import LayerfairError
 from layerfair.cluster.local import LocalCluster
-from layerfair.cluster.member_list import generate_member_ids
 from layerfair.config import RoundSettings
 from layerfair.tensors.model_file import write_model
 
@@ -96,7 +95,7 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
         evaluation_timeout=arguments.timeout,
         strategy=arguments.strategy,
     )
-    member_ids = generate_member_ids(workload.member_count)
+    member_ids = workload.member_ids
     with LocalCluster.create(
         directory / "cluster", directory / "0.safetensors", arguments.servers, member_ids, rounds
     ) as cluster:

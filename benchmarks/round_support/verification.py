@@ -161,7 +161,7 @@ class Replay:
             raise BenchmarkError(f"round {version} rejects updates: {plan.rejections}")
         live = {}
         for update in report["updates"]:
-            index = int(update["member_id"].rpartition("-")[2]) - 1
+            index = workload.member_ids.index(update["member_id"])
             live[update["member_id"]] = _Row(
                 workload.build_update(index, version), update["encoding"]
             )

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from layerfair import Evaluation
 from layerfair.client.buffers import allocate_buffer
+from layerfair.cluster.member_list import generate_member_ids
 from layerfair.tensors import Weights
 from round_support.errors import BenchmarkError
 
@@ -99,6 +100,11 @@ class Workload:
             shares = np.array(self.layer_sizes.split(","), dtype=float)
         boundaries = np.rint(self.parameter_count * shares.cumsum() / shares.sum()).astype(int)
         return np.diff(boundaries, prepend=0).tolist()
+
+    @cached_property
+    def member_ids(self) -> list[str]:
+        """By member index, in the order in which their kit directories sort."""
+        return sorted(generate_member_ids(self.member_count))
 
     @cached_property
     def tensor_names(self) -> list[str]:
