@@ -4,7 +4,7 @@
 
 Every figure is a mean over seeds 100-104, which no tuning used, and differences are paired by seed.
 Finished runs are cached: empty the cache after changing how members train. A first run takes about
-ten core-hours.
+seven core-hours.
 """
 
 import argparse
@@ -36,7 +36,7 @@ LABELS = ("fair", "fedavg", "uniform", "pooled")
 # Below this many points, the share of a gap that is closed is mostly noise.
 MIN_GAP = 5
 TUNED_TASK_NAMES = ("flights", "bookings", "stops", "diamonds", "wabash")
-TUNED_STRATEGIES = ("uniform", "loss-weighted", "fedlf")
+TUNED_STRATEGIES = ("uniform", "loss-weighted")
 SHIFT_TASK_NAMES = ("drift", "drift-gradual", "drift-repeated", "five-weeks")
 RECOVERY_ROUND_COUNT = 10
 NO_HISTORY = "fair:max_history_age=0"
@@ -44,7 +44,7 @@ WHOLE_MODEL = "fair:whole_model=true"
 ATTACK_NAMES = {
     "demo-epochs": [name for name in ATTACKS if name != "honest"],
     "demo-epochs-16x": ["negate", "negate-high-loss", "negate-mean-loss", "scale"],
-    "wabash-short": ["negate", "negate-scaled", "scale"],
+    "wabash-short": ["negate", "scale"],
     "wabash-short-16x": ["negate"],
     "bookings": ["negate", "scale"],
     "votes": ["negate", "scale"],

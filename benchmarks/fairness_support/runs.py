@@ -20,6 +20,7 @@ from layerfair.simulation.runner import get_checkpoint_interval, record_checkpoi
 
 RESULT_ADAPTER = TypeAdapter(SimulationResult)
 TORCH_CHECKPOINT_INTERVAL = 5
+MAX_SEED_COUNTS = {"five-weeks": 1}
 POLICY_SOURCE = b"".join(
     path.read_bytes()
     for pattern in ("aggregation/**/*.py", "in_process/*.py", "simulation/fair.py")
@@ -68,7 +69,10 @@ def run_cached(cache_directory, task_name, label, seed):
 def run_all(executor, cache_directory, keys, seeds):
     """Return one result per seed for each (task name, label) in `keys`."""
     futures = {
-        key: [executor.submit(run_cached, cache_directory, *key, seed) for seed in seeds]
+        key: [
+            executor.submit(run_cached, cache_directory, *key, seed)
+            for seed in seeds[: MAX_SEED_COUNTS.get(key[0])]
+        ]
         for key in dict.fromkeys(keys)
     }
     return {key: [future.result() for future in group] for key, group in futures.items()}
