@@ -59,6 +59,8 @@ class Update:
         delta = self._create_delta()
         if self.encoding == "float32":
             return safetensors.numpy.save(delta)
+        # A base that is not finite must lead to a violation, not to an exception here.
+        delta = {name: np.where(np.isfinite(array), array, 0) for name, array in delta.items()}
         zeros = {name: np.zeros_like(array) for name, array in delta.items()}
         model = Model(
             self.base.version, self.base.digest, zeros, quantized_names=self.base.quantized_names
