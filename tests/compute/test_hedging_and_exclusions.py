@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerfair.compute.driver import GramMemory, StageError, create_job
+from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
 from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
 from layerfair.errors import UnavailableError
@@ -153,3 +153,21 @@ def test_server_that_reaches_no_majority_gets_no_part_of_a_round():
         problems = (ServerProblem(code="no_majority", detail=""),) if index == 1 else ()
         table.set_health(index, ServerHealth(problems=problems))
     assert create_job(SimpleNamespace(table=table), GramMemory(1), ()).server_indexes == (0, 2)
+
+
+async def test_one_attempt_finds_every_source_that_timed_out():
+    table, blocked_indexes = PeerTable(7), {0, 2, 5}
+
+    async def fetch_from_all_servers(server_index, *arguments):
+        calls = {
+            index: asyncio.sleep(3600 if index in blocked_indexes - {server_index} else 0)
+            for index in range(7)
+        }
+        _, errors = await gather_with_hedge(table, calls, 4, 0.05 if server_index else 0.01)
+        error = next(iter(errors.values()))
+        raise PeerError(server_index, "refused", SOURCE_TIMEOUT_STATUS, f"{error.body} {error}")
+
+    control = SimpleNamespace(table=table, server_index=1, request=fetch_from_all_servers)
+    with pytest.raises(StageError) as raised:
+        await RoundJob(control, GramMemory(1), tuple(range(7)), tuple(range(7))).update_grams([])
+    assert raised.value.timed_out_indexes == blocked_indexes

@@ -37,6 +37,7 @@ from layerfair.storage.placement import is_durable, plan_placement
 logger = logging.getLogger(__name__)
 
 _MIN_HEDGE_SECONDS = 10.0
+_TIMEOUT_COLLECTION_SECONDS = 0.5
 _RELEASE_TIMEOUT_SECONDS = 5.0
 # A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
 _MAX_PASS_LAYER_ENTRIES = get_triangle_size(2048)
@@ -53,7 +54,8 @@ class StageError(UnavailableError):
             return [error.body for error in peer_errors if error.status == status]
 
         def list_sources(status: int) -> list[int]:
-            return [int(body.partition(" ")[0]) for body in list_bodies(status)]
+            prefixes = (body.partition(" ")[0] for body in list_bodies(status))
+            return [int(index) for prefix in prefixes for index in prefix.split(",")]
 
         self.timed_out_indexes = set(list_sources(messages.SOURCE_TIMEOUT_STATUS)) | {
             index for index, error in errors.items() if isinstance(error, HedgeTimeoutError)
@@ -222,18 +224,29 @@ class RoundJob:
     async def _run_stage(self, path: str, request: object) -> list[bytes]:
         """Return the responses in server order, which keeps sums over them reproducible."""
         started_at, body, table = time.monotonic(), encode_json(request), self.control.table
+        source_timeouts: dict[int, Exception] = {}
+
+        async def request_stage(index: int) -> bytes:
+            try:
+                return await self.control.request(
+                    index, path, body, None, messages.STAGE_TIMEOUT_SECONDS
+                )
+            except PeerError as error:
+                if error.status == messages.SOURCE_TIMEOUT_STATUS:
+                    # The other responses show whether this server is unreachable too.
+                    source_timeouts[index] = error
+                    await asyncio.sleep(_TIMEOUT_COLLECTION_SECONDS)
+                raise
+
         responses, errors = await gather_with_hedge(
             table,
-            {
-                index: self.control.request(index, path, body, None, messages.STAGE_TIMEOUT_SECONDS)
-                for index in self.server_indexes
-            },
+            {index: request_stage(index) for index in self.server_indexes},
             required_count=table.majority_count,
             min_hedge_seconds=_MIN_HEDGE_SECONDS,
             stop_on_error=True,
         )
         if errors:
-            raise StageError(path, errors)
+            raise StageError(path, errors | source_timeouts)
         stage = path.rpartition("/")[2]
         self.timings[stage] = self.timings.get(stage, 0.0) + time.monotonic() - started_at
         return [responses[index] for index in self.server_indexes]

@@ -28,7 +28,8 @@ PAYLOADS_PATH = "/compute/payloads"
 OBJECT_LOST_STATUS = 410
 # A request to another server failed. The body is that server's index, a space and the error.
 SOURCE_FAILED_STATUS = 424
-SOURCE_TIMEOUT_STATUS = 504  # The same, for a request that exceeded its hedge time.
+# The same, with the comma-separated indexes of all servers that exceeded the hedge time.
+SOURCE_TIMEOUT_STATUS = 504
 STAGE_TIMEOUT_SECONDS = 3600.0
 
 # Vectors travel as base64, which is 2 to 4 times smaller than decimal text.

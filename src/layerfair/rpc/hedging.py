@@ -18,7 +18,7 @@ _POLL_SECONDS = 0.1
 
 
 class HedgeTimeoutError(PeerError):
-    """A server took far longer than the others."""
+    """A server took far longer than the others. `body` has the indexes of all that did: "1,3"."""
 
 
 async def call_with_duplicate(call: Callable[[], Awaitable[T]], delay_seconds: float) -> T:
@@ -79,7 +79,9 @@ async def gather_with_hedge(
                 for index in pending.values():
                     table.mark_slow(index)
                     errors[index] = HedgeTimeoutError(
-                        index, f"server-{index + 1} exceeded the hedge time"
+                        index,
+                        f"server-{index + 1} exceeded the hedge time",
+                        body=",".join(map(str, pending.values())),
                     )
                 break
     finally:

@@ -36,10 +36,10 @@ async def _report_failures(request: web.Request, handler: Handler) -> web.Stream
         return await handler(request)
     except ObjectLostError as error:
         return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
+    except HedgeTimeoutError as error:
+        return web.Response(status=messages.SOURCE_TIMEOUT_STATUS, text=f"{error.body} {error}")
     except PeerError as error:
         text = f"{error.server_index} {error}"
-        if isinstance(error, HedgeTimeoutError):
-            return web.Response(status=messages.SOURCE_TIMEOUT_STATUS, text=text)
         return web.Response(status=messages.SOURCE_FAILED_STATUS, text=text)
     except (UnavailableError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
