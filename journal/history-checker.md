@@ -39,6 +39,38 @@ any length. An update that is listed twice is caught by the receipts instead.
 The replay alone also accepts a lost update, since the servers continue without a row that none can
 read and list its member in `removed_member_ids`, which is a valid input. That needed its own check.
 
+## Replaying quantized rounds
+
+A difference of 1e-7 in a Gram entry can move a value of the step to the next level, and momentum
+carries 0.7 of that into the next round.
+
+| Option | Result |
+|---|---|
+| The old tolerance, 0.1% of the norm | Not built. By calculation, one block whose bfloat16 scale rounds otherwise already uses all of it. |
+| One level per value, and nothing else | Not built. A level is 3 to 25% of the step's root mean square, so a step that is 1% too long would pass. |
+| One level per value, and 0.1% along the step and along every member's update (chosen) | Rounding differences are nearly orthogonal to any fixed vector. A step that is 0.3% too long fails, and so does a replay that takes int4 updates as exact. |
+| Momentum from the difference of two published models | Not built: it has the rounding error of the weights, which in bfloat16 exceeds a level. |
+| Momentum from the step files that members downloaded (chosen) | Exact. The replay keeps its own direction when no member received the step. |
+
+Correct rounds used at most 0.012 of the tolerance in the first 2,000 rounds, extreme updates included.
+
+## Limiting every stall
+
+Only the faults of single processes had a limit of 15 s, measured while they lasted. It is now computed
+from the history for every kind, and counts only versions that apply an update, so a regression guard
+that restored for ever would be a stall too. The longest waits showed these causes:
+
+| Fault | Wait | Cause | Fix |
+|---|---|---|---|
+| The coordinator restarts with its peers' addresses swapped | 11.7 s | It answered heartbeats, so it kept the full lease and was given work. A healthy server was excluded first. | A server that reports `no_majority` gets neither. |
+| The coordinator returns with an empty disk after an outage | 11.6 s | The same lease. | Heartbeats say whether a server coordinates: 2.8 s. |
+| A blocked peer port | 14.6 s | Each stage waited 3 s for that server's shard listing, although it was marked slow. | It gets 0.2 s unless its shards are needed: 7.3 to 10.7 s. |
+| Two of five disks freeze for 3 s at a time | 15.9 s | The probe's three writes took 9.6 s, and the running attempt kept the server. | The probe decides on a lower bound of its median, and the attempt restarts: at most 9.6 s in eight faults. |
+| Several blocked peer ports | Read in the code | A failed attempt of 6.5 s named one of them. | It names all. |
+
+Wrong first design for the listing: not asking slow servers at all. If the slow one has recovered and
+another is blocked, the remaining majority never answers.
+
 ## Injecting faults
 
 | Fault | Chosen | Why not the alternative |

@@ -27,6 +27,8 @@ intent collection on 3. None broke a promise or left a stray shard.
 |---|---|---|
 | Acknowledging before fsync | Power loss of all servers | `P3.data_lost` |
 | A round's updates applied again | Lost reply to a publication | `P1.applied_twice` |
+| A step quantized without a margin, and reported as before rounding | None | `fairness.conflict` |
+| Only the last of several steps is sent | None | `P2.content` |
 | A step applied twice, with correct receipts | Lost publication request | `replay.weights` |
 | An unfenced publication | The coordinator pauses just before it | `P4.fork` |
 | A stale read | One server loses the metadata majority | `P2.stale_read` |
