@@ -91,17 +91,19 @@ def test_non_finite_or_excessive_change_is_refused_before_it_is_quantized(cluste
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_extreme_changes_give_finite_models_and_leave_other_values_unchanged(tmp_path):
     initial = create_weights()
-    with start_cluster(tmp_path, initial, **SETTINGS) as cluster:
-        member = Member(cluster, 1)
+    with start_cluster(tmp_path, initial, min_updates=2, **SETTINGS) as cluster:
+        member, other = Member(cluster, 1), Member(cluster, 2, "int8")
         model, _ = member.fetch_model()
         for magnitude in (0.99e15, 0.99e15, -0.99e15, 1, 0, 1e-20, 1e-30, 1e-37, 1e-44):
             delta = {name: np.zeros(array.shape, np.float32) for name, array in initial.items()}
             for name in model.quantized_names:
                 delta[name][::2] = magnitude
             zeros = {name: np.zeros_like(array) for name, array in delta.items()}
-            member.client.submit_update(replace(model, published_weights=zeros), delta, EVALUATION)
+            for client in (member.client, other.client):  # A lone extreme update is ignored.
+                client.submit_update(replace(model, published_weights=zeros), delta, EVALUATION)
             model, fraction = member.fetch_model(model.version)
             assert fraction < 1
+    assert np.abs(model.weights["float32.weight"]).max() > 1e12
     for name in model.quantized_names:
         assert np.isfinite(model.weights[name].astype(np.float64)).all()
         assert (model.weights[name][::2] != initial[name][::2]).any()
