@@ -1,5 +1,7 @@
 # History, long absences and drift
 
+This entry describes policy version 1. policy-redesign.md says what replaced it.
+
 Figures and scratch scenarios are as in step-size.md.
 
 ## Problem

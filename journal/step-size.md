@@ -1,9 +1,11 @@
 # The step size
 
+This entry describes policy version 1. policy-redesign.md says what replaced it.
+
 Figures are test accuracy of the worst 10% in percent, as the mean of 3 to 5 seeds unless stated.
 Differences under a point in the small scenarios are noise. `calm` is `drift` without shifts for 300
 rounds, and `mid` is a 200-member `wabash` of 200 rounds. Exploration used a scratch aggregator with
-an approximate solver; fairness-components.md has each part's gain in the final code.
+an approximate solver.
 
 ## Problem
 
