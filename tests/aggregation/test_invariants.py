@@ -149,6 +149,7 @@ def test_frozen_layer_ignores_history_momentum_and_merging(strategy):
     deltas[:, :100] = 0
     record = runner.run_round(deltas)
     assert record.outcome.layers[0].status == "frozen"
+    assert record.outcome.layers[0].min_cosine == 1
     assert not record.direction[:100].any()
 
 
