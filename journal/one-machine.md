@@ -1,0 +1,67 @@
+# A round on one machine
+
+## Problem
+
+With five servers and 20 members on 8 cores there is no network limit, so a round of a 100 MB model
+costs what its CPU time costs, the members' included. The target was ten times Flower's speed.
+Whole rounds were timed on otherwise idle AMD EPYC VMs. Single operations were timed on a busy one,
+as CPU time, where differences under 30% are ties.
+
+## Roofline
+
+Core-seconds for 20 members and five servers. The members' rows are measured operations in a quiet
+minute; the servers' rows are extrapolated from the same operations.
+
+| Work | Each | In all |
+|---|---|---|
+| Member: generate 0.03, subtract and quantize 0.07 | 0.10 | 2.0 |
+| Member: read 0.014, decompress and apply 0.06, SHA-256 0.06, write 0.013 | 0.15 | 3.0 |
+| TLS and loopback for 0.9 GB, both ends | | 1.5 |
+| Decode twice, Gram matrices, weighted sum | | 1.7 |
+| Server: apply the step, hash, write and erasure-code the model | 0.3 | 1.5 |
+| Sum | | 9.7, or 1.2 s on 8 cores |
+
+A round takes about three times that. `perf` shows no dominant cause: members 38%, etcd 15%, and the
+servers' interpreter 16%, against 10% for their NumPy and BLAS. An idle server uses 0.19 cores for
+heartbeats, probes, leases and position records, so five use one of the eight. Those intervals set
+the time to detect failures, and were left alone. Among 20 others, a member's operations take twice
+as long as they do alone.
+
+## Changes
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Keep unchanged bits with integer operations instead of a masked copy: applying a step | 0.19-0.22 s | 0.08-0.14 s | Yes |
+| Stop discarding model-sized buffers when a compact one is allocated: filling one | 0.08-0.12 s | 0.02-0.04 s | Yes |
+| Both: rounds 3 and 4 of three alternating runs, 36093fe against ab28e02 | 4.3-4.8 s | 3.5-3.9 s | |
+| The same runs, first response to last download | 1.26-1.41 s | 0.85-0.99 s | |
+| Reuse Zstandard contexts: decompressing a step | 0.025 s | 0.018 s | Yes |
+| Let the benchmark's memory sampling, 6% of all samples, leave the 8 cores. With the previous row: round 3, 97081ce against 5550a3d | 3.2-3.9 s | 3.6-4.2 s | Yes, though a tie |
+| Find tied tensors with XXH3 instead of SHA-256; load PyTorch modules through a reused buffer | | Not measured alone | Yes |
+| Multiply by repeated scales instead of broadcasting them | 0.005 s | 0.007 s | No |
+| A smaller ufunc buffer for that product | 0.005 s | 0.012-0.019 s | No |
+| Quantize in the buffer of the magnitudes | 0.123 s | 0.120 s | No |
+| Quantize runs of 32K or 128K values instead of 64K | 0.120 s | 0.105 s; 0.109 s | No |
+| Huge pages for the reused buffers: all of a member's operations | 0.25 s | 0.25 s | No |
+
+The masked copy was cheap for float32 steps, which have almost no zeros. A quantized step's zeros are
+scattered, and it became half of the time to apply one. Stochastic rounding, which came between the
+two series of runs, costs a member 0.03 s.
+
+## Flower
+
+`benchmarks/flower_round.py` runs Flower 1.47. Its rounds get faster at first (37, 32 and 23 s with
+20 members; 126, 79 and 61 s with 50), so a first or second round would flatter layerfair, and the
+comparison uses the third. Later rounds were not measured. Four fifths of its CPU time is in the kernel,
+and it keeps under three cores busy.
+
+## Small rounds
+
+With 3 servers and 3 members, a round is about 25 sequential metadata requests and seven stages.
+Reading the round state in one request instead of two, halving the coordinator's shortest wait, and
+retaining 20 versions instead of 144 together raised 3.4 rounds a second to 3.9 (one pair of
+simultaneous runs on a busy machine).
+
+With 600 members and 50,000 parameters on 8 cores, the second round took 7.8, 7.8 and 6.3 s at
+44ed8d9 and 11.9, 7.9 and 8.0 s at ba8817e, alternating: no gain, and probably a loss. The cause was
+not found. `FairAggregator` with 100 updates of 100 MB is a tie: 4.4-4.7 s against 4.5-5.0 s.
