@@ -47,6 +47,7 @@ of the negating members' highest value, without `bookings`.
 
 ## Not solved
 
+- On seeds 100-104, one honest member of `wabash` was named. We have not traced which rule did it.
 - With more members than parameters, a negation at a cosine of -0.997 can block nearly every step from
   the start. No step means no evidence, and the inputs equal those of an honest member with opposite
   labels. Both leave the others at 50-53%, against 94%.

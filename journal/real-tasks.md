@@ -6,7 +6,7 @@ four real tasks, the policy of version 0.1.0 let the mean fall 14 to 44 points b
 ## Choosing the tasks
 
 Local learning rates were chosen on seed 0 with FedAvg, uniform averaging and pooled training.
-`stops` and `diamonds` were first run with our aggregator after its defaults were final.
+No default was chosen with a result of `stops` or `diamonds`.
 
 - Most tables include the member's own attribute, such as the airline, as a feature. It is constant
   within a member, so only aggregation can learn its effect. That makes the gaps far larger than in
