@@ -55,6 +55,23 @@ two series of runs, costs a member 0.03 s.
 comparison uses the third. Later rounds were not measured. Four fifths of its CPU time is in the kernel,
 and it keeps under three cores busy.
 
+## Result
+
+The target is missed. Rounds 1, 2 and 3 of three alternating runs, in seconds:
+
+| Members | System | First run | Second | Third |
+|---|---|---|---|---|
+| 20 | Flower | 35.4, 32.8, 23.8 | 26.1, 23.3, 21.5 | 26.6, 22.8, 20.5 |
+| 20 | 44ed8d9, 5 servers, its own Gaussian updates | 10.2, 8.8, 7.4 | 6.7, 6.2, 6.2 | 7.7, 7.5, 7.1 |
+| 20 | c79c4b3, 5 servers | 4.0, 3.6, 3.5 | 3.7, 4.0, 3.9 | 4.1, 3.5, 3.5 |
+| 20 | c79c4b3, 1 server | 3.4, 3.0, 2.8 | 2.8, 2.4, 2.4 | 3.4, 2.9, 2.8 |
+| 50 | Flower | 125.9, 78.9, 61.1 | 68.2, 59.1, 54.5 | 74.6, 59.5, 55.4 |
+| 50 | 6380ff5, 5 servers | 11.6, 11.1, 8.2 | 8.0, 7.6, 8.0 | 9.4, 7.8, 9.5 |
+
+With 20 members the ratio of the third rounds' medians rose from 3.0 to 6.1, and the servers' CPU
+fell from 34-40 core-seconds to 15-17. The time from close to publication is unchanged, at 1.1-1.2 s.
+A ratio of ten needs 2.1 s, or 17 core-seconds, of which the members alone use about 11.
+
 ## Small rounds
 
 With 3 servers and 3 members, a round is about 25 sequential metadata requests and seven stages.

@@ -99,6 +99,27 @@ about 50 ms, or 0.5% of a core at this interval. Ingest was not measured end to 
 - Reference cycles that await a full collection: collecting every 20 s freed at most 12 kB, and the
   heap grew as before.
 
+## 20,000 rounds
+
+Two longer runs had 3 members as processes, 4-bit encodings, 20 retained versions, a fault every
+60 s, the data on a RAM disk, and a raised scheduling priority on an overloaded 32-core VM. They made
+4 to 6 rounds a second. The table has medians of Python's memory on server 1, in MB, by 2,000 rounds.
+
+| Code | Medians | Slope from round 8,000 |
+|---|---|---|
+| 3eab4a0 with the single read of the round state, 20,000 rounds | 298, 303, 311, 325, 326, 315, 321, 309, 327, 321 | +0.2 kB |
+| 6380ff5, with the one-way upload pipeline, 12,004 rounds | 299, 307, 311, 323, 318, 317 | +1.1 kB |
+
+Memory is level from about round 6,000, so the earlier runs ended during the warm-up. That length was
+chosen after seeing the data; with the 4,000 rounds chosen beforehand, the first run's slope is
++0.3 kB instead of -0.2 kB.
+
+Wrong guess: two steps of 6 MB in the HTTP worker near round 5,500, at two faults, looked like a leak.
+It was back at 64 MB by round 8,400, and moved between 63 and 89 MB for the rest of the run.
+
+The final comparison of receipts with reports takes one request for each, and was stopped unfinished
+in both runs. They show resource use only.
+
 ## A leak found by reading
 
 The timeout of an abandoned write was kept in the coordinator's memory. With a change of coordinator
