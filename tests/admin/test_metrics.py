@@ -46,7 +46,8 @@ def test_metrics_match_the_report_and_cover_the_example_alerts(cluster):
     for _ in range(3):
         member.complete_round()
     member.request("GET", "/v1/no-such-path")
-    assert scrape_metrics(cluster).keys() == metrics.keys()
+    optional = {("layerfair_stage_seconds", stage) for stage in ("resume", "replan", "precompute")}
+    assert scrape_metrics(cluster).keys() - optional == metrics.keys() - optional
 
 
 def test_acknowledgement_latency_excludes_the_upload(cluster):

@@ -14,6 +14,8 @@ from support.members import EVALUATION
 from layerfair import Client
 
 MAX_GROWTH_BYTES = 400 * 2**20
+# Seven times a power of two is a 4-bit level, so stochastic rounding does not change it.
+EXACT_DELTA = np.float32(7 / 32)
 
 
 def measure_memory(server):
@@ -36,9 +38,7 @@ def track_peak_memory(server, stop):
 def train_one_round(kit):
     with Client(kit) as client:
         model = client.fetch_model()
-        trained = {
-            name: array + np.float32(0.25) for name, array in model.published_weights.items()
-        }
+        trained = {name: array + EXACT_DELTA for name, array in model.published_weights.items()}
         client.submit_update(model, trained, EVALUATION)
         del model, trained
         return client.fetch_model(after_version=0, timeout=500).published_weights

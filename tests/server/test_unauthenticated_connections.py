@@ -37,7 +37,7 @@ def test_connections_without_a_request_time_out(member):
 
 
 def test_only_an_authenticated_connection_is_kept_alive(member):
-    with member.start_request("GET", "/healthz") as connection:
+    with member.start_request("GET", "/healthz", headers={"Authorization": None}) as connection:
         assert read_response(connection).headers["Connection"] == "close"
     with member.start_request("GET", "/v1/status") as connection:
         assert read_response(connection).status == 200
