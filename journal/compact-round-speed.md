@@ -34,13 +34,13 @@ now the uploads take 9 s and use the same cores.
 | CPU, core-s | 400 | **628**; 499 on 17cf7ac | Mostly transfers; each Gram pass also decodes every row again |
 | 3 servers of 2 cores, s | 15 | **25 healthy, 84 degraded, 155 at the failure** | The weighted sum alone takes 11 s, and 25-30 s from parity |
 | 2,000 members, s | 8 | 7.4 (two rounds with history) | |
-| 15 against 5 servers | 2.5x | **2.0-2.2x** | Every server builds the whole model, and the members' machines were the same |
+| 15 against 5 servers | 2.5x | **2.0-2.2x** | Every server builds the whole model |
 | 5,000 members | 20 s, 5 s, 4 GB | 13.5 s, 0.6 s, 3.95 GB | |
 | 1 GB model, s | 8 | **8.6** | Every server writes and hashes 1 GB, 5 s |
 
 The 2-core run departed from its plan. Uploads came within 100 s, six times the rate of a ten-minute
 round. The server was killed during round 3, and the load generator's timeout ended the run after
-nine rounds of ten. It also predates the last two changes below.
+nine rounds of ten. It also predates the last change below.
 
 ## Verification
 
@@ -59,7 +59,7 @@ reference load, -1.4e-3 with the 1 GB model and -1.2e-2 with 5,000 members. Not 
 | Send extra shards as soon as a peer misses a heartbeat | Paused p99 5.1 s | 2.7 s |
 | A new coordinator resumes the servers' Gram parts | 12.1 s | 8.2-9.6 s |
 | Read a mapped page before writing it | 5.3 s for a 1 GB file | 0.8 s |
-| Probe long polls every 5 s, not 0.8 s, with the previous change | 7.9-9.4 s for 2,000 members | 7.0-7.4 s |
+| The same | 7.9-9.4 s for 2,000 members | 7.0-7.4 s |
 
-Replication (fabc0d1, see [erasure coding](erasure-coding.md)) and
+Replication (fabc0d1, see [tiles](tiles.md)) and
 [integer products](integer-gram-products.md) (f075a3a) were built and rejected.

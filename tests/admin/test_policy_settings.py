@@ -38,7 +38,8 @@ def test_average_strategy_publishes_the_plain_mean(cluster):
 def test_priority_exponent_sets_the_weight_of_the_worse_off_member(cluster, exponent):
     step, deltas, report = run_first_round(cluster, f"priority_exponent={exponent}")
     weights = np.linalg.lstsq(deltas.T, step)[0]
-    assert weights[1] > 4 * weights[0] if exponent else weights[1] < 1.2 * weights[0]
+    # The losses are 1 and 2. Only a loss above their median raises the priority.
+    assert weights[1] / weights[0] == pytest.approx((2 / 1.5) ** exponent, rel=0.15)
     assert report["policy_settings"]["priority_exponent"] == exponent
 
 
