@@ -117,8 +117,9 @@ chosen after seeing the data; with the 4,000 rounds chosen beforehand, the first
 Wrong guess: two steps of 6 MB in the HTTP worker near round 5,500, at two faults, looked like a leak.
 It was back at 64 MB by round 8,400, and moved between 63 and 89 MB for the rest of the run.
 
-The final comparison of receipts with reports takes one request for each, and was stopped unfinished
-in both runs. They show resource use only.
+The first run took 4,709 s, with 69 faults, 59,387 acknowledged updates and no violation. Comparing
+its receipts with the reports took about 15 minutes more. That comparison was stopped in the second
+run, which therefore shows resource use only.
 
 ## A leak found by reading
 
