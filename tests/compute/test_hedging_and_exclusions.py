@@ -8,6 +8,7 @@ import pytest
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
 from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
+from layerfair.coordinator.round_loop import Coordinator
 from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, ServerHealth, gather_with_hedge
@@ -171,3 +172,19 @@ async def test_one_attempt_finds_every_source_that_timed_out():
     with pytest.raises(StageError) as raised:
         await RoundJob(control, GramMemory(1), tuple(range(7)), tuple(range(7))).update_grams([])
     assert raised.value.timed_out_indexes == blocked_indexes
+
+
+def test_all_full_disks_are_omitted_after_one_failed_attempt():
+    table = PeerTable(5)
+    for index in range(5):
+        problems = (ServerProblem(code="disk_full", detail=""),) if index in (1, 4) else ()
+        table.set_health(index, ServerHealth(problems=problems))
+    term = SimpleNamespace(
+        control=SimpleNamespace(table=table),
+        config=SimpleNamespace(servers=[]),
+        schema=SimpleNamespace(layers=[]),
+    )
+    coordinator = Coordinator(term, None)
+    assert coordinator._create_job().server_indexes == (0, 1, 2, 3, 4)
+    coordinator.failed_attempt_count = 1
+    assert coordinator._create_job().server_indexes == (0, 2, 3)

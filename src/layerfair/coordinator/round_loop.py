@@ -160,7 +160,10 @@ class Coordinator:
         await asyncio.gather(wait_for_first(waits), asyncio.sleep(interval))
 
     def _create_job(self) -> RoundJob:
-        return create_job(self.term.control, self._grams, self.exclusions.list_excluded())
+        excluded, table = self.exclusions.list_excluded(), self.term.control.table
+        if self.failed_attempt_count:  # Until then, a disk's reserve may suffice for the round.
+            excluded += [i for i in table.list_up() if table.get_health(i).has_problem("disk_full")]
+        return create_job(self.term.control, self._grams, excluded)
 
     async def _publish_round(self, state: RoundState, guard_snapshot: Snapshot) -> None:
         started_at = time.monotonic()
