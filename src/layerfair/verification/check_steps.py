@@ -40,7 +40,7 @@ def check_step_lengths(history: History) -> Iterator[Violation]:
     for number, report, deltas in _iterate_fair_rounds(history):
         norms = norms_by_model.setdefault(sum(v < number for v in history.replacement_versions), {})
         names = [name for layer in report["layers"] for name in layer["tensor_names"]]
-        for member_id in deltas.keys() - set(report["outlier_member_ids"]):
+        for member_id in deltas:
             if (
                 np.square(values := join_tensors(deltas[member_id], names)).mean()
                 > _MIN_MEAN_SQUARE
