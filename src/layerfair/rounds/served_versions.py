@@ -4,12 +4,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from layerfair._support.serialization import encode_json
-from layerfair.errors import RequestError
+from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.members import Caller, create_authentication_error
 from layerfair.rounds.records import (
+    OpenRound,
     Published,
     RetainedVersion,
     StoredStep,
@@ -43,16 +44,23 @@ class Offer:
 
 
 async def select_version(
-    metadata: MetadataStore, caller: Caller, is_requested: Callable[[Offer], bool]
+    metadata: MetadataStore,
+    caller: Caller,
+    is_requested: Callable[[Offer], bool],
+    schema_version: int,
 ) -> Offer:
     """Offer the latest version or, to resume its download, the last one that the member got."""
     served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
     snapshot = await metadata.read(
-        keys.PUBLISHED, keys.MEMBER_SETTINGS, served_key, caller.credential_key
+        keys.PUBLISHED, keys.OPEN_ROUND, keys.MEMBER_SETTINGS, served_key, caller.credential_key
     )
     if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
         raise create_authentication_error()
     published = get_record(snapshot, keys.PUBLISHED, Published)
+    open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+    # The response names the quantized tensors according to the schema of `schema_version`.
+    if schema_version != open_round.schema_version <= published.version:
+        raise UnavailableError("this server has not yet loaded the schema of the latest version")
     served_version = find_record(snapshot, served_key, int)
     transaction, settings = None, get_encoded_settings(snapshot)
     if served_version != published.version:

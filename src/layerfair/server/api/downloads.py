@@ -99,7 +99,9 @@ async def get_model(request: web.Request) -> web.StreamResponse:
         return satisfies_if_match(request, _select_representation(offer, held_digest).entity_tag)
 
     while True:
-        offer = await select_version(node.metadata, request[CALLER], is_requested)
+        offer = await select_version(
+            node.metadata, request[CALLER], is_requested, node.schema_version
+        )
         if offer.version <= after_version:
             return web.Response(status=204)
         body, cache = _select_representation(offer, held_digest), node.scratch.models
