@@ -131,3 +131,13 @@ cluster. The other servers went on.
 106 lost-write faults passed: 40 on five servers (seeds 5 and 42111, on 5f6ed5b), and with all three
 fixes 15 on nine (seed 42111) and 51 on three. Each failure had occurred only once, so these runs show
 no regression, but are weak evidence of the fixes.
+
+## 668 faults with compact rounds
+
+They ran on 60d350d. `docs/verification.md` lists their six stalls over 15 s. The checker reported five
+violations:
+
+| Violation | Cause | Fix |
+|---|---|---|
+| `api.unexpected_error`, twice (seed 1341) | Valid quantized updates were refused 4 s after a replacement. A download names the quantized tensors by the server's own schema, which can still be the old one. | Such a server answers 503. |
+| `fairness.step_length`, three times (seeds 111 and 1322) | A mistake in the check. It skipped the updates of reported outliers, so it kept their earlier norms of 1e-5 or less, while a majority sent extreme values. | It takes every member's latest update, as the policy does. Both histories then pass. |
