@@ -46,8 +46,8 @@ nine rounds of ten. It also predates the last change below.
 
 The float64 replay matched every version that it checked, within half a quantization level. The
 lowest cosine with a decoded update was 2.3e-4. With an unrounded update it was -6.1e-4 on the
-reference load, -1.4e-3 with the 1 GB model and -1.2e-2 with 5,000 members. Not checked: versions 5 to
-9 on 2 cores, the run with whole downloads, and the last version with 2,000 members.
+reference load, -1.4e-3 with the 1 GB model, -3.0e-3 with 2,000 members and -1.2e-2 with 5,000.
+Not checked: versions 5 to 9 on 2 cores, and the run with whole downloads.
 
 ## What helped
 
