@@ -141,3 +141,24 @@ violations:
 |---|---|---|
 | `api.unexpected_error`, twice (seed 1341) | Valid quantized updates were refused 4 s after a replacement. A download names the quantized tensors by the server's own schema, which can still be the old one. | Such a server answers 503. |
 | `fairness.step_length`, three times (seeds 111 and 1322) | A mistake in the check. It skipped the updates of reported outliers, so it kept their earlier norms of 1e-5 or less, while a majority sent extreme values. | It takes every member's latest update, as the policy does. Both histories then pass. |
+
+## Campaigns on overloaded machines, at 60d350d
+
+18 campaigns with the default encodings injected 392, 210 and 66 faults on 3, 5 and 9 servers. They
+replayed 6,179 rounds and recorded 499,906 requests, with 1,362 downloads resumed on another server.
+They shared AMD EPYC VMs whose load average was 2 to 10 times their number of cores.
+
+No history lost or repeated an update, forked or served an older version, or had a conflicting step.
+Two valid updates were refused just after a model replacement. The longest stall of a fault was 4.4 s
+in the median, and six of the 668 faults missed the limit of 15 s:
+
+| Kind | Servers | Stall | Cause |
+|---|---|---|---|
+| `slow_disk` | 3 | 17.5 s | The coordinator's disk was not reported as failing, and one of two slow rounds restored a version. |
+| `full_disk` | 5 | 17.4 s | Two coordinators each had to find both full disks. |
+| `extreme_majority` | 9 | 17.3 s | A rollback made two slow rounds apply no update. |
+| `lost_write_empty_disk` | 9 | 16.4 s | The first round after a restart of all servers took 11 s. |
+| `degraded_then_destroyed` | 3 | 16.2 s | It includes 9 s without a majority, while a server started. |
+| `blocked_peer_port` | 9 | 15.1 s | One failed attempt of 9 s, and a slow second one. |
+
+The causes of the refusals and of the `full_disk` stall are fixed. These campaigns predate both fixes.

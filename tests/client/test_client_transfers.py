@@ -69,6 +69,8 @@ def test_cut_transfers_resume(client, proxy, direct_client, upload_dtype):
 
     upload_bytes = get_encoded_size(MODEL_BYTES // 4, upload_dtype)
     proxy.cut_after_bytes = upload_bytes // 4
+    # Each connection lasts 0.25 s, so that the server starts reading the body before the cut.
+    proxy.bytes_per_second = upload_bytes
     receipt = client.submit_update(model, perturb_weights(model), EVALUATION, timeout=120)
     assert proxy.cut_count >= 8
     assert events[-1].direction == "upload"
