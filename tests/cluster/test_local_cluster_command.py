@@ -40,7 +40,7 @@ def run_local_cluster(directory, stop_signal):
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM])
-def test_local_cluster_starts_stops_and_resumes(tmp_path, stop_signal):
+def test_command_runs_stops_and_resumes(tmp_path, stop_signal):
     write_model(create_small_weights(), tmp_path / "initial.safetensors")
     with run_local_cluster(tmp_path, stop_signal) as first:
         assert list(first["member_kits"]) == ["member-001", "member-002"]
