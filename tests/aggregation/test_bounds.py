@@ -98,3 +98,16 @@ def test_buffer_that_only_a_minority_changes_is_averaged_and_names_nobody():
     result = create_aggregator().aggregate(updates)
     assert result.weights["n.running_mean"].mean() == pytest.approx(0.25, abs=0.01)
     assert result.outlier_member_ids == ()
+
+
+@pytest.mark.parametrize(("counter_member", "expected"), [(0, ("m0", "m9")), (1, ("m9",))])
+def test_limit_on_buffer_outliers_spans_the_layers_and_relaxes_nobody(counter_member, expected):
+    counters = {"n.num_batches_tracked": np.zeros(1, np.int64)}
+    deltas = [counters | create_update(i, -10 if i == 9 else 0.01).delta for i in range(10)]
+    deltas[0]["n.running_mean"] += 5e14
+    deltas[counter_member]["n.num_batches_tracked"] = np.array([10**14])
+    updates = [MemberUpdate(f"m{index}", delta, 0.5, 100) for index, delta in enumerate(deltas)]
+    result = FairAggregator(create_aggregator().weights | counters).aggregate(updates)
+    assert result.outlier_member_ids == expected
+    assert result.layers[0].relaxed_member_ids == ("m9",)
+    assert [name for name, array in result.weights.items() if array.any()] == ["n.weight"]

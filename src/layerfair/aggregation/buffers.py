@@ -1,5 +1,7 @@
 """Buffers are not gradients: each buffer layer gets a bounded convex average of the updates."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_norms, invert_norms
@@ -33,7 +35,7 @@ def average_buffer(
         return LayerSolution(tuple(weights.tolist()), None)
 
     norms = compute_norms(gram, layer.size)
-    known_count = max(len(assessment.update_norms), len(plan.state.losses))
+    known_count = _count_known_members(plan, assessment)
     outlier_limit = compute_outlier_limit(known_count)
     reference = _compute_reference_norm(norms[is_live], outlier_limit)
     # A variance has the square of the unit of other values.
@@ -58,6 +60,19 @@ def average_buffer(
         buffer_norms=buffer_norms,
         outlier_member_ids=tuple(plan.updates[index].member_id for index in outlier_indices),
     )
+
+
+def collect_buffer_outliers(
+    plan: RoundPlan, assessment: Assessment, solutions: Sequence[LayerSolution]
+) -> set[str]:
+    """Return the members with extreme values in any buffer, or none if they exceed the limit."""
+    member_ids = {member_id for solution in solutions for member_id in solution.outlier_member_ids}
+    outlier_limit = compute_outlier_limit(_count_known_members(plan, assessment))
+    return member_ids if len(member_ids) <= outlier_limit else set()
+
+
+def _count_known_members(plan: RoundPlan, assessment: Assessment) -> int:
+    return max(len(assessment.update_norms), len(plan.state.losses))
 
 
 def _compute_reference_norm(norms: FloatArray, outlier_limit: int) -> float:

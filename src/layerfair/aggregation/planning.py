@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import TypeVar
 
+from layerfair.aggregation.buffers import collect_buffer_outliers
 from layerfair.aggregation.policies.history import (
     advance_history,
     select_stored_members,
@@ -88,10 +89,9 @@ def finish_round(
     step = plan.state.step or start_step_state(plan.settings)
     step = choose_step(plan.settings, step, assessment, math.hypot(*lengths.values()))
     buffer_norms = dict(plan.state.buffer_norms)
-    outlier_ids = set(assessment.outlier_member_ids)
     for solution in solutions:
         buffer_norms |= solution.buffer_norms
-        outlier_ids.update(solution.outlier_member_ids)
+    buffer_outlier_ids = collect_buffer_outliers(plan, assessment, solutions)
     state = replace(
         plan.state,
         version=version,
@@ -110,7 +110,7 @@ def finish_round(
         state=state,
         layers=tuple(lengths),
         step_size=step.applied_size,
-        outlier_member_ids=tuple(sorted(outlier_ids)),
+        outlier_member_ids=tuple(sorted(buffer_outlier_ids.union(assessment.outlier_member_ids))),
     )
 
 
