@@ -132,8 +132,9 @@ def test_malformed_compact_updates_are_refused_with_the_cause(tmp_path):
             member.raw.fetch_model(),
         )
 
-        def set_scale(bits):
+        def set_scale(bits, code_pair=0x77):
             blocks = valid["a.weight"].copy()
+            blocks[-1] = code_pair
             blocks.view("<u2")[-1, 0] = bits
             return {"a.weight": blocks}
 
@@ -141,6 +142,8 @@ def test_malformed_compact_updates_are_refused_with_the_cause(tmp_path):
             (set_scale(0x7FC0), {}, "'a.weight' changes by nan"),
             (set_scale(0xFF80), {}, "'a.weight' changes by -inf"),
             (set_scale(0x5800), {}, "at most 1e+15"),
+            (set_scale(0x5702), {}, "'a.weight' changes by 1.00056e+15"),
+            (set_scale(0x5700, code_pair=0x88), {}, "'a.weight' changes by -1.1259e+15"),
             ({"a.weight": valid["a.weight"][1:]}, {}, "expected shape (32, 34)"),
             ({"a.weight": valid["a.weight"].astype(np.float32)}, {}, "expected U8"),
             ({"b.running_mean": valid["a.weight"]}, {}, "expected shape (2000,)"),

@@ -64,6 +64,14 @@ def test_rounding_error_is_bounded_and_zeros_are_kept(rounding, max_error, value
         assert error <= max_error * level + 2.0 ** (bit_count - 127)
 
 
+@pytest.mark.parametrize("bit_count", [4, 8])
+def test_rounding_keeps_the_largest_legal_values_legal(bit_count):
+    values = np.repeat(np.float32([1e15, -1e15, 0.999e15, 0.99e15, 1]), 64)
+    rounded = round_values(values, bit_count)
+    assert float(np.abs(rounded).max()) <= 1e15
+    assert rounded == pytest.approx(values, rel=1 / (2 ** (bit_count - 1) - 1))
+
+
 @pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16])
 @pytest.mark.parametrize("small_value", [0.02, -0.002])
 def test_update_values_far_below_the_largest_of_their_block_are_unbiased(small_value, dtype):

@@ -35,13 +35,14 @@ from layerfair.in_process.row_matrix import (
     copy_row,
 )
 from layerfair.in_process.threads import MapFunction, open_thread_pool
+from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.policy import (
     DEFAULT_MAX_STALENESS,
     DEFAULT_RETAINED_VERSIONS,
 )
 from layerfair.tensors import Weights, apply_step, build_schema
-from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE, check_delta_values
+from layerfair.tensors.deltas import check_delta_values
 
 Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 

@@ -5,6 +5,8 @@ import zlib
 from collections.abc import Sequence
 from typing import Literal
 
+# The limit on an update's decoded values. Its square, summed over 16384 columns, fits in float32.
+MAX_DELTA_MAGNITUDE = 1e15
 Encoding = Literal["float32", "int8", "int4"]
 BIT_COUNTS: dict[Encoding, int] = {"float32": 32, "int8": 8, "int4": 4}
 # The fewest bits of a step. A layer gets more if it would otherwise conflict with an update.

@@ -9,10 +9,8 @@ from numpy.typing import NDArray
 
 from layerfair._support.text import format_count
 from layerfair.errors import InvalidUpdateError
+from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
 from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, TensorSpec
-
-# The square of this, summed over a block of 16384 columns, still fits in float32.
-MAX_DELTA_MAGNITUDE = 1e15
 
 
 class DivergedUpdateError(InvalidUpdateError):

@@ -13,6 +13,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from layerfair.protocol.encodings import BIT_COUNTS as BIT_COUNTS
+from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
 from layerfair.protocol.encodings import Encoding as Encoding
 
 BLOCK_SIZE = 64
@@ -93,6 +94,9 @@ def quantize_values(
     codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
     if rounding == "stochastic":
         codes += _draw_dither(magnitudes)
+        # The largest code of a scale that was rounded up could take a legal update over the limit.
+        is_near_limit = expand_scales(scales) * max_code > MAX_DELTA_MAGNITUDE
+        codes[is_near_limit] = codes[is_near_limit].clip(1 - max_code, max_code - 1)
     return np.rint(codes, out=codes).astype(get_code_dtype(bit_count)), scales
 
 
@@ -156,11 +160,15 @@ def _read_scales(content: NDArray[np.uint8], encoding: Encoding) -> NDArray[np.f
     return expand_scales(content.view("<u2")[..., ::stride])
 
 
-def estimate_magnitudes(content: NDArray[np.uint8], encoding: Encoding) -> NDArray[np.float64]:
-    """Return each block's largest value before rounding, less 1% for the rounding of its scale."""
-    max_code = 2 ** (BIT_COUNTS[encoding] - 1) - 1
-    with np.errstate(invalid="ignore"):
-        return _read_scales(content, encoding).astype(np.float64) * float(0.99 * max_code)
+def decode_extreme_blocks(content: NDArray[np.uint8], encoding: Encoding) -> NDArray[np.float32]:
+    """Decode the blocks whose scale is NaN or allows a value above `MAX_DELTA_MAGNITUDE`."""
+    max_scale = MAX_DELTA_MAGNITUDE / 2 ** (BIT_COUNTS[encoding] - 1)
+    with np.errstate(invalid="ignore", over="ignore"):
+        is_legal = np.abs(_read_scales(content, encoding)) <= max_scale
+        if is_legal.all():
+            return np.zeros(0, np.float32)
+        blocks = content.reshape(len(is_legal), -1)[~is_legal]
+        return decode_values(blocks, encoding, BLOCK_SIZE)
 
 
 def decode_values(

@@ -16,7 +16,7 @@ from layerfair.tensors.quantization import (
     BLOCK_SIZE,
     Encoding,
     count_blocks,
-    estimate_magnitudes,
+    decode_extreme_blocks,
     get_encoded_size,
 )
 from layerfair.tensors.schema import ModelSchema
@@ -106,7 +106,7 @@ class UpdateFile:
             name, offset = piece.tensor.name, self._locate(piece).start
             if (encoding := piece.get_encoding(self.encoding)) != "float32":
                 self._read_into(part, offset)
-                check_delta_values(name, estimate_magnitudes(part, encoding))
+                check_delta_values(name, decode_extreme_blocks(part, encoding))
             elif (dtype := self._locations[name].dtype) == np.float32:
                 check_delta_values(name, self._read_into(part, offset).view(np.float32))
             else:

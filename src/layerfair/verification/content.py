@@ -10,10 +10,9 @@ from numpy.typing import NDArray
 
 from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
-from layerfair.protocol.encodings import ALIASES_METADATA_KEY, Encoding
+from layerfair.protocol.encodings import ALIASES_METADATA_KEY, MAX_DELTA_MAGNITUDE, Encoding
 from layerfair.protocol.evaluation import MAX_LOSS, MAX_SAMPLE_COUNT
 from layerfair.tensors import Weights
-from layerfair.tensors.deltas import MAX_DELTA_MAGNITUDE
 from layerfair.tensors.model_file import view_weights
 from layerfair.tensors.quantization import decode_values
 from layerfair.verification.history import Document, ReceivedModel
