@@ -69,12 +69,20 @@ def test_cut_transfers_resume(client, proxy, direct_client, upload_dtype):
 
     upload_bytes = get_encoded_size(MODEL_BYTES // 4, upload_dtype)
     proxy.cut_after_bytes = upload_bytes // 4
-    # Each connection lasts 0.25 s, so that the server starts reading the body before the cut.
-    proxy.bytes_per_second = upload_bytes
     receipt = client.submit_update(model, perturb_weights(model), EVALUATION, timeout=120)
     assert proxy.cut_count >= 8
     assert events[-1].direction == "upload"
     assert events[-1].transferred_bytes == events[-1].total_bytes > upload_bytes
+    assert_update_was_saved_intact(direct_client, model, receipt)
+
+
+def test_an_upload_advances_although_each_connection_fits_in_the_servers_buffer(
+    client, proxy, direct_client
+):
+    model = client.fetch_model()
+    proxy.cut_after_bytes = 150_000
+    receipt = client.submit_update(model, perturb_weights(model), EVALUATION, timeout=120)
+    assert UPLOAD_BYTES // 150_000 <= proxy.cut_count < 3 * UPLOAD_BYTES // 150_000
     assert_update_was_saved_intact(direct_client, model, receipt)
 
 

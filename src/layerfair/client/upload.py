@@ -15,6 +15,9 @@ from layerfair.client.transport import quote_path_segment
 
 # A busy server stops reading an upload until older ones have finished.
 _STALL_TIMEOUT_SECONDS = 120.0
+# A server loses what arrives before it starts reading the body if the connection is then cut. A
+# retry waits this long after its header, so that it advances however early each connection ends.
+_RETRY_BODY_DELAY_SECONDS = 0.2
 # Proxies commonly limit one header, or all of a request's headers, to 8 KiB.
 _MAX_EVALUATION_HEADER_BYTES = 4096
 
@@ -81,8 +84,8 @@ class Upload:
         if self._unsent_evaluation:
             self._send_evaluation(call, self._unsent_evaluation)
             self._unsent_evaluation = None
-        offset = 0
-        if call.url in self._confirmed_offsets:
+        offset, is_retry = 0, call.url in self._confirmed_offsets
+        if is_retry:
             with call.open_response("GET", f"/v1/uploads/{self._upload_id}") as connection:
                 offset = connection.read_json()["offset"]
             # Socket buffers accept megabytes that never arrive, so the sent offset can stop
@@ -93,14 +96,16 @@ class Upload:
         headers = self._headers | {"Content-Length": str(self._file.header.file_size - offset)}
         if offset:
             headers["Layerfair-Upload-Offset"] = str(offset)
-        body = self._iterate_body(call, offset)
+        body = self._iterate_body(call, offset, is_retry)
         with call.open_response(
             "PUT", self._target, headers, body, _STALL_TIMEOUT_SECONDS
         ) as connection:
             receipt: dict[str, Any] = connection.read_json()
         return receipt
 
-    def _iterate_body(self, call: Call, offset: int) -> Iterator[Buffer]:
+    def _iterate_body(self, call: Call, offset: int, is_retry: bool) -> Iterator[Buffer]:
+        if is_retry:
+            call.sleep(_RETRY_BODY_DELAY_SECONDS)
         file_size = self._file.header.file_size
         for block in self._file.iterate_blocks(offset):
             call.check_deadline()
