@@ -112,3 +112,36 @@ def test_unmeasurable_scores_are_omitted():
     assert adapter.evaluate_classifier(Identity(), batches).sample_count == 0
     with pytest.raises(ValueError, match="used iterator"):
         adapter.evaluate_classifier(Identity(), batches)
+
+
+@pytest.mark.parametrize(
+    ("logits", "labels", "activate"),
+    [
+        (LOGITS[:, :1], CLASSES % 2, nn.Sigmoid()),
+        (LOGITS[:, :1], CLASSES % 2, lambda values: values.sigmoid().squeeze(1)),
+        (LOGITS[:, :1], CLASSES % 2, lambda x: torch.cat([0 * x, x], 1).softmax(1)[:, 1]),
+        (LOGITS, CLASSES, nn.Softmax(dim=1)),
+        (LOGITS, CLASSES, lambda values: {"logits": torch.softmax(values, -1)}),
+        (LOGITS, ONE_HOT, torch.sigmoid),
+        (LOGITS, CLASSES, nn.LogSoftmax(dim=1)),
+    ],
+)
+def test_a_model_that_returns_probabilities_has_the_scores_of_its_logits(logits, labels, activate):
+    model = Identity()
+    expected = adapter.evaluate_classifier(model, [(logits, labels)])
+    model.register_forward_hook(lambda module, inputs, output: activate(output))
+    actual = adapter.evaluate_classifier(model, [(logits, labels)])
+    assert actual.confusion_matrix == expected.confusion_matrix
+    assert actual.loss == pytest.approx(expected.loss, rel=1e-5)
+
+
+def test_saturated_probabilities_give_a_finite_loss():
+    model = nn.Sequential(Identity(), nn.Sigmoid())
+    evaluation = adapter.evaluate_classifier(model, [(torch.tensor([-200.0, 200.0]), [1, 0])])
+    assert 10 < evaluation.loss < 100
+
+
+def test_small_logits_after_a_hidden_sigmoid_are_not_taken_for_probabilities():
+    model = nn.Sequential(nn.Sigmoid(), Identity())
+    evaluation = adapter.evaluate_classifier(model, [(LOGITS[:, :1], CLASSES % 2)])
+    assert evaluation.confusion_matrix == [[0, 50], [0, 50]]

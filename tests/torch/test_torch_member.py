@@ -243,9 +243,15 @@ def test_the_loop_trains_without_an_accuracy_or_rows_and_skips_a_failed_version(
     assert evaluate(model).loss < evaluate(Network()).loss
 
 
-def test_diverged_training_corrupts_neither_the_optimizer_nor_local_tensors(cluster, caplog):
+@pytest.mark.parametrize(
+    ("optimizer_class", "trained_name"),
+    [(torch.optim.Adam, ""), (torch.optim.Adagrad, ""), (torch.optim.Adam, "head")],
+)
+def test_diverged_training_corrupts_neither_the_optimizer_nor_local_tensors(
+    cluster, caplog, optimizer_class, trained_name
+):
     model = Network()
-    optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
+    optimizer = optimizer_class(model.get_submodule(trained_name).parameters(), lr=0.02)
     for version in adapter.iterate_rounds(
         cluster.member_kits["a"], model, evaluate, local_tensors=["head.*"], round_count=4
     ):

@@ -1,11 +1,12 @@
 """Run a classifier on one batch, and align its logits with the labels."""
 
 import inspect
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch
 from torch import nn
+from torch.overrides import TorchFunctionMode
 
 from layerfair.torch.state_dict import unwrap_module
 
@@ -32,14 +33,48 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
             return {key: move_to_device(item) for key, item in value.items()}
         return value.to(device) if hasattr(value, "to") else value
 
-    output = model(*map(move_to_device, arguments), **move_to_device(keywords))
-    logits = output.get("logits") if isinstance(output, Mapping) else output
-    if not isinstance(logits, torch.Tensor):
-        raise ValueError(
-            f"the model returned {type(output).__name__}, expected a tensor or a mapping with "
-            f"'logits'; {_PREDICT_HINT}"
-        )
-    return logits, labels
+    def compute_output() -> torch.Tensor:
+        output = model(*map(move_to_device, arguments), **move_to_device(keywords))
+        logits = output.get("logits") if isinstance(output, Mapping) else output
+        if not isinstance(logits, torch.Tensor):
+            raise ValueError(
+                f"the model returned {type(output).__name__}, expected a tensor or a mapping with "
+                f"'logits'; {_PREDICT_HINT}"
+            )
+        return logits
+
+    return _compute_logits(compute_output), labels
+
+
+class _ActivationRecorder(TorchFunctionMode):
+    """Records the name and the result of the last sigmoid or softmax."""
+
+    name = ""
+    result = torch.empty(0)
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        if (name := getattr(func, "__name__", "").rstrip("_")) in ("sigmoid", "softmax"):
+            self.name, self.result = name, result
+        return result
+
+
+def _compute_logits(compute_output: Callable[[], torch.Tensor]) -> torch.Tensor:
+    """Return the model's output, with a final sigmoid or softmax inverted.
+
+    Logits can also lie in [0, 1], so such an output is computed again to find its last operation.
+    """
+    output = compute_output()
+    if not ((output >= 0) & (output <= 1)).all():
+        return output
+    with _ActivationRecorder() as activation:
+        output = compute_output()
+    if output.untyped_storage().data_ptr() != activation.result.untyped_storage().data_ptr():
+        return output
+    limits = torch.finfo(torch.float32)
+    if activation.name == "sigmoid" or output.numel() < activation.result.numel():
+        return output.float().logit(limits.eps)
+    return output.float().clamp(min=limits.tiny).log()
 
 
 def _split_batch(

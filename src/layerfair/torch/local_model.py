@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 from weakref import WeakSet
 
+import numpy as np
 from numpy.typing import NDArray
 from torch import nn
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
@@ -16,6 +17,7 @@ from layerfair.client import Model
 from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
+from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.model_file import map_weights, write_model
 from layerfair.torch.evaluation import use_evaluation_mode
 from layerfair.torch.state_dict import (
@@ -127,6 +129,10 @@ class TorchModel:
             return self._evaluate()
 
     def get_weights(self) -> Weights:
+        """Return the shared tensors, or raise DivergedUpdateError if a local one has diverged."""
+        for name, array in self.state.get_local_weights().items():
+            if not np.isfinite(array).all() and np.isfinite(self._local_weights[name]).all():
+                raise DivergedUpdateError(f"local tensor {name!r} has become NaN or infinite")
         return self.state.get_shared_weights(self._published_weights)
 
     def get_local_weights(self) -> Weights:
