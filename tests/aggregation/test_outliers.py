@@ -111,3 +111,35 @@ def test_exact_negation_is_named_in_a_tiny_model_only_if_it_is_also_long(noise, 
     for _ in range(3):
         updates = [MemberUpdate(str(i), {"weight": row}, 0.5, 100) for i, row in enumerate(deltas)]
         assert aggregator.aggregate(updates).outlier_member_ids == expected
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+def test_dissenter_that_joins_late_or_whose_labels_shift_is_not_named_for_its_loss(is_new):
+    alliance = Alliance()
+    dissenter = Member(3 * alliance.members[0].features, alliance.members[0].labels)
+    alliance.members[MEMBER_COUNT:] = [] if is_new else [dissenter]
+    alliance.run_rounds(40)
+    dissenter.labels = ~dissenter.labels
+    alliance.members[MEMBER_COUNT:] = [dissenter]
+    assert dissenter.create_update("", alliance.aggregator.weights["weight"]).loss > 5
+    assert set(alliance.run_rounds(10)) == {()}
+
+
+def test_dissenter_that_joins_a_converged_model_is_not_named_for_its_norm():
+    aggregator = FairAggregator({"weight": np.zeros(100, np.float32)})
+    generator = np.random.default_rng(0)
+    for scales in [[1] * 9, [0.03] * 9, [1e-3] * 9, [1e-3] * 9 + [-1], [1e-3] * 9 + [-1000]]:
+        updates = [
+            MemberUpdate(str(index), {"weight": scale * generator.normal(1, size=100)}, 0.5, 100)
+            for index, scale in enumerate(scales)
+        ]
+        assert aggregator.aggregate(updates).outlier_member_ids == ("9",) * (-1000 in scales)
+
+
+@pytest.mark.parametrize("parameter_count", [3, 4])
+def test_noisy_updates_that_block_a_tiny_model_by_chance_are_not_named(parameter_count):
+    aggregator = FairAggregator({"weight": np.zeros(parameter_count, np.float32)})
+    shape = (300, parameter_count + 1, parameter_count)
+    for deltas in np.random.default_rng(0).normal(size=shape):
+        updates = [MemberUpdate(str(i), {"weight": row}, 0.5, 100) for i, row in enumerate(deltas)]
+        assert aggregator.aggregate(updates).outlier_member_ids == ()

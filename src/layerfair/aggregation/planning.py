@@ -97,6 +97,7 @@ def finish_round(
         version=version,
         last_good_version=version if plan.restore_reason else plan.state.last_good_version,
         update_norms=assessment.update_norms,
+        peak_norm=max(plan.state.peak_norm, assessment.typical_norm),
         buffer_norms=buffer_norms,
         step=step,
         has_direction=bool(plan.rows),

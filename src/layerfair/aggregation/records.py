@@ -138,6 +138,8 @@ class AggregatorState:
     regression_excess: float = 0.0
     # By member, the clipped norm of its latest nonzero update, over the trainable layers.
     update_norms: dict[str, float] = field(default_factory=dict)
+    # The largest `Assessment.typical_norm` so far.
+    peak_norm: float = 0.0
     # By buffer layer, the typical update norm in the last round that enough members attended.
     buffer_norms: dict[str, float] = field(default_factory=dict)
     suspects: dict[str, Suspect] = field(default_factory=dict)

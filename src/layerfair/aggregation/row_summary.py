@@ -33,16 +33,6 @@ class RowSummary:
     # (live row index, stored row index) of each probe.
     probe_pairs: list[tuple[int, int]]
 
-    def get_cosine_similarities(self, is_included: BoolArray) -> FloatArray:
-        """Return the cosine between each included live update and its member's stored update."""
-        return np.array(
-            [
-                self.cosines[live_index, stored_index]
-                for live_index, stored_index in self.probe_pairs
-                if is_included[live_index] and self.norms[live_index] and self.norms[stored_index]
-            ]
-        )
-
 
 def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     state = plan.state

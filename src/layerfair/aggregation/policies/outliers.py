@@ -1,8 +1,8 @@
 """Outlier policy: the few live updates whose constraints may be relaxed.
 
 Opposing the majority is never sufficient, because an honest minority does that too. An outlier
-also contradicts itself over several rounds, claims an implausible loss or norm, or cancels the
-other updates exactly. Measurements: journal/outliers.md.
+also contradicts itself over several rounds, has an implausible norm, or cancels the other
+updates exactly. Measurements: journal/outliers.md.
 """
 
 import math
@@ -106,27 +106,40 @@ def detect_outliers(
     if not rows.norms[:live_count].any():
         return np.zeros_like(rows.is_update), False
     max_count = min(rows.outlier_limit, (live_count - 1) // 3)
-    # An outlier's update and norm are not kept, so the others are new or were outliers last time.
-    proven_ids = plan.state.update_norms.keys() | plan.state.history.keys()
-    is_unproven = np.array([row.member_id not in proven_ids for row in plan.rows])
     contradicting_ids = {key for key, item in suspects.items() if item.score >= _OUTLIER_SCORE}
-    is_candidate = _detect_inflated_opponents(rows, is_unproven)
+    is_candidate = _detect_inflated_opponents(rows, plan.state.peak_norm)
     is_candidate |= rows.is_update & [row.member_id in contradicting_ids for row in plan.rows]
     is_outlier = is_candidate & rows.is_update
     if is_outlier.sum() > max_count or is_candidate.sum() > rows.outlier_limit:
         is_outlier[:] = False
     indices = np.flatnonzero(rows.is_update & ~is_outlier & (rows.norms > 0))
-    is_blocking = _detect_blocking_updates(
+    is_blocking = np.zeros_like(is_outlier)
+    is_blocking[indices] = _detect_blocking_updates(
         rows.cosines[np.ix_(indices, indices)], max_count - int(is_outlier.sum())
     )
-    # Deterministic updates also cancel exactly at a Pareto-stationary model. Stochastic ones cancel
-    # in two consecutive rounds only if one was computed from the others.
-    similarities = rows.get_cosine_similarities(rows.is_update & plan.state.has_blocking_suspect)
-    is_stochastic = len(similarities) and np.median(similarities) < _DUPLICATE_COSINE
-    if not (is_stochastic or is_unproven[indices[is_blocking]].all()):
+    is_kept = rows.is_update & (rows.norms > 0) & ~is_outlier & ~is_blocking
+    if is_blocking.any() and not _is_derived_from_others(plan, rows, is_blocking, is_kept):
         return is_outlier, True
-    is_outlier[indices[is_blocking]] = True
-    return is_outlier, False
+    return is_outlier | is_blocking, False
+
+
+def _is_derived_from_others(
+    plan: RoundPlan, rows: RowSummary, is_blocking: BoolArray, is_kept: BoolArray
+) -> bool:
+    """Return whether neither convergence nor chance explains why the updates cancel."""
+    # An outlier's update and norm are not kept, so the others are new or were outliers last time.
+    proven_ids = plan.state.update_norms.keys() | plan.state.history.keys()
+    if proven_ids.isdisjoint(plan.rows[index].member_id for index in np.flatnonzero(is_blocking)):
+        # In a model with n parameters, n + 1 random updates cancel with a probability of 2 ** -n.
+        is_negated = _compare_with_others(rows.cosines, is_kept) < -_DUPLICATE_COSINE
+        return bool(rows.is_update.sum() >= MEMBERS_PER_OUTLIER or is_negated[is_blocking].all())
+    # Deterministic updates also cancel at a Pareto-stationary model. Stochastic ones do not, if
+    # their noise has more dimensions than one round's updates span.
+    pairs = [pair for pair in rows.probe_pairs if is_kept[pair[0]] and rows.norms[pair[1]]]
+    if not pairs or np.median([rows.cosines[pair] for pair in pairs]) > _DUPLICATE_COSINE:
+        return False
+    indices = [*np.flatnonzero(is_kept), *(stored for _, stored in pairs)][:MEMBERS_PER_OUTLIER]
+    return _is_independent(rows.cosines[np.ix_(indices, indices)])
 
 
 def _compare_with_others(cosines: FloatArray, is_reference: BoolArray) -> FloatArray:
@@ -138,15 +151,15 @@ def _compare_with_others(cosines: FloatArray, is_reference: BoolArray) -> FloatA
     return np.asarray((products - own_products) * inverse_lengths)
 
 
-def _detect_inflated_opponents(rows: RowSummary, is_unproven: BoolArray) -> BoolArray:
-    """Flag the members with an implausible loss or norm that oppose the others or the last step."""
+def _detect_inflated_opponents(rows: RowSummary, peak_norm: float) -> BoolArray:
+    """Flag the members with an implausible norm that oppose the others or the last step.
+
+    No loss is implausible: a model that was trained without a member's data can be arbitrarily
+    wrong on it. That member's update is then about as long as the others' were at `peak_norm`.
+    """
     is_member = rows.is_update | rows.is_absent
-    # A high loss that has not jumped since an accepted update is a fact about the member's data.
-    has_jumped = [loss.latest > INFLATED_LOSS_RATIO * loss.lowest for loss in rows.losses]
-    is_unexplained = rows.is_absent | is_unproven | has_jumped
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
-    is_inflated = (rows.loss_inflation > 1) & is_unexplained
-    is_inflated |= rows.norms > INFLATED_NORM_RATIO * typical_norm
+    is_inflated = rows.norms > INFLATED_NORM_RATIO * max(typical_norm, peak_norm)
     # More local steps explain a long update, but not one that is an exact multiple of the mean.
     is_long = rows.norms > INFLATED_LOSS_RATIO * typical_norm
     mean = rows.norms * (rows.is_update & ~is_long)
