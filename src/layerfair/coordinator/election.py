@@ -19,7 +19,8 @@ from layerfair.rpc import PeerTable
 
 logger = logging.getLogger(__name__)
 
-ELECTION_INTERVAL_SECONDS = 0.4
+ELECTION_POLL_SECONDS = 0.05
+_RENEWAL_SECONDS = 0.4
 _LEASE_SECONDS = 5.0
 _LEASE_SECONDS_WHEN_DOWN = 1.0
 
@@ -38,11 +39,27 @@ class Election:
     _task: asyncio.Task[None] | None = None
     _heartbeat_revision: int = -1
     _heartbeat_seen_at: float = 0.0
+    _reached_term: tuple[int, int] | None = None
+    """The revision and holder of the current term, once the holder has been up during it."""
+    _next_step_at: float = 0.0
+
+    async def run_step_if_due(self) -> None:
+        """Call `renew_or_acquire_lease` at the renewal interval, or once the holder has exited."""
+        has_holder_exited = self._reached_term and self.table.has_exited(self._reached_term[1])
+        if time.monotonic() >= self._next_step_at or (has_holder_exited and self._is_candidate()):
+            try:
+                await self.renew_or_acquire_lease()
+            finally:
+                self._next_step_at = time.monotonic() + _RENEWAL_SECONDS
 
     async def renew_or_acquire_lease(self) -> None:
         snapshot = await self.metadata.read(keys.TERM, keys.HEARTBEAT, keys.PUBLISHED)
         if snapshot.get(keys.PUBLISHED):
             self.last_contact_at = time.monotonic()
+        holder = find_record(snapshot, keys.TERM, int)
+        term = None if holder is None else (get_revision(snapshot, keys.TERM), holder)
+        if term != self._reached_term:
+            self._reached_term = term if term and self.table.is_up(term[1]) else None
         if self._task and get_revision(snapshot, keys.TERM) != self._term_revision:
             logger.info("another server has become the coordinator")
             self.resign()
@@ -52,12 +69,12 @@ class Election:
             self.resign()
         if (revision := get_revision(snapshot, keys.HEARTBEAT)) != self._heartbeat_revision:
             self._heartbeat_revision, self._heartbeat_seen_at = revision, time.monotonic()
-        if not self.table.has_majority() or self.table.list_successors(self.server_index):
+        if not self._is_candidate():
             return
         if self._task:
             renewal = Transaction({keys.TERM: self._term_revision}, {keys.HEARTBEAT: b""})
             await self.metadata.commit(renewal)
-        elif self._is_lease_expired(find_record(snapshot, keys.TERM, int)):
+        elif self._is_lease_expired(holder):
             takeover = Transaction(
                 get_revisions(snapshot, keys.TERM, keys.HEARTBEAT),
                 {keys.TERM: encode_json(self.server_index), keys.HEARTBEAT: b""},
@@ -72,8 +89,15 @@ class Election:
             self._task.cancel()
             self._task = None
 
+    def _is_candidate(self) -> bool:
+        return self.table.has_majority() and not self.table.list_successors(self.server_index)
+
     def _is_lease_expired(self, holder: int | None) -> bool:
         if holder is None or holder == self.server_index:
+            return True
+        # Without `_reached_term`, two servers whose firewall rejects each other's connections
+        # would depose each other for ever.
+        if self._reached_term and self.table.has_exited(holder):
             return True
         health = self.table.get_health(holder)
         is_eligible = (

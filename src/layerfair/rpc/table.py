@@ -32,6 +32,8 @@ class ServerHealth:
     disk_latency_seconds: float = 0.0
     """The median duration of the latest synced probe writes."""
     worker_restart_count: int = 0
+    has_stalled_workers: bool = False
+    """A worker does not respond, or no worker of one kind has been running for a while."""
     is_coordinator: bool = False
     excluded_indexes: tuple[int, ...] = ()
     """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
@@ -43,8 +45,12 @@ class ServerHealth:
 
     @property
     def can_run_rounds(self) -> bool:
-        """A server that answers heartbeats may still be unable to reach the others."""
-        return not (self.has_problem("no_majority") or self.has_problem("disk_failing"))
+        """Whether a stage can finish on this server, given that it answers heartbeats."""
+        return not (
+            self.has_stalled_workers
+            or self.has_problem("no_majority")
+            or self.has_problem("disk_failing")
+        )
 
 
 class _Row(ctypes.Structure):
@@ -52,6 +58,7 @@ class _Row(ctypes.Structure):
 
     _fields_ = (
         ("is_up", ctypes.c_bool),
+        ("has_exited", ctypes.c_bool),
         ("slow_until", ctypes.c_double),
         ("written_at", ctypes.c_double),
         ("write_count", ctypes.c_int64),
@@ -86,8 +93,11 @@ class PeerTable:
         row = self._rows[server_index]
         return time.monotonic() - float(row.written_at) if row.write_count else 0.0
 
-    def mark_down(self, server_index: int, problem: ServerProblem | None = None) -> None:
+    def mark_down(
+        self, server_index: int, problem: ServerProblem | None = None, has_exited: bool = False
+    ) -> None:
         """`problem` is the cause, if it is not a missing heartbeat."""
+        self._rows[server_index].has_exited = has_exited
         self._rows[server_index].is_up = False
         problems = (problem,) if problem else ()
         self._write_health(server_index, replace(self.get_health(server_index), problems=problems))
@@ -110,6 +120,10 @@ class PeerTable:
 
     def is_up(self, server_index: int) -> bool:
         return bool(self._rows[server_index].is_up)
+
+    def has_exited(self, server_index: int) -> bool:
+        """Return whether the server's port is closed, which a busy or cut-off server's is not."""
+        return not self.is_up(server_index) and bool(self._rows[server_index].has_exited)
 
     def is_slow(self, server_index: int) -> bool:
         return bool(self._rows[server_index].slow_until > time.monotonic())

@@ -10,7 +10,7 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import WorkerPool
-from layerfair.coordinator.election import ELECTION_INTERVAL_SECONDS, Election
+from layerfair.coordinator.election import ELECTION_POLL_SECONDS, Election
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.coordinator.term import Term
 from layerfair.processes.supervision import SupervisedWorker
@@ -101,7 +101,7 @@ class ControlPlane:
         await self._identity.metadata_checked.wait()
         maintainer = self._maintainer
         loops: list[Awaitable[None]] = [
-            repeat_forever(self._election.renew_or_acquire_lease, ELECTION_INTERVAL_SECONDS),
+            repeat_forever(self._election.run_step_if_due, ELECTION_POLL_SECONDS),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),

@@ -1,5 +1,6 @@
 """Keep the peer table current, by asking every server for its health."""
 
+import errno
 import logging
 import time
 from dataclasses import dataclass
@@ -52,7 +53,8 @@ class PeerMonitor:
             is_mismatch = error.status == MISMATCH_STATUS
             problem = ServerProblem(code="identity_mismatch", detail=error.body)
             is_new_mismatch = is_mismatch and problem not in table.get_health(index).problems
-            table.mark_down(index, problem if is_mismatch else None)
+            has_exited = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
+            table.mark_down(index, problem if is_mismatch else None, has_exited)
             if was_up or is_new_mismatch:
                 logger.warning("%s is down: %s", self.server_name, error)
         else:
