@@ -4,7 +4,9 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from xxhash import xxh3_128_hexdigest
 
+from layerfair.compute.assembly import PayloadSource, _fetch_payloads
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.exclusions import Exclusions
 from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
@@ -13,6 +15,7 @@ from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, ServerHealth, gather_with_hedge
 from layerfair.rpc.hedging import call_with_duplicate
+from layerfair.server.api.peer_routes import _report_failures
 
 SERVERS = (0, 1, 2)
 
@@ -109,6 +112,42 @@ def test_source_of_failed_fetches_is_excluded(exclusions, reporter_indexes):
     for index in reporter_indexes:
         exclusions.record_failure(create_fetch_failure(index, source_index=2))
     assert exclusions.list_excluded() == [2]
+
+
+async def create_assembly_failure(server_index, unreachable_indexes):
+    """Return the error of a server of five that cannot fetch payloads from these servers."""
+
+    async def request_payloads(index, *arguments):
+        if index in unreachable_indexes:
+            await asyncio.sleep(0.01 * index)
+            raise PeerError(index, "connection refused")
+        return b""
+
+    peers = SimpleNamespace(request=request_payloads)
+    network = SimpleNamespace(table=PeerTable(5), server_index=server_index, peers=peers)
+    pieces = [
+        SimpleNamespace(index=index, start=0, tensor=SimpleNamespace(start=0))
+        for index in range(5)
+        if index != server_index
+    ]
+    record, digest = SimpleNamespace(payload_size=0), xxh3_128_hexdigest(b"")
+    sources = {piece.index: PayloadSource(record, digest, piece.index) for piece in pieces}
+    response = await _report_failures(
+        None, lambda _: _fetch_payloads(SimpleNamespace(network=network), "job", pieces, sources)
+    )
+    error = PeerError(server_index, "refused", response.status, response.text)
+    return StageError("/stage", {server_index: error})
+
+
+@pytest.mark.parametrize(
+    ("unreachable_indexes", "expected_indexes"), [({1, 3}, {1, 3}), ({1, 2, 3, 4}, {0})]
+)
+async def test_two_attempts_find_every_cause_of_refused_fetches(
+    exclusions, unreachable_indexes, expected_indexes
+):
+    for _ in range(2):
+        exclusions.record_failure(await create_assembly_failure(0, unreachable_indexes))
+    assert set(exclusions.list_excluded()) == expected_indexes
 
 
 def test_source_that_times_out_is_excluded_at_once(exclusions):

@@ -1,8 +1,10 @@
 """One process of one server stops or exits, while its other processes keep running."""
 
+import time
+
 import pytest
 from support.cluster import start_cluster, wait_until
-from support.injection import wait_until_healthy
+from support.injection import Injector, wait_until_healthy
 from support.members import create_large_weights
 from support.processes import has_exited, list_processes
 from support.raw_api import RawApi, connect_members
@@ -71,6 +73,21 @@ def test_workers_are_replaced_without_a_working_fork_server(cluster, action):
     wait_until(lambda: all(len(list_processes(server, k)) == len(workers[k]) for k in workers))
     wait_until_healthy(cluster)
     member.complete_round()
+
+
+def test_server_without_an_http_worker_is_omitted_before_any_attempt_fails(tmp_path, monkeypatch):
+    Injector(tmp_path, monkeypatch, constants={"_support.watchdog.MAX_IDLE_SECONDS": 3600})
+    weights = create_large_weights(200_000)
+    with start_cluster(tmp_path, weights, server_count=3, round_seconds=0.05) as cluster:
+        wait_until_healthy(cluster)
+        member, server = connect_members(cluster)[0], cluster.servers[2]
+        list_processes(server, "fork_server")[0].suspend()
+        list_processes(server, "http_worker")[0].kill()
+        wait_for_problem(member, 2, "http_worker_unavailable")
+        time.sleep(4)  # The restart is overdue after 1.5 s, which the status does not show.
+        member.complete_round()
+        logs = "".join(other.log_path.read_text() for other in cluster.servers)
+    assert "/compute/assemble failed" not in logs
 
 
 def test_workers_of_a_stopped_control_process_report_unknown_health(cluster):

@@ -15,7 +15,7 @@ from layerfair._support.serialization import encode_json
 from layerfair.compute.messages import PAYLOADS_PATH, PayloadsRequest, StepDescription
 from layerfair.compute.worker import Worker
 from layerfair.errors import UnavailableError
-from layerfair.rpc import gather_with_hedge
+from layerfair.rpc.hedging import gather_with_hedge, merge_errors
 from layerfair.storage.codec import encode_stripes
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import BLOCK_BYTES
@@ -183,10 +183,10 @@ async def _fetch_payloads(
     fetches = {index: fetch_from(index) for index in {source.server_index for _, source in changed}}
     required_count = len(fetches) - get_minority_count(network.table.server_count)
     _, errors = await gather_with_hedge(
-        network.table, fetches, max(1, required_count), _MIN_FETCH_HEDGE_SECONDS, stop_on_error=True
+        network.table, fetches, max(1, required_count), _MIN_FETCH_HEDGE_SECONDS
     )
     if errors:
-        raise next(iter(errors.values()))
+        raise merge_errors(errors, network.table.server_count)
     return payloads
 
 

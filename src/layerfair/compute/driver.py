@@ -61,9 +61,9 @@ class StageError(UnavailableError):
             index for index, error in errors.items() if isinstance(error, HedgeTimeoutError)
         }
         # The source of a failed fetch is a likelier cause than the server that reports it.
-        source_indexes = list_sources(messages.SOURCE_FAILED_STATUS)
+        self.source_indexes = list_sources(messages.SOURCE_FAILED_STATUS)
         self.suspect_indexes = list(
-            dict.fromkeys([*self.timed_out_indexes, *source_indexes, *errors])
+            dict.fromkeys([*self.timed_out_indexes, *self.source_indexes, *errors])
         )
         self.lost_object_ids = set(list_bodies(messages.OBJECT_LOST_STATUS))
 

@@ -51,17 +51,19 @@ class Exclusions:
                 self._doubling_counts[index] += 1
 
     def record_failure(self, error: StageError) -> None:
-        """Exclude the servers that timed out and, from the second failure on, the likely cause.
+        """Exclude the servers that timed out and, from the second failure on, the likely causes.
 
         A failed fetch involves both of its ends, and the faulty one is involved in every failure.
         """
         is_repeated = bool(self._failure_counts)
         self._failure_counts.update(error.suspect_indexes)
-        suspect_index = max(error.suspect_indexes, key=self._failure_counts.__getitem__)
+        max_count = max(self._failure_counts[index] for index in error.suspect_indexes)
+        suspects = [i for i in error.suspect_indexes if self._failure_counts[i] == max_count]
         for index in error.timed_out_indexes:
             self._exclude(index, error)
         if is_repeated:
-            self._exclude(suspect_index, error)
+            for index in [i for i in suspects if i in error.source_indexes] or suspects[:1]:
+                self._exclude(index, error)
 
     def _exclude(self, index: int, error: StageError) -> None:
         if self._expiry_times.pop(index, None) is None:

@@ -26,9 +26,9 @@ PARTIALS_PATH = "/compute/partials"
 PAYLOADS_PATH = "/compute/payloads"
 # The body of a response with this status is the ID of an object that cannot be recovered.
 OBJECT_LOST_STATUS = 410
-# A request to another server failed. The body is that server's index, a space and the error.
+# Requests to other servers failed. The body: their comma-separated indexes, a space and the error.
 SOURCE_FAILED_STATUS = 424
-# The same, with the comma-separated indexes of all servers that exceeded the hedge time.
+# The same, for the servers that exceeded the hedge time.
 SOURCE_TIMEOUT_STATUS = 504
 STAGE_TIMEOUT_SECONDS = 3600.0
 

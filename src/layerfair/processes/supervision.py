@@ -83,9 +83,17 @@ class SupervisedWorker:
     _watchdog: Watchdog | None = None
     _last_failure: str = ""
     _failure_reported_until: float = 0.0
+    _missing_since: float = float("inf")
+
+    def is_unresponsive(self) -> bool:
+        return self._watchdog is not None and self._watchdog.idle_seconds >= _UNRESPONSIVE_SECONDS
+
+    def is_restart_overdue(self) -> bool:
+        """Return whether a restart is taking longer than a working fork server needs."""
+        return time.monotonic() - self._missing_since >= _UNRESPONSIVE_SECONDS
 
     def describe_problem(self) -> str | None:
-        if self._watchdog and self._watchdog.idle_seconds >= _UNRESPONSIVE_SECONDS:
+        if self.is_unresponsive():
             return f"{self.name} does not respond"
         if time.monotonic() < self._failure_reported_until:
             return f"{self.name} {self._last_failure}, and is being restarted"
@@ -100,6 +108,7 @@ class SupervisedWorker:
                 self._last_failure = "failed to start"
             logger.error("%s %s and will be restarted", self.name, self._last_failure)
             self.restart_count += 1
+            self._missing_since = min(self._missing_since, time.monotonic())
             self._watchdog, self._failure_reported_until = None, float("inf")
             await asyncio.sleep(_RESTART_SECONDS)
 
@@ -115,6 +124,7 @@ class SupervisedWorker:
                     target=_run_worker, args=arguments, daemon=True
                 )
                 process = await _start_process(child)
+            self._missing_since = float("inf")
             if self.restart_count:
                 self._failure_reported_until = time.monotonic() + _RESTART_REPORT_SECONDS
             self._watchdog = Watchdog(process, lambda: ticks.value, self.max_cpu_seconds)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
+from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
 from layerfair.rpc.client import PeerError
 from layerfair.rpc.table import PeerTable
@@ -19,6 +20,24 @@ _POLL_SECONDS = 0.1
 
 class HedgeTimeoutError(PeerError):
     """A server took far longer than the others. `body` has the indexes of all that did: "1,3"."""
+
+
+class SourcesFailedError(PeerError):
+    """Requests to a minority of servers failed. `body` has the indexes of all of them: "1,3"."""
+
+
+def merge_errors(errors: Mapping[int, Exception], server_count: int) -> Exception:
+    """Return one error that names the servers at fault, given the errors of `gather_with_hedge`."""
+    peer_errors = {index: error for index, error in errors.items() if isinstance(error, PeerError)}
+    for error in peer_errors.values():
+        if isinstance(error, HedgeTimeoutError):
+            return error
+    if not peer_errors:
+        return next(iter(errors.values()))
+    message = "; ".join(map(str, peer_errors.values()))
+    if len(peer_errors) > get_minority_count(server_count):
+        return UnavailableError(message)  # The requesting server is at fault.
+    return SourcesFailedError(min(peer_errors), message, body=",".join(map(str, peer_errors)))
 
 
 async def call_with_duplicate(call: Callable[[], Awaitable[T]], delay_seconds: float) -> T:

@@ -106,6 +106,11 @@ class HealthMonitor:
             worker_restart_count=sum(
                 worker.restart_count for workers in self.workers.values() for worker in workers
             ),
+            has_stalled_workers=any(
+                any(worker.is_unresponsive() for worker in workers)
+                or all(worker.is_restart_overdue() for worker in workers)
+                for workers in self.workers.values()
+            ),
         )
         if coordinator:
             health = replace(

@@ -18,6 +18,7 @@ from layerfair.deployment_identity import list_identity_paths
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
+from layerfair.rpc.hedging import SourcesFailedError
 from layerfair.server.node import Node
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
@@ -39,8 +40,8 @@ async def _report_failures(request: web.Request, handler: Handler) -> web.Stream
     except HedgeTimeoutError as error:
         return web.Response(status=messages.SOURCE_TIMEOUT_STATUS, text=f"{error.body} {error}")
     except PeerError as error:
-        text = f"{error.server_index} {error}"
-        return web.Response(status=messages.SOURCE_FAILED_STATUS, text=text)
+        sources = error.body if isinstance(error, SourcesFailedError) else error.server_index
+        return web.Response(status=messages.SOURCE_FAILED_STATUS, text=f"{sources} {error}")
     except (UnavailableError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
         return web.Response(status=507 if is_disk_full else 503, text=str(error))
