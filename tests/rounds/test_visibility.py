@@ -46,7 +46,13 @@ def test_other_accuracies_do_not_have_row_counts_as_denominators(member_count, s
 def create_round_with_recalls(recalls, committed_count):
     committed = create_round(recalls, committed_count)
     evaluations = [
-        replace(entry, balanced_accuracy=value, recall=value, precision=value, metrics={"a": value})
+        replace(
+            entry,
+            balanced_accuracy=value,
+            recall=value,
+            precision=value,
+            metrics={"auc": value, "val_Recall": value},
+        )
         for entry, value in zip(committed.evaluations, recalls, strict=True)
     ]
     return replace(committed, evaluations=evaluations)
@@ -68,12 +74,14 @@ def test_difference_of_two_revisions_does_not_give_the_late_members_scores():
     assert np.abs(101 * after - 100 * before - late_recall).min() > 1e-4
 
 
-def test_statistics_of_few_members_do_not_give_one_members_recall():
-    recalls = [0.9, 3210 / 4321, 0.8]
-    pair, triple = (
-        anonymize_report(build_report(create_round_with_recalls(recalls[:count], count), {}), "m0")
-        for count in (2, 3)
-    )
-    assert list(pair["scores"]) == ["accuracy", "balanced_accuracy"]
-    assert (pair["mean_recall"], pair["worst_decile_precision"]) == (None, None)
-    assert triple["worst_decile_recall"] == triple["headline"]["evaluated"]["worst_decile"] == 0.743
+@pytest.mark.parametrize("member_count", [1, 2, 3, 10, 11])
+def test_statistics_of_few_members_do_not_give_one_members_recall(member_count):
+    """With the exact accuracy, one member's recall and precision give its positive rows."""
+    committed = create_round_with_recalls([0.9, *[7 / 13] * (member_count - 1)], member_count)
+    report = anonymize_report(build_report(committed, {}), "m0")
+    is_disclosed = member_count in (1, 11)
+    for name in ("recall", "precision"):
+        assert (name in report["scores"]) == is_disclosed
+        assert (report[f"worst_decile_{name}"] is not None) == is_disclosed
+    assert list(report["metrics"]) == ["auc", "val_Recall"][: 1 + is_disclosed]
+    assert report["headline"]["evaluated"]["worst_decile"] == (0.538 if member_count > 1 else 0.9)

@@ -5,6 +5,7 @@ type check until it is handled here, and is never disclosed by default. Scores a
 the denominator of an exact fraction is a member's number of rows, or of positive rows.
 """
 
+import re
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, cast
@@ -19,7 +20,7 @@ _MAX_ADJUSTMENT = 0.0005
 _BISECTION_RANGE = 2**50
 _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
 # Together with the accuracy, these give a member's share of positive rows.
-_CLASS_SCORE_NAMES = ("recall", "precision")
+_CLASS_SCORE_NAME = re.compile("recall|precision", re.IGNORECASE)
 
 
 def _round_fraction(value: float) -> float:
@@ -48,13 +49,11 @@ def _round_groups(groups: Mapping[str, Any], score_name: str | None) -> dict[str
     return rounded
 
 
-def _anonymize_scores(summary: Summary, own_score_names: Collection[str]) -> dict[str, Any]:
-    """Round the scores, and omit a recall or precision that covers a single other member."""
-    scores: dict[str, Any] = {}
-    for name, score in summary["scores"].items():
-        scores[name] = _round_groups(score, name)
-        hidden_counts = (2,) if name in own_score_names else (1, 2)
-        for group, statistics in scores[name].items() if name in _CLASS_SCORE_NAMES else ():
+def _omit_small_groups(scores: dict[str, Any], own_names: Collection[str]) -> dict[str, Any]:
+    """Omit a recall or precision whose statistics would hold a single other member's value."""
+    for name in filter(_CLASS_SCORE_NAME.search, scores):
+        hidden_counts = range(2 if name in own_names else 1, MAX_EXACT_ACCURACY_COUNT + 1)
+        for group, statistics in scores[name].items():
             if statistics and statistics["member_count"] in hidden_counts:
                 scores[name][group] = None
     return {name: score for name, score in scores.items() if score["all_members"]}
@@ -68,12 +67,14 @@ def anonymize_summary(
         name: value for name, value in summary.items() if name in Summary.__annotations__
     }
     fields["loss_summary"] = None
-    fields["scores"] = _anonymize_scores(summary, own_score_names)
-    fields["metrics"] = {
+    scores = {str(name): _round_groups(score, name) for name, score in summary["scores"].items()}
+    metrics = {
         name: _round_groups(metric, None)
         for name, metric in summary["metrics"].items()
         if metric["all_members"]["member_count"] > 1 or name in own_metric_names
     }
+    fields["scores"] = _omit_small_groups(scores, own_score_names)
+    fields["metrics"] = _omit_small_groups(metrics, own_metric_names)
     if headline := summary["headline"]:
         fields["headline"] = _round_groups(headline, headline["metric"])
         if headline["fairness_score"] != summary["fairness_score"]:
