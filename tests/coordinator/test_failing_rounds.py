@@ -62,10 +62,18 @@ def test_administrator_rejects_a_round_whose_computation_always_fails(tmp_path, 
         report, receipt = RawApi(kit).wait_for_report(2), member.get_receipt("a")
         assert (receipt["state"], receipt["reason"]) == ("rejected", REJECTION_REASON)
         assert [update["reason"] for update in report["rejected_updates"]] == [REJECTION_REASON]
-        assert report["removed_member_ids"] == [member.member_id, other.member_id]
+        assert report["removed_member_ids"] == [member.member_id]
         (entry,) = read_json(kit, "audit")
         assert entry["action"] == "round.reject"
         assert entry["details"] == {"round_number": 2, "update_count": 1}
+
+        # The next round fails too, so the absent member's stored update may be the cause.
+        assert member.put_update("b", republished).status == 200
+        wait_until(lambda: member.get_json("/v1/status")["open_round"] == 4)
+        run_command(kit, "cluster", "reject-round", 3)
+        member.put_evaluation(member.fetch_model(2))
+        report = RawApi(kit).wait_for_report(3)
+        assert report["removed_member_ids"] == [member.member_id, other.member_id]
         injector.disarm(POINT, "fail_always")
         assert member.complete_round().digest != model.digest
 

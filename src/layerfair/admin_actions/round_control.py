@@ -9,6 +9,7 @@ from layerfair.config import RoundSettings, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     LiveSettings,
     OpenRound,
@@ -100,7 +101,7 @@ def reject_round(number: int) -> Action:
         if snapshot.get(rejections_key):
             return None
         member_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list(admissions.key)]
-        reasons = dict.fromkeys(member_ids, "an administrator rejected the round")
+        reasons = dict.fromkeys(member_ids, REJECTED_ROUND_REASON)
         details = {"round_number": number, "update_count": len(member_ids)}
         if open_round.restoring_version is not None:
             details["cancelled_rollback_version"] = open_round.restoring_version

@@ -26,6 +26,7 @@ from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.rounds import keys
+from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     Checkpoint,
     Publication,
@@ -81,6 +82,12 @@ def _list_members_with_lost_rows(
 ) -> set[str]:
     rows = [*((u.member_id, u.reference) for u in updates), *checkpoint.history.items()]
     return {member_id for member_id, reference in rows if _is_lost(term, reference)}
+
+
+async def _was_round_rejected(term: Term, number: int) -> bool:
+    key = keys.build_key(keys.REJECTIONS, number)
+    rejections = find_record(await term.metadata.read(key), key, dict[str, str]) or {}
+    return REJECTED_ROUND_REASON in rejections.values()
 
 
 async def _read_base_model(term: Term, published: Published, base_version: int) -> StoredModel:
@@ -199,8 +206,10 @@ async def publish_closed_round(
     lost_member_ids = _list_members_with_lost_rows(term, updates, checkpoint)
     removal_reasons = dict.fromkeys(lost_member_ids, _LOSS_REASON)
     if (rejections := find_record(snapshot, rejections_key, dict[str, str])) is not None:
-        # An administrator rejected the round. Any input may cause its failure, so none is kept.
-        removal_reasons = dict.fromkeys(checkpoint.history, "") | rejections
+        removal_reasons |= rejections  # An administrator rejected the round.
+        if await _was_round_rejected(term, previous.version):
+            # Consecutive failures have only the stored updates in common.
+            removal_reasons = dict.fromkeys(checkpoint.history, "") | removal_reasons
         record = replace(record, evaluations={}, restore_version=None)
     removed_ids = tuple(sorted({*record.removed_member_ids, *removal_reasons}))
     record = replace(record, removed_member_ids=removed_ids)

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from layerfair.protocol.receipts import Receipt
 from layerfair.rounds.records import Update
 
+REJECTED_ROUND_REASON = "an administrator rejected the round"
+
 
 @dataclass(frozen=True)
 class UpdateOutcome:
