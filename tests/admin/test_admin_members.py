@@ -5,7 +5,7 @@ import io
 import shutil
 
 import pytest
-from support.cluster import wait_until
+from support.cluster import edit_file, wait_until
 from support.commands import read_json, run_command
 from support.members import EVALUATION, perturb_weights, publish_next_version
 
@@ -160,3 +160,16 @@ def test_member_limit(admin):
     with pytest.raises(ApiError, match=f"the limit is {MAX_MEMBER_COUNT}"):
         enroll(admin, {"extra": "extra"})
     assert admin.get_status()["member_count"] == MAX_MEMBER_COUNT
+
+
+def test_rewritten_kit_keeps_its_reverse_proxy(cluster):
+    kit, urls = cluster.member_kits["member-001"], ("https://localhost/layerfair",)
+    changes = {"server_urls": urls, "trust_system_certificates": True}
+    with edit_file(kit / "kit.json", lambda settings: settings.update(changes)):
+        for arguments in (
+            ("member", "rotate", "member-001"),
+            ("cluster", "replace", "server-1", "--directory", cluster.directory),
+        ):
+            run_command(cluster.admin_kit, *arguments)
+            rewritten = load_kit(kit)
+            assert (rewritten.server_urls, rewritten.trust_system_certificates) == (urls, True)

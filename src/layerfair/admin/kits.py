@@ -164,7 +164,10 @@ class KitIssuer:
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
         for index, (member_id, credential) in enumerate(credentials.items(), first_index):
             directory = self.get_kit_directory(member_id)
-            write_kit(directory, member_id, urls, authority, credential, index)
+            kit_urls = load_kit(directory).server_urls if (directory / "kit.json").exists() else ()
+            # With no URL in common, the existing kit reaches the servers through a reverse proxy.
+            proxy_urls = kit_urls if set(kit_urls).isdisjoint(urls) else ()
+            write_kit(directory, member_id, proxy_urls or urls, authority, credential, index)
             # The pending file is already durable, unlike the one that write_kit has written.
             self._get_pending_path(member_id).replace(directory / "credential")
             sync_path(directory)

@@ -10,6 +10,7 @@ import re
 import secrets
 import unicodedata
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -92,7 +93,8 @@ def write_kit(
 ) -> Kit:
     """Create or replace the kit in `directory`. `ca_certificate` is in PEM format.
 
-    An existing file is replaced durably. New files are not synced, which callers do in bulk.
+    An existing kit keeps `trust_system_certificates`, and its files are replaced durably. New
+    files are not synced, which callers do in bulk.
     """
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     settings = {
@@ -101,6 +103,9 @@ def write_kit(
         "member_index": member_index,
         "server_urls": list(server_urls),
     }
+    with suppress(ConfigurationError):
+        if (directory / "kit.json").exists() and load_kit(directory).trust_system_certificates:
+            settings["trust_system_certificates"] = True
     settings_text = json.dumps(settings, indent=2, ensure_ascii=False) + "\n"
     for name, content, mode in (
         ("ca.pem", ca_certificate, 0o644),
