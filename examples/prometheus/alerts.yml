@@ -88,6 +88,10 @@ groups:
         for: 2h
         labels: {severity: warning}
         annotations: {summary: "Under 20% of members evaluate, so reports miss the absent ones."}
+      - alert: LayerfairEvaluationsFailing
+        expr: max(avg_over_time(layerfair_failed_evaluations[2h])) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: "Some members get a NaN loss; `layerfair report` lists them first."}
       - alert: LayerfairWeightsRestored
         expr: max(layerfair_round_restored) == 1
         labels: {severity: info}

@@ -4,9 +4,11 @@ import math
 
 import numpy as np
 import pytest
+from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import run_command
 from support.members import EVALUATION, perturb_weights
+from support.raw_api import RawApi
 
 from layerfair import Client, Evaluation
 
@@ -108,3 +110,24 @@ def test_last_known_scores_are_never_of_a_discarded_version_or_model(cluster, cl
     run_command(cluster.admin_kit, "model", "export", 0, cwd=tmp_path)
     run_command(cluster.admin_kit, "model", "replace", tmp_path / "model-0.safetensors")
     assert get_last_known_accuracy(broken.version + 2) is None
+
+
+def test_guard_restores_a_broken_version_that_a_backup_holds(cluster, clients, tmp_path):
+    good = train_version(clients, clients[0].fetch_model())
+    broken = train_version(clients, good)
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
+        renumbered = clients[0].fetch_model(broken.version, TIMEOUT_SECONDS)
+        for client in clients:
+            client.submit_evaluation(renumbered, FAILED_EVALUATION)
+        assert clients[0].fetch_model(renumbered.version, TIMEOUT_SECONDS).digest == good.digest
+
+
+def test_metrics_count_the_failures_beside_the_last_known_scores(cluster, clients):
+    model = train_version(clients, clients[0].fetch_model())
+    for client in clients:
+        client.submit_evaluation(model, FAILED_EVALUATION if client is clients[0] else EVALUATION)
+    wait_until(lambda: clients[0].get_report(model.version))
+    metrics = RawApi(cluster.admin_kit).request("GET", "/metrics").body.decode()
+    assert "layerfair_failed_evaluations 1.0" in metrics

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 import pytest
 from support.cluster import start_cluster, wait_until
+from support.commands import run_command
 from support.members import perturb_weights
 
 from layerfair import Client, Evaluation
@@ -75,6 +76,13 @@ def test_only_measured_values_enter_the_scores(cluster):
     assert (report["mean_accuracy"], report["worst_decile_accuracy"]) == (0.7, 0.6)
     assert report["failed_evaluation_count"] == 2
     assert get_report(cluster, 2)["evaluations"].keys().isdisjoint({"member-004", "member-005"})
+
+
+def test_version_list_counts_the_failures_beside_the_scores(cluster):
+    get_report(cluster, 1)
+    header, _, row, *_ = run_command(cluster.admin_kit, "model", "list").splitlines()
+    assert "Evaluated" in header
+    assert "7, 2 failed" in row
 
 
 def test_report_holds_negative_losses_named_scores_and_local_tensors(cluster):

@@ -11,7 +11,6 @@ from dataclasses import dataclass, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import AggregatorState
-from layerfair.aggregation.policies.regression import clear_references
 from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
@@ -118,12 +117,13 @@ def _shift_fields(prefix: str, value: bytes, version: int, offset: int) -> bytes
 def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
     """Add `offset` to every version number in `state`.
 
-    As after a rollback, the restored version is its own last good version.
+    An earlier last good version stays retained under its own number.
     """
+    is_good = state.last_good_version == state.version
     return replace(
         state,
         version=state.version + offset,
-        last_good_version=state.version + offset,
+        last_good_version=state.last_good_version + (offset if is_good else 0),
         losses={
             member_id: replace(loss, version=loss.version + offset)
             for member_id, loss in state.losses.items()
@@ -134,9 +134,8 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
         },
         guard_reports={
             member_id: replace(report, version=report.version + offset)
-            for member_id, report in clear_references(state.guard_reports).items()
+            for member_id, report in state.guard_reports.items()
         },
-        regression_excess=0.0,
         discarded_versions=tuple(
             (first + offset, last + offset) for first, last in state.discarded_versions
         ),

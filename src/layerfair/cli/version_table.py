@@ -24,6 +24,10 @@ def _list_score_cells(version: dict[str, Any], metric_names: Sequence[str]) -> l
     return [*cells, *(format_score(means.get(name)) for name in metric_names)]
 
 
+def _describe_evaluations(count: int | None, failed_count: int | None) -> object:
+    return f"{count}, {failed_count} failed" if failed_count else count
+
+
 def print_versions(versions: Sequence[dict[str, Any]]) -> None:
     metric_names = sorted({name for version in versions for name in version["metrics"]})
     headers = [">Version", "Published", ">Size", "SHA-256", "Pinned", "Best", ">Evaluated"]
@@ -36,7 +40,7 @@ def print_versions(versions: Sequence[dict[str, Any]]) -> None:
             version["digest"][:12],
             "yes" if version["is_pinned"] else "",
             "yes" if version["is_best"] else "",
-            version["evaluation_count"],
+            _describe_evaluations(version["evaluation_count"], version["failed_evaluation_count"]),
             *_list_score_cells(version, metric_names),
         ]
         for version in versions

@@ -179,6 +179,7 @@ async def list_versions(request: web.Request) -> web.Response:
             is_pinned=retained.is_pinned,
             is_best=retained.version == best_version,
             evaluation_count=summary["evaluation_count"] if summary else None,
+            failed_evaluation_count=summary["failed_evaluation_count"] if summary else None,
             headline=summary["headline"] if summary else None,
             metrics=summary["metrics"] if summary else {},
         ).model_dump()

@@ -59,5 +59,6 @@ class ListedVersion(BaseModel):
     is_pinned: bool
     is_best: bool
     evaluation_count: Count | None
+    failed_evaluation_count: Count | None
     headline: Headline | None
     metrics: dict[str, Metric]

@@ -38,6 +38,7 @@ _REPORT_GAUGES = {
     "mean_accuracy": ("mean_accuracy", "Mean accuracy of the members."),
     "largest_members_accuracy": ("largest_members_accuracy", "Mean accuracy of the five largest."),
     "coverage_ratio": ("coverage", "Share of the members that evaluated the version."),
+    "failed_evaluations": ("failed_evaluation_count", "Evaluations with a NaN or infinite loss."),
     "round_updates": ("update_count", "Updates in the last committed round."),
     "step_size": ("step_size", "Step size of the last committed round."),
     "committed_timestamp_seconds": ("committed_at", "When the last round was committed."),
