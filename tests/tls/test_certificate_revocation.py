@@ -5,9 +5,13 @@ import ssl
 from contextlib import closing
 from http.client import HTTPSConnection
 
-from support.cluster import copy_deployment, start_cluster, wait_until
+import pytest
+from support.backups import restore_cluster
+from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
+from support.commands import run_command
 from support.etcd_versions import parametrize_etcd
 
+from layerfair import Client
 from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import renew_identities, replace_machine
 from layerfair.cluster.provisioning import Deployment
@@ -71,3 +75,36 @@ def test_every_certificate_of_a_replaced_machine_is_refused(tmp_path, etcd_execu
             assert list_accepting_ports(server, config.identity_path) == INTERNAL_PORT_NAMES
             for path in old_identity_paths:
                 assert list_accepting_ports(server, path) == []
+
+
+def test_servers_and_members_refuse_a_machine_from_before_a_restore(tmp_path):
+    with start_cluster(tmp_path / "source") as source:
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+    old_identity_path = source.servers[0].config.identity_path
+    with restore_cluster(source, tmp_path / "backup", tmp_path / "restored") as restored:
+        server, kit = restored.servers[0], source.member_kits["member-001"]
+        assert list_accepting_ports(server, server.config.identity_path)
+        assert list_accepting_ports(server, old_identity_path) == []
+        with Client(kit) as client:
+            client.get_status()
+
+        address = (server.config.address.host, server.config.address.api_port)
+        shutil.copy(old_identity_path, server.config.identity_path)
+        wait_until(lambda: ssl.get_server_certificate(address) in old_identity_path.read_text())
+        with Client(kit) as client, pytest.raises(TimeoutError, match="replaced machine"):
+            client.fetch_model(timeout=2)
+
+
+def test_member_learns_revocations_from_every_server(tmp_path, monkeypatch):
+    """A replaced machine could conceal its revocation from the members that prefer it."""
+    monkeypatch.setattr("layerfair.client.api._URL_REFRESH_SECONDS", 0)
+    cluster = start_cluster(tmp_path, server_count=3)
+    with Client(cluster.member_kits["member-001"]) as client:
+        pool = client.transport.pool
+        informed = next(server for server in cluster.servers if server.url != pool.urls[0])
+
+        def add_serial(document):
+            document["servers"][0]["revoked_serials"] = ["abc"]
+
+        with edit_file(informed.config.directory / "layerfair.toml", add_serial), cluster:
+            wait_until(lambda: client.fetch_model() and "abc" in pool.revoked_serials, timeout=20)

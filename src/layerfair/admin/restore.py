@@ -21,6 +21,7 @@ from layerfair.backup.manifest import (
 )
 from layerfair.backup.renumbering import renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
+from layerfair.cluster.maintenance import list_serials
 from layerfair.cluster.provisioning import (
     Deployment,
     DeploymentPlan,
@@ -117,12 +118,9 @@ def _find_later_member_list(
     except ValueError as error:
         raise ConfigurationError(f"cannot read {path}: {error}") from None
     # Versions increase across restores, and audit entries order the changes within a version.
-    position = (backup.manifest.published_version, get_entry_count(snapshot))
-    return (
-        member_list
-        if (member_list.published_version, member_list.audit_entry_count) > position
-        else None
-    )
+    backup_order = (backup.manifest.published_version, get_entry_count(snapshot))
+    list_order = (member_list.published_version, member_list.audit_entry_count)
+    return member_list if list_order > backup_order else None
 
 
 def _list_identities(source: Deployment, members: Sequence[Member]) -> dict[str, bytes]:
@@ -199,6 +197,18 @@ def _check_source(source: Deployment, backup: Backup) -> None:
         )
 
 
+def _revoke_old_machines(
+    source: Deployment, servers: Sequence[ServerAddress]
+) -> list[ServerAddress]:
+    """Return `servers` as a first generation, of which the first revokes the source's machines."""
+    configs = source.load_server_configs()
+    serials = tuple(sorted({serial for c in configs for serial in list_serials(source, c)}))
+    return [
+        server.model_copy(update={"generation": 0, "revoked_serials": () if index else serials})
+        for index, server in enumerate(servers)
+    ]
+
+
 def _copy_settings(config: ServerConfig, backup: Backup, has_same_hosts: bool) -> dict[str, Any]:
     settings = {name: getattr(config, name) for name in (*_COPIED_SETTINGS, "limits")}
     settings["rounds"] = backup.manifest.configured_settings
@@ -221,7 +231,7 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     deployment_plan = DeploymentPlan(
         model_path=backup.directory / get_object_name(model.reference),
-        servers=[server.model_copy(update={"generation": 0}) for server in servers],
+        servers=_revoke_old_machines(plan.source, servers),
         member_ids=(),
         settings=_copy_settings(config, backup, has_same_hosts),
     )

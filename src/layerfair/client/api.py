@@ -2,6 +2,7 @@
 
 import math
 import operator
+import secrets
 import threading
 import time
 import uuid
@@ -225,8 +226,6 @@ class Client:
 
     def get_status(self, timeout: float | None = None) -> dict[str, Any]:
         """Return the published version, the open round and the state of the servers."""
-        self._urls_refreshed_at = time.monotonic()
-        self.transport.failure_count = 0
         return self.transport.get_status(timeout)
 
     def _get_optional(
@@ -243,15 +242,20 @@ class Client:
         return document
 
     def _refresh_urls_if_due(self) -> None:
-        """Learn of added and replaced servers, on a thread so that no call is delayed."""
+        """Learn of added and replaced servers, on a thread so that no call is delayed.
+
+        A random server is asked, because the preferred one could conceal its own replacement.
+        """
 
         def refresh_urls() -> None:
             with suppress(LayerfairError):
-                self.get_status(timeout=_URL_REFRESH_AFTER_FAILURE_SECONDS)
+                url = secrets.choice(self.transport.pool.urls)
+                self.transport.get_status(_URL_REFRESH_AFTER_FAILURE_SECONDS, url)
 
         has_failed = self.transport.failure_count > 0
         interval = _URL_REFRESH_AFTER_FAILURE_SECONDS if has_failed else _URL_REFRESH_SECONDS
         if time.monotonic() - self._urls_refreshed_at > interval:
+            self._urls_refreshed_at, self.transport.failure_count = time.monotonic(), 0
             threading.Thread(target=refresh_urls, daemon=True).start()
 
     def close(self) -> None:

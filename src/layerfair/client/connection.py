@@ -209,6 +209,8 @@ class Connection:
                 self._http.close()
                 raise
         self._socket: ssl.SSLSocket = self._http.sock
+        certificate: Any = self._socket.getpeercert()
+        self.serial = certificate["serialNumber"].lower().lstrip("0")
         self._socket.setblocking(False)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         limit_unsent_bytes(self._socket)

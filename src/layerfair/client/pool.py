@@ -57,6 +57,7 @@ class ServerPool:
         self._idle: dict[tuple[int, str], list[tuple[float, Connection]]] = defaultdict(list)
         self._is_closed = False
         self.probe_headers: dict[str, str] = {}
+        self.revoked_serials: frozenset[str] = frozenset()
         self.set_urls(urls)
 
     def set_urls(self, urls: Sequence[str]) -> None:
@@ -122,6 +123,9 @@ class ServerPool:
     def open_connection(self, url: str, connect_timeout: float) -> Iterator[Connection]:
         """Yield an idle or new connection, and keep it afterwards if it is reusable."""
         connection = self._pop_idle(url) or Connection(url, self.context, connect_timeout)
+        if connection.serial in self.revoked_serials:
+            connection.close()
+            raise RetryableError("the server's certificate belongs to a replaced machine")
         try:
             yield connection
         finally:

@@ -66,6 +66,7 @@ class Transport:
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
         urls = state["server_urls"] if is_same_kit else self.kit.server_urls
         self.pool = ServerPool(urls, context, self.kit.member_index)
+        self.pool.revoked_serials = frozenset(state.get("revoked_serials", ()))
         # Servers close a connection that has presented no credential after one response.
         self.pool.probe_headers = {"Authorization": f"Bearer {self.kit.credential}"}
         self.failure_count = 0
@@ -181,9 +182,22 @@ class Transport:
         """Like `request_bytes`, but return the parsed response, or None if it is empty."""
         return self._send_request(Connection.read_json, method, path, body, query, timeout)
 
-    def get_status(self, timeout: float | None = None) -> dict[str, Any]:
-        """Return `GET /v1/status`, and adopt the server URLs that it lists."""
-        status: dict[str, Any] = self.request_json("GET", "/v1/status", timeout=timeout)
+    def get_status(
+        self, timeout: float | None = None, first_url: str | None = None
+    ) -> dict[str, Any]:
+        """Return `GET /v1/status`, and adopt the server URLs and revocations that it lists."""
+
+        def attempt(call: Call) -> Any:
+            nonlocal first_url
+            call.url, first_url = first_url or call.url, None
+            with call.open_response("GET", "/v1/status") as connection:
+                return connection.read_json()
+
+        status: dict[str, Any] = self.execute("GET /v1/status", attempt, timeout)
+        if serials := set(status.get("revoked_serials", ())) - self.pool.revoked_serials:
+            self.pool.revoked_serials |= serials
+            with suppress(ConfigurationError), self.state_file.edit() as state:
+                state["revoked_serials"] = sorted(serials.union(state.get("revoked_serials", ())))
         urls = sorted({server["url"] for server in status["servers"]})
         # With no URL in common, this kit reaches the servers through a gateway or a tunnel.
         if urls != sorted(self.pool.urls) and set(urls) & set(self.pool.urls):

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from pathlib import Path
 
 import tomlkit
 
@@ -39,9 +40,13 @@ def _load_authority(deployment: Deployment, config: ServerConfig) -> Authority:
     return authority
 
 
-def _record_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
-    """Record the current certificate's serial number, and return all of that server's."""
-    path = deployment.authority_directory / f"{config.address.name}.serials"
+def _get_serials_path(deployment: Deployment, config: ServerConfig) -> Path:
+    return deployment.authority_directory / f"{config.address.name}.serials"
+
+
+def list_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
+    """Return the serial numbers of all certificates that were issued to the server."""
+    path = _get_serials_path(deployment, config)
     serials = set(path.read_text().split()) if path.exists() else set()
     try:
         serials.add(f"{read_serial(config.identity_path):x}")
@@ -49,7 +54,13 @@ def _record_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
         logger.warning(
             "%s cannot be revoked, because it is unreadable: %s", config.identity_path, error
         )
-    replace_file(path, "\n".join(sorted(serials)).encode())
+    return serials.union(config.address.revoked_serials)
+
+
+def _record_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
+    """Save and return `list_serials`, before the current certificate is overwritten."""
+    serials = list_serials(deployment, config)
+    replace_file(_get_serials_path(deployment, config), "\n".join(sorted(serials)).encode())
     return serials
 
 

@@ -81,3 +81,5 @@ class Status(_Document):
     settings: dict[str, Any]
     coordinator: str | None
     servers: tuple[ServerStatus, ...]
+    revoked_serials: tuple[str, ...] = ()
+    """Hexadecimal serial numbers of replaced machines' certificates, which clients must refuse."""

@@ -131,6 +131,9 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         settings=state.settings.model_dump(),
         coordinator=None if coordinator_index is None else servers[coordinator_index].name,
         servers=servers,
+        revoked_serials=tuple(
+            serial for server in node.config.servers for serial in server.revoked_serials
+        ),
     )
 
 
