@@ -22,3 +22,16 @@ machine could not learn why it is refused.
 
 etcd's established client connections are not closed. That would need a restart of every member while
 one is rejoining.
+
+## Members
+
+At first only servers checked the list. Whoever held the old key and could answer at its host name still
+received members' credentials and updates.
+
+| Option | Result |
+|---|---|
+| The list in each kit | Every replacement would need 600 new kits. |
+| The list in the status, kept in the member's state | Chosen. The client compares the serial number before it sends a request. |
+
+The periodic status request goes to a random server, since a member that prefers the old address would
+otherwise ask only that machine. A restore keeps the authority, so it lists all of the source's certificates.

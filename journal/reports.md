@@ -24,6 +24,10 @@ Most options below were decided by argument. Only those with figures were measur
 | **Rounding to 0.001, then moving each value by at most 0.0005 until Jain's index is exact** | Chosen. It discloses only the rounded values and the index, which is recomputed to 1e-13. All other statistics are rounded. |
 | The same for 10 or fewer members | A value rounded to 0.001 leaves about 30 fractions with denominators up to 300, and the index has about 50 bits, which single out one of 30^10 combinations. Those stay exact. |
 
+Recall and precision were first omitted only for two members. With three, the mean and the lowest value give
+both other members' values, and up to ten, the worst decile is one member's. A recall of 0.538 is 7 of 13, and
+the exact accuracy confirms it. Both are now omitted up to ten members, also as named scores.
+
 The anonymous form is derived per request from one cached whole report. With 5,000 members that request
 takes 13 to 17 ms, and its body has 60 kB in place of 1,991 kB.
 
