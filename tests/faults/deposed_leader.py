@@ -36,7 +36,7 @@ async def _read_through_proxy(trial, request_kind):
         await asyncio.sleep(_RECONNECT_SECONDS)
         leader = await find_leader_index(stores)
         trial.failed_servers = [testbed.servers[leader]]
-        children = psutil.Process(testbed.servers[leader].pid).children()
+        children = psutil.Process(testbed.servers[leader].pid).children(recursive=True)
         (process,) = (child for child in children if child.name() == "etcd")
         return await read_from_deposed_leader(proxy, stores, leader, process, request_kind)
 

@@ -2,6 +2,7 @@
 
 import time
 
+import psutil
 import pytest
 from support.cluster import start_cluster, wait_until
 from support.injection import Injector, wait_until_healthy
@@ -101,3 +102,27 @@ def test_workers_of_a_stopped_control_process_report_unknown_health(cluster):
         control.resume()
     assert [entry["state"] for entry in servers] == ["unknown", "unknown", "down"]
     assert [problem["code"] for problem in servers[2]["problems"]] == ["control_unresponsive"]
+
+
+def test_stopped_control_process_is_restarted_with_its_children(cluster):
+    server = cluster.servers[2]
+    processes = psutil.Process(server.pid).children(recursive=True)
+    list_processes(server, "control")[0].suspend()
+    wait_until(lambda: all(map(has_exited, processes)))
+    wait_until_healthy(cluster)
+    connect_members(cluster, 2)[0].complete_round()
+    assert "the control process was stopped or blocked" in server.log_path.read_text()
+
+
+def test_blocked_control_process_is_restarted_and_stops_with_its_parent(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, round_seconds=0.05) as cluster:
+        (server,) = cluster.servers
+        injector.arm("before_publish", "pause")
+        member = connect_members(cluster)[0]
+        assert member.put_update("first", member.fetch_model()).status == 200
+        injector.wait_for_fault(cluster, "before_publish", "pause")
+        wait_until(lambda: "published version 1" in server.log_path.read_text())
+        processes = psutil.Process(server.pid).children(recursive=True)
+        psutil.Process(server.pid).kill()
+        wait_until(lambda: all(map(has_exited, processes)))

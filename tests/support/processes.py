@@ -19,12 +19,14 @@ PROCESS_KINDS = (
 
 def get_process_kind(server, process):
     if process.pid == server.pid:
+        return "monitor"
+    if process.ppid() == server.pid:
         return "control"
     if process.name().startswith("etcd"):
         return "etcd"
     if "resource_tracker" in " ".join(process.cmdline()):
         return "resource_tracker"
-    if process.ppid() == server.pid:
+    if psutil.Process(process.ppid()).ppid() == server.pid:
         return "fork_server"
     return "http_worker" if is_listening(process) else "compute_worker"
 

@@ -17,9 +17,13 @@ def start_server(
 
     from layerfair.config import load_server_config
     from layerfair.processes import start_fork_server
+    from layerfair.processes.control_monitor import fork_control_process
+    from layerfair.processes.startup import configure_logging
 
     config = load_server_config(directory)
     if not check:
+        configure_logging(config)
+        ticks = fork_control_process()
         start_fork_server()
 
     from layerfair.server.identity_checks import check_local_files, check_shared_state
@@ -35,4 +39,4 @@ def start_server(
 
     from layerfair.server.main import run_server
 
-    run_server(config)
+    run_server(config, ticks)

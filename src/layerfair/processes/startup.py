@@ -54,10 +54,14 @@ def _trim_heap_periodically() -> None:
         libc.malloc_trim(0)
 
 
-def initialize_process(config: ServerConfig) -> None:
+def configure_logging(config: ServerConfig) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonFormatter(config.address.name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def initialize_process(config: ServerConfig) -> None:
+    configure_logging(config)
     threadpool_limits(1)
     gc.freeze()  # Otherwise each full collection spends 0.1 s on the imported modules.
     if platform.libc_ver()[0] == "glibc":

@@ -18,13 +18,12 @@ import uvloop
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
-from layerfair._support.watchdog import Watchdog
+from layerfair._support.watchdog import Watchdog, count_ticks
 from layerfair.config import ServerConfig
 from layerfair.processes.startup import get_process_context, initialize_child_process
 
 logger = logging.getLogger(__name__)
 
-_TICK_SECONDS = 0.2
 _UNRESPONSIVE_SECONDS = 1.5
 _RESTART_SECONDS = 0.5
 # A restart stays in the status this long, so that a crash loop never reads as healthy.
@@ -40,14 +39,9 @@ _start_executor = ThreadPoolExecutor(1)
 def _run_worker(
     config: ServerConfig, serve: ChannelUser, connection: socket.socket, ticks: ctypes.c_int64
 ) -> None:
-    async def count_ticks() -> NoReturn:
-        while True:
-            ticks.value += 1
-            await asyncio.sleep(_TICK_SECONDS)
-
     initialize_child_process(config)
     with suppress(ConnectionError):  # The parent has exited.
-        uvloop.run(get_first_result([serve(Channel(connection)), count_ticks()]))
+        uvloop.run(get_first_result([serve(Channel(connection)), count_ticks(ticks)]))
 
 
 async def _kill_hung_fork_server() -> NoReturn:

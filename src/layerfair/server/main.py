@@ -1,6 +1,7 @@
 """Start one server, and keep its child processes running until it is told to stop."""
 
 import asyncio
+import ctypes
 import fcntl
 import logging
 import os
@@ -15,6 +16,7 @@ from layerfair._support.channel import Channel
 from layerfair._support.concurrency import repeat_forever
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
+from layerfair._support.watchdog import count_ticks
 from layerfair.archive.index import prepare_index
 from layerfair.compute.worker import WorkerPool
 from layerfair.config import ServerConfig
@@ -46,10 +48,11 @@ _LOCK_WAIT_SECONDS = 3.0
 _LOCK_POLL_SECONDS = 0.1
 
 
-def run_server(config: ServerConfig) -> None:
+def run_server(config: ServerConfig, ticks: ctypes.c_int64) -> None:
+    """Run the control process. `ticks` shows its progress to the parent."""
     initialize_process(config)
     with suppress(asyncio.CancelledError):
-        uvloop.run(_serve(config))
+        uvloop.run(_serve(config, ticks))
 
 
 async def _lock_data_directory(config: ServerConfig) -> None:
@@ -73,11 +76,12 @@ def _choose_worker_counts(config: ServerConfig, schema: ModelSchema) -> tuple[in
     )
 
 
-async def _serve(config: ServerConfig) -> None:
+async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
     loop, main_task = asyncio.get_running_loop(), asyncio.current_task()
     assert main_task is not None  # For the type checker: a coroutine always runs in a task.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        loop.add_signal_handler(signal_number, main_task.cancel)
+        # A signal to the process group arrives twice, since the parent forwards its own.
+        loop.add_signal_handler(signal_number, lambda: main_task.cancelling() or main_task.cancel())
     await _lock_data_directory(config)
     table = PeerTable(len(config.servers))
     ShardStore(config.data_directory, table.server_count).prepare()
@@ -95,6 +99,7 @@ async def _serve(config: ServerConfig) -> None:
     await _run_until_failure(
         _serve_each_schema(config, table),
         run_supervisor(),
+        count_ticks(ticks),
         reload_certificates(config),
         repeat_forever(leave_etcd_leadership, _LEADERSHIP_CHECK_SECONDS),
     )

@@ -1,19 +1,17 @@
 """Runs the local etcd member as a child process."""
 
 import asyncio
-import ctypes
 import hashlib
 import logging
 import os
 import platform
 import re
 import shutil
-import signal
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +19,7 @@ from typing import IO
 
 import psutil
 
+from layerfair._support.parent_death import create_parent_death_hook
 from layerfair._support.watchdog import Watchdog, count_context_switches
 from layerfair.config import ServerConfig, format_url, list_revoked_serials
 from layerfair.errors import ConfigurationError
@@ -30,7 +29,6 @@ from layerfair.tls.revocation import extend_revocation_list
 
 STOP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.05
-_PR_SET_PDEATHSIG = 1
 
 logger = logging.getLogger("etcd")
 
@@ -170,19 +168,6 @@ def check_etcd(config: ServerConfig) -> EtcdVersion:
     return _query_version(config, _build_command(config, version, {}, is_new_cluster=False))
 
 
-def _create_parent_death_hook() -> Callable[[], None] | None:
-    if sys.platform != "linux":
-        return None
-    prctl, parent_pid = ctypes.CDLL(None).prctl, os.getpid()
-
-    def request_kill_on_parent_death() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent_pid:
-            os._exit(1)
-
-    return request_kill_on_parent_death
-
-
 def _forward_output(output: IO[bytes], etcd: EtcdProcess) -> None:
     """Copy etcd's output to the server's log, and record whether it reports damaged files."""
     is_in_crash_trace, goroutine_count = False, 0
@@ -223,7 +208,7 @@ async def run_etcd(
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         env=_build_environment(config),
-        preexec_fn=_create_parent_death_hook(),
+        preexec_fn=create_parent_death_hook(),
     )
     etcd = EtcdProcess(process)
     reader = threading.Thread(target=_forward_output, args=(process.stdout, etcd), daemon=True)
