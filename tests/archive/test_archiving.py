@@ -1,11 +1,16 @@
 import pytest
 from support.cluster import restart_server, start_cluster, wait_until
+from support.committed_rounds import create_round
 from support.injection import Injector, wait_until_healthy
 from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
+from layerfair.archive.frames import ArchivedRound, encode_frame
+from layerfair.archive.index import ArchiveIndex, prepare_index
 from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
+from layerfair.protocol.receipts import Receipt
 from layerfair.rounds import keys
+from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import Published, get_archive, get_record
 
 FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}
@@ -80,6 +85,58 @@ def test_archived_rounds_answer_as_before(tmp_path, server_count):
         restart_server(server)
         wait_until_healthy(cluster)
         check_answers()
+
+
+def test_server_that_is_still_indexing_admits_each_update_once(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    with start_cluster(tmp_path, server_count=3, **FAST_ROUNDS) as cluster:
+        member, trainer, _ = connect_members(cluster)
+        initial = member.fetch_model()
+        assert member.put_update("archived", initial).json["round_number"] == 1
+        member.put_evaluation(member.fetch_model(after_version=0))
+        latest = run_rounds(trainer, FIRST_ARCHIVING_ROUND)
+        wait_for_watermark(cluster, 8)
+        for index in (1, 2):
+            reader = RawApi(member.kit.directory, index)
+            wait_until(lambda r=reader: r.request("GET", "/v1/reports/1").status == 200)
+        injector.arm("before_index", "fail_always")
+        cluster.servers[0].wipe()
+        restart_server(cluster.servers[0])
+        wait_until_healthy(cluster)
+        receipt = member.put_update("archived", initial).json
+        assert (receipt.get("state"), receipt.get("round_number")) == ("committed", 1)
+        assert member.put_update("archived", latest).problem == (409, "update_id_conflict")
+        assert member.put_update("new", latest).status == 200
+
+        # An incomplete index on another server must not pass for proof that the ID is unused.
+        for server in cluster.servers[1:]:
+            server.kill()
+            for path in server.data_directory.glob("archive-index-v1.sqlite*"):
+                path.unlink()
+            server.start()
+        wait_until_healthy(cluster)
+        response = member.put_update("archived", latest)
+        assert response.status == 503
+        assert "still indexing" in response.json["detail"]
+
+
+def test_index_finds_outcomes_whatever_their_text_and_hash(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfair.archive.index.xxh3_64_intdigest", lambda _: 2**64 - 1)
+    text = '],"fates":[Tromsø'
+    outcomes = [
+        UpdateOutcome(member_id, "digest", Receipt(f"update-{number}", "rejected", number, text))
+        for number in (1, 2)
+        for member_id in ("fates", text)
+    ]
+    segment = b"".join(
+        encode_frame(ArchivedRound(create_round([0.5], 1, number), tuple(round_outcomes)))
+        for number, round_outcomes in enumerate([outcomes[:2], outcomes[2:], []], 1)
+    )
+    prepare_index(tmp_path)
+    index = ArchiveIndex(tmp_path)
+    index._add_segment(segment, 0, 3)
+    assert [index.find_outcome(o.member_id, o.receipt.update_id) for o in outcomes] == outcomes
+    assert index.find_outcome("fates", "update-3") is None
 
 
 def test_retries_that_were_paused_until_after_archiving_are_not_applied(tmp_path, monkeypatch):

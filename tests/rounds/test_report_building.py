@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.committed_rounds import create_round
 
-from layerfair.archive.frames import ArchivedRound, decode_frames, encode_frame
+from layerfair.archive.frames import ArchivedRound, decode_content, encode_frame, split_frames
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
 from layerfair.rounds.reports import build_report
@@ -72,4 +72,5 @@ def test_concatenated_frames_decode_from_any_round():
     rounds = [ArchivedRound(create_round([0.1, 1 / 3], 1, number), ()) for number in (1, 2, 3)]
     segment = b"".join(map(encode_frame, rounds))
     for after_round in range(4):
-        assert list(decode_frames(segment, after_round)) == rounds[after_round:]
+        contents = split_frames(segment, after_round).values()
+        assert list(map(decode_content, contents)) == rounds[after_round:]

@@ -2,9 +2,10 @@
 
 import struct
 import zlib
-from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
+
+from pydantic_core import from_json
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.rounds.receipts import UpdateOutcome
@@ -26,10 +27,33 @@ def encode_frame(archived: ArchivedRound) -> bytes:
     return _FRAME_HEADER.pack(archived.committed.record.number, len(compressed)) + compressed
 
 
-def decode_frames(segment: bytes, after_round: int) -> Iterator[ArchivedRound]:
-    offset = 0
+def split_frames(segment: bytes, after_round: int) -> dict[int, bytes]:
+    """Return the compressed content of each frame after `after_round`, by round number."""
+    offset, contents = 0, {}
     while offset < len(segment):
         number, length = _FRAME_HEADER.unpack_from(segment, offset)
         offset += _FRAME_HEADER.size + length
         if number > after_round:
-            yield decode_json(ArchivedRound, zlib.decompress(segment[offset - length : offset]))
+            contents[number] = segment[offset - length : offset]
+    return contents
+
+
+def decode_content(content: bytes) -> ArchivedRound:
+    return decode_json(ArchivedRound, zlib.decompress(content))
+
+
+def decode_outcomes(content: bytes) -> tuple[UpdateOutcome, ...]:
+    return decode_json(tuple[UpdateOutcome, ...], _extract_outcomes(content))
+
+
+def list_update_ids(content: bytes) -> list[tuple[str, str]]:
+    """Return the (member ID, update ID) pair of each outcome."""
+    outcomes = from_json(_extract_outcomes(content))
+    return [(outcome["member_id"], outcome["receipt"]["update_id"]) for outcome in outcomes]
+
+
+def _extract_outcomes(content: bytes) -> bytes:
+    """Return the JSON of `fates`, without parsing the much larger `committed` before it."""
+    encoded, key = zlib.decompress(content), b',"fates":'
+    # Quotes in strings are escaped, no later key has this name, and no later field is an array.
+    return encoded[encoded.rindex(key) + len(key) : encoded.rindex(b"]") + 1]

@@ -8,14 +8,16 @@ import logging
 import sqlite3
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 from pydantic_core import from_json, to_json
+from xxhash import xxh3_64_intdigest
 
-from layerfair._support.serialization import decode_json, encode_json
-from layerfair.archive.frames import decode_frames
+from layerfair._support.serialization import decode_json
+from layerfair.archive.frames import decode_content, decode_outcomes, list_update_ids, split_frames
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
 from layerfair.protocol.receipts import Receipt
@@ -32,8 +34,9 @@ logger = logging.getLogger(__name__)
 _FILE_NAME = "archive-index-v1.sqlite"
 # Increase this when the fields of a summary change, so that the summaries are rebuilt.
 _SUMMARY_VERSION = 2
-# `rounds` has the columns of format version 1, so that an upgrade keeps the table. Its `summary`
-# and `accuracies` are not read.
+# `rounds.content` is a frame's content, and `update_rounds` lists the frames that may hold an
+# update. An upgrade keeps the rows of format version 1, which have a `summary`, a CommittedRound as
+# their `content`, and their outcomes in `updates`.
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
 PRAGMA user_version = {_SUMMARY_VERSION};
@@ -46,6 +49,9 @@ CREATE TABLE IF NOT EXISTS member_results (
     number INTEGER, member_id TEXT, results BLOB NOT NULL, PRIMARY KEY (number, member_id)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS watermarks (last_round INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS update_rounds (
+    update_hash INTEGER, number INTEGER, PRIMARY KEY (update_hash, number)
+) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS updates (
     member_id TEXT, update_id TEXT, content_digest TEXT NOT NULL,
     state TEXT NOT NULL, round_number INTEGER NOT NULL, reason TEXT,
@@ -55,7 +61,7 @@ CREATE TABLE IF NOT EXISTS updates (
 _SYNC_WAIT_SECONDS = 5.0
 _SUMMARY_BATCH_SECONDS = 0.3
 _MAX_UNSTORED_SUMMARY_COUNT = 8
-_COMPRESSION_LEVEL = 1
+_DECODING_THREAD_COUNT = 3
 
 
 def prepare_index(data_directory: Path) -> None:
@@ -78,12 +84,20 @@ def prepare_index(data_directory: Path) -> None:
 
 
 def _read_round(connection: sqlite3.Connection, number: int) -> CommittedRound:
-    rows = connection.execute("SELECT content FROM rounds WHERE number = ?", (number,)).fetchall()
-    if not rows:
+    statement = "SELECT summary != '', content FROM rounds WHERE number = ?"
+    if not (row := connection.execute(statement, (number,)).fetchone()):
         raise RequestError(
             "report_not_found", f"round {number} was skipped when a backup was restored"
         )
-    return decode_json(CommittedRound, zlib.decompress(rows[0][0]))
+    is_format_1, content = row
+    if is_format_1:
+        return decode_json(CommittedRound, zlib.decompress(content))
+    return decode_content(content).committed
+
+
+def _hash_update(member_id: str, update_id: str) -> int:
+    """Return 63 bits, which fit an SQLite integer. A collision costs one more decoded frame."""
+    return xxh3_64_intdigest(f"{member_id}/{update_id}".encode()) >> 1
 
 
 def _summarize_for_member(
@@ -118,6 +132,13 @@ class ArchiveIndex:
         return int(self._query("SELECT coalesce(max(last_round), 0) FROM watermarks")[0][0])
 
     def find_outcome(self, member_id: str, update_id: str) -> UpdateOutcome | None:
+        for (content,) in self._query(
+            "SELECT content FROM update_rounds JOIN rounds USING (number) WHERE update_hash = ?",
+            _hash_update(member_id, update_id),
+        ):
+            for outcome in decode_outcomes(content):
+                if (outcome.member_id, outcome.receipt.update_id) == (member_id, update_id):
+                    return outcome
         rows = self._query(
             "SELECT content_digest, state, round_number, reason FROM updates"
             " WHERE member_id = ? AND update_id = ?",
@@ -167,20 +188,24 @@ class ArchiveIndex:
         if not self._unsummarized_numbers:
             await metadata.wait_for_change(keys.ARCHIVE, snapshot.revision, _SYNC_WAIT_SECONDS)
 
-    def _add_segment(self, content: bytes, after_round: int, last_round: int) -> None:
+    def _add_segment(self, segment: bytes, after_round: int, last_round: int) -> None:
+        contents = split_frames(segment, after_round)
+        with ThreadPoolExecutor(_DECODING_THREAD_COUNT) as executor:  # zlib releases the GIL.
+            id_lists = executor.map(list_update_ids, contents.values())
+            rows = [
+                (_hash_update(*ids), number)
+                for number, id_list in zip(contents, id_lists, strict=True)
+                for ids in id_list
+            ]
         with closing(sqlite3.connect(self._path)) as connection, connection:
             connection.execute("INSERT INTO watermarks VALUES (?)", (last_round,))
-            for archived in decode_frames(content, after_round):
-                compressed = zlib.compress(encode_json(archived.committed), _COMPRESSION_LEVEL)
-                connection.execute(
-                    "INSERT INTO rounds VALUES (?, '', '', ?)",
-                    (archived.committed.record.number, compressed),
-                )
-                connection.executemany(
-                    "INSERT INTO updates VALUES (:member_id, :update_id, :content_digest,"
-                    " :state, :round_number, :reason)",
-                    (vars(outcome) | vars(outcome.receipt) for outcome in archived.fates),
-                )
+            connection.executemany("INSERT INTO rounds VALUES (?, '', '', ?)", contents.items())
+            # One statement, since each further one would wait for the GIL again.
+            connection.execute(
+                "INSERT OR IGNORE INTO update_rounds SELECT json_extract(value, '$[0]'),"
+                " json_extract(value, '$[1]') FROM json_each(?) ORDER BY 1",
+                (to_json(rows).decode(),),
+            )
 
     def _add_summaries(self, watermark: int) -> None:
         """Summarize the newest rounds that lack a summary, for `_SUMMARY_BATCH_SECONDS`."""

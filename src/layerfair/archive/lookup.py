@@ -1,10 +1,13 @@
 """Look up rounds and receipts, in the metadata or else in the archive's index."""
 
 import asyncio
+import random
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.index import ArchiveIndex
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot
@@ -22,8 +25,12 @@ from layerfair.rounds.records import (
     list_evaluations,
 )
 from layerfair.rounds.reports import describe_own_results, summarize_round
+from layerfair.rpc import PeerClient, PeerError
 
+OUTCOME_PATH = "/archive/outcome"
 _INDEX_WAIT_SECONDS = 2.0
+# A current index needs about this long for a new batch of rounds, and so do those of the peers.
+_PEER_DELAY_SECONDS = 0.2
 _SUMMARY_WAIT_SECONDS = 5.0
 
 
@@ -31,10 +38,19 @@ def list_outcome_keys(member_id: str, update_id: str) -> list[str]:
     return [keys.build_key(keys.UPDATES, member_id, update_id), keys.ARCHIVE]
 
 
+@dataclass(frozen=True)
+class OutcomeQuery:
+    member_id: str
+    update_id: str
+    watermark: int
+    """Only an index that has reached this round may answer (P1)."""
+
+
 @dataclass
 class RoundLookup:
     metadata: MetadataStore
     index: ArchiveIndex
+    peers: PeerClient | None = None
     _summaries: dict[int, Summary] = field(default_factory=dict)
     _summary_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -52,8 +68,23 @@ class RoundLookup:
             if update and update.round_number > get_archive(snapshot).watermark:
                 rejections = find_record(snapshot, rejection_key, dict[str, str]) or {}
                 return derive_outcome(update, get_record(snapshot, keys.COMMITTED, int), rejections)
-        await self._wait_for_index(get_archive(snapshot).watermark)
+        query = OutcomeQuery(member_id, update_id, get_archive(snapshot).watermark)
+        if self.peers and not await self._poll_index(query.watermark, _PEER_DELAY_SECONDS):
+            indexes = set(self.peers.table.select_servers()) - {self.peers.server_index}
+            for index in random.sample(sorted(indexes), len(indexes)):
+                with suppress(PeerError):
+                    response = await self.peers.request(
+                        index, OUTCOME_PATH, encode_json(query), None, _INDEX_WAIT_SECONDS
+                    )
+                    return decode_json(UpdateOutcome, response) if response else None
+        await self._wait_for_index(query.watermark)
         return self.index.find_outcome(member_id, update_id)
+
+    async def answer_query(self, query: OutcomeQuery) -> bytes:
+        """Return the encoded outcome for a peer that is still indexing, or b"" for none."""
+        await self._wait_for_index(query.watermark, timeout=0)
+        outcome = self.index.find_outcome(query.member_id, query.update_id)
+        return encode_json(outcome) if outcome else b""
 
     async def get_committed_version(self) -> int:
         return get_record(await self.metadata.read(keys.COMMITTED), keys.COMMITTED, int)
@@ -127,9 +158,15 @@ class RoundLookup:
             self._summaries[number] = summary
         return summary, describe_own_results(evaluation) if evaluation else None
 
-    async def _wait_for_index(self, watermark: int) -> None:
-        deadline = time.monotonic() + _INDEX_WAIT_SECONDS
+    async def _wait_for_index(self, watermark: int, timeout: float = _INDEX_WAIT_SECONDS) -> None:
+        if not await self._poll_index(watermark, timeout):
+            raise UnavailableError(f"this server is still indexing rounds up to {watermark}")
+
+    async def _poll_index(self, watermark: int, timeout: float) -> bool:
+        """Return whether the index reaches `watermark` within `timeout` seconds."""
+        deadline = time.monotonic() + timeout
         while watermark and self.index.get_watermark() < watermark:
-            if time.monotonic() > deadline:
-                raise UnavailableError(f"this server is still indexing rounds up to {watermark}")
+            if time.monotonic() >= deadline:
+                return False
             await asyncio.sleep(0.02)
+        return True

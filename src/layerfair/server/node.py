@@ -54,7 +54,7 @@ def open_node(
         table=table,
         metadata=metadata,
         network=network,
-        lookup=RoundLookup(metadata, ArchiveIndex(config.data_directory)),
+        lookup=RoundLookup(metadata, ArchiveIndex(config.data_directory), network.peers),
         scratch=Scratch(config.data_directory),
         reserved_bytes=get_reserved_bytes(config, schema),
     )

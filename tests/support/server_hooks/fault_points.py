@@ -203,6 +203,7 @@ def install_hooks():
     @wrap_attribute(ArchiveIndex, "_add_segment")
     def add_segment(add, *arguments):
         reach_point("before_index")
+        fail_while_armed("before_index")
         add(*arguments)
         reach_point("after_index")
 

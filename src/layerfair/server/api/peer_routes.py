@@ -10,6 +10,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery
 from layerfair.compute import messages
 from layerfair.compute.assembly import read_payloads
 from layerfair.compute.gram_service import GramService
@@ -106,6 +107,7 @@ def create_peer_application(node: Node) -> web.Application:
             create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
+            create_route(OUTCOME_PATH, OutcomeQuery, node.lookup.answer_query),
         ],
     )
 
