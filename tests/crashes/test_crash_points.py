@@ -10,6 +10,7 @@ from support.injection import Injector, check_directory, wait_until_healthy
 from support.metadata_cluster import read_metadata
 from support.raw_api import assert_no_unexpected_errors
 
+from layerfair.coordinator.archiving import EVALUATION_WINDOW_ROUNDS
 from layerfair.verification import Workload
 
 
@@ -86,6 +87,9 @@ def recover_from_crash(cluster, injector, workload, point):
 @pytest.mark.parametrize("operation", POINTS_BY_OPERATION)
 def test_crash_at_every_step(tmp_path, monkeypatch, operation, server_count):
     with run_checked_workload(tmp_path, monkeypatch, server_count) as (cluster, injector, workload):
+        # The timeout of a fault covers one batch of rounds, and not the window before the first.
+        while operation == "archive" and workload.latest_version < EVALUATION_WINDOW_ROUNDS:
+            workload.wait_for_rounds(1)
         for point in POINTS_BY_OPERATION[operation]:
             injector.arm(point, "crash")
             recover_from_crash(cluster, injector, workload, point)

@@ -37,10 +37,15 @@ def test_three_servers_finish_without_their_coordinator(tmp_path):
 
 
 def test_several_servers_without_etcd_name_the_cause(tmp_path):
-    result = run_demo(tmp_path, "--servers", "3", PATH="")
+    # etcd is also sought beside `sys.executable`, so that names a directory without one.
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import sys; sys.executable = {str(tmp_path / 'python')!r}"
+    )
+    import_path = os.pathsep.join([str(tmp_path), *sys.path])
+    result = run_demo(tmp_path, "--servers", "3", PATH="", PYTHONPATH=import_path)
     assert result.returncode == 1
     assert result.stderr.startswith("error:")
-    assert "etcd" in result.stderr
+    assert "needs etcd" in result.stderr
 
 
 def test_sigterm_stops_the_servers_and_removes_their_files(tmp_path):
