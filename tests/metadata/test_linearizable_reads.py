@@ -24,13 +24,15 @@ async def test_deposed_leader_never_returns_an_overwritten_value(tmp_path, etcd_
     peer_urls = {server.name: server.etcd_peer_url for server in cluster.servers[0].config.servers}
     processes, stores, values = [], [], {}
 
-    def find_source_index(address):
-        for index, process in enumerate(processes):
-            if any(connection.laddr == address for connection in process.net_connections("tcp4")):
-                return index
-        return None
+    def find_source_indexes(addresses):
+        index_by_address = {
+            connection.laddr: index
+            for index, process in enumerate(processes)
+            for connection in process.net_connections("tcp4")
+        }
+        return list(map(index_by_address.get, addresses))
 
-    proxy = PeerProxy(find_source_index)
+    proxy = PeerProxy(find_source_indexes)
     async with AsyncExitStack() as stack:
         stack.callback(destroy_cluster, cluster)
         stack.callback(proxy.close)

@@ -4,12 +4,15 @@ This is the sequence of https://github.com/etcd-io/etcd/issues/20418.
 """
 
 import asyncio
+import sys
 from contextlib import closing, suppress
+from functools import partial
 
 from support.metadata_cluster import retry_until
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
+from layerfair.metadata.batching import Batcher
 
 KEY = "probe/value"
 REQUEST_KINDS = ("key", "prefix", "comparison")
@@ -18,8 +21,10 @@ REQUEST_KINDS = ("key", "prefix", "comparison")
 class PeerProxy:
     """Forwards TCP connections. A link is a pair (source index, destination index)."""
 
-    def __init__(self, find_source_index):
-        self._find_source_index = find_source_index
+    def __init__(self, find_source_indexes):
+        # On a busy machine a lookup is slow. If each connection had its own, etcd would time out
+        # and reconnect faster than its connections are forwarded.
+        self._sources = Batcher(partial(asyncio.to_thread, find_source_indexes), sys.maxsize)
         self._delayed_chunks = {}
         self._resources = []
 
@@ -28,7 +33,8 @@ class PeerProxy:
 
         async def forward_connection(reader, writer):
             with closing(writer), suppress(OSError):
-                link = self._find_source_index(writer.get_extra_info("peername")), destination_index
+                source_index = await self._sources.submit(writer.get_extra_info("peername"))
+                link = source_index, destination_index
                 target_reader, target_writer = await asyncio.open_connection(*destination_address)
                 self._resources += [writer, target_writer]
                 await asyncio.gather(
