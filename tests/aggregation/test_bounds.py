@@ -111,3 +111,26 @@ def test_limit_on_buffer_outliers_spans_the_layers_and_relaxes_nobody(counter_me
     assert result.outlier_member_ids == expected
     assert result.layers[0].relaxed_member_ids == ("m9",)
     assert [name for name, array in result.weights.items() if array.any()] == ["n.weight"]
+
+
+@pytest.mark.parametrize("member_count", [2, 20])
+@pytest.mark.parametrize(("weight", "is_reverted"), [(0.1, False), (1000, True)])
+def test_lone_first_update_is_reverted_once_other_members_show_it_to_be_extreme(
+    weight, is_reverted, member_count
+):
+    aggregator = create_aggregator()
+    aggregator.aggregate([create_update(0, weight)])
+    updates = [create_update(member) for member in range(1, member_count)]
+    results = [aggregator.aggregate(updates) for _ in range(5)]
+    assert sum(result.restore_reason is not None for result in results) == is_reverted
+    assert 0 < results[-1].weights["n.weight"].max() < 1
+
+
+@each_history_age
+@pytest.mark.parametrize("member_count", [4, 40])
+def test_members_that_left_after_tiny_updates_stop_limiting_the_step(member_count, max_history_age):
+    aggregator = create_aggregator(max_history_age=max_history_age)
+    aggregator.aggregate([create_update(member, 1e-7) for member in range(member_count)])
+    updates = [create_update(member) for member in range(member_count // 2)]
+    *_, base, last = (aggregator.aggregate(updates).weights["n.weight"] for _ in range(25))
+    assert (last - base).mean() > 0.005

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from layerfair import FairAggregator, MemberUpdate
+from layerfair import Evaluation, FairAggregator, MemberUpdate
 from layerfair.aggregation import EvaluationSummary, RoundInputs, plan_round
 
 
@@ -93,3 +93,36 @@ def test_failed_evaluations_of_a_minority_cause_no_restore(losses):
     aggregator = create_aggregator()
     run_round(aggregator, range(9), 0.5)
     assert plan_evaluations(aggregator, losses).restore_reason is None
+
+
+def run_classifier_round(aggregator, loss, recall):
+    """Run a round of three members whose balanced accuracy is (1 + recall) / 2."""
+    matrix = [[900, 0], [100 - round(100 * recall), round(100 * recall)]]
+    updates = [MemberUpdate(f"m{index}", {"w": np.ones(50)}, loss, 1000) for index in range(3)]
+    evaluations = {update.member_id: Evaluation(loss, 0.9, 1000, matrix) for update in updates}
+    return aggregator.aggregate(updates, evaluations)
+
+
+@pytest.mark.parametrize("first_losses", [[0.68], [0.7, 0.67, 0.66]])
+def test_loss_that_settles_above_its_start_does_not_restore_untrained_weights(first_losses):
+    # An unweighted loss does this while members train with class weights.
+    aggregator, generator = create_aggregator(), np.random.default_rng(0)
+    for loss in [*first_losses, *(0.9 - 0.2 * 0.8 ** np.arange(80))]:
+        losses = loss * generator.lognormal(0, 0.02, 3)
+        assert not run_round(aggregator, range(3), losses).restore_reason
+    assert plan_evaluations(aggregator, [None] * 3).base_version > 20
+
+
+def test_loss_that_rises_with_balanced_accuracy_causes_no_restore():
+    aggregator = create_aggregator()
+    for version in range(20):
+        result = run_classifier_round(aggregator, 0.08 * 1.2**version, max(0, version - 6) / 20)
+        assert not result.restore_reason
+    assert run_classifier_round(aggregator, 1000, 0.9).base_version == 19
+
+
+def test_slow_decline_of_a_pretrained_model_is_restored_if_balanced_accuracy_falls():
+    aggregator = create_aggregator()
+    run_classifier_round(aggregator, 0.3, 0.8)
+    results = [run_classifier_round(aggregator, 0.45, 0.7) for _ in range(3)]
+    assert results[-1].base_version == 0

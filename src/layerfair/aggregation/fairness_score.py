@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -49,3 +49,17 @@ def compute_confidence_interval(accuracy: float, sample_count: int) -> tuple[flo
     radius = math.sqrt(correction * (accuracy * (1 - accuracy) + correction / 4)) / (1 + correction)
     # The exact interval contains `accuracy`; rounding must not exclude it at 0 and 1.
     return max(0.0, min(accuracy, center - radius)), min(1.0, max(accuracy, center + radius))
+
+
+def score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[float | None]:
+    """Return balanced accuracy, recall and precision. A mean omits the classes without rows."""
+    if counts is None:
+        return [None, None, None]
+    matrix = np.array(counts, np.float64)
+    scored = slice(1, 2) if len(matrix) == 2 else slice(None)
+    scores = []
+    for classes, axis in ((slice(None), 1), (scored, 1), (scored, 0)):
+        correct, totals = matrix.diagonal()[classes], matrix.sum(axis)[classes]
+        ratios = correct[totals > 0] / totals[totals > 0]
+        scores.append(float(ratios.mean()) if len(ratios) else None)
+    return scores

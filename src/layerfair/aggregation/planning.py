@@ -15,9 +15,9 @@ from layerfair.aggregation.policies.losses import (
     measure_trend,
     record_losses,
 )
+from layerfair.aggregation.policies.norms import confirm_steps
 from layerfair.aggregation.policies.outliers import record_alignments
 from layerfair.aggregation.policies.regression import (
-    accept_shift,
     discard_versions,
     is_discarded,
     judge_version,
@@ -60,7 +60,9 @@ def plan_round(
             updates.append(update)
 
     reports = _collect_reports(state, updates, inputs)
-    state, regression = judge_version(settings, state, reports)
+    state, regression = confirm_steps(settings, state)
+    if not regression:
+        state, regression = judge_version(settings, state, reports, inputs.evaluations)
     if regression and state.step:
         state = replace(state, step=shrink_step(state.step))
 
@@ -87,7 +89,9 @@ def finish_round(
     version = plan.state.version + 1
     lengths = {solution.report: solution.length for solution in solutions if solution.report}
     step = plan.state.step or start_step_state(plan.settings)
-    step = choose_step(plan.settings, step, assessment, math.hypot(*lengths.values()))
+    length = math.hypot(*lengths.values())
+    step = choose_step(plan.settings, step, assessment, length)
+    unconfirmed_norm = step.applied_size * length * (len(assessment.update_norms) == 1)
     buffer_norms = dict(plan.state.buffer_norms)
     for solution in solutions:
         buffer_norms |= solution.buffer_norms
@@ -98,6 +102,7 @@ def finish_round(
         last_good_version=version if plan.restore_reason else plan.state.last_good_version,
         update_norms=assessment.update_norms,
         peak_norm=max(plan.state.peak_norm, assessment.typical_norm),
+        unconfirmed_step_norm=max(plan.state.unconfirmed_step_norm, unconfirmed_norm),
         buffer_norms=buffer_norms,
         step=step,
         has_direction=bool(plan.rows),
@@ -144,7 +149,6 @@ def _apply_losses(state: AggregatorState, reports: Reports) -> AggregatorState:
     losses = record_losses(state.losses, reports)
     trend = measure_trend(state.losses, losses)
     if trend.has_shifted:
-        state = accept_shift(state)
         losses = {member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()}
     return replace(state, losses=losses, step=state.step and adapt_limit(state.step, trend))
 

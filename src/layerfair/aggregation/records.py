@@ -45,6 +45,7 @@ class EvaluationSummary:
     loss: float | None
     accuracy: float | None
     sample_count: int
+    balanced_accuracy: float | None = None
 
 
 @dataclass(frozen=True)
@@ -80,6 +81,9 @@ class GuardReport:
     fails_on_good_version: bool = False
     # False if the report only set `good_loss`, or predates a restore.
     is_comparable: bool = True
+    # Balanced accuracies that were measured with `loss`, and on the last good version.
+    accuracy: float | None = None
+    good_accuracy: float | None = None
 
 
 @dataclass(frozen=True)
@@ -136,6 +140,10 @@ class AggregatorState:
     guard_reports: dict[str, GuardReport] = field(default_factory=dict)
     # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
     regression_excess: float = 0.0
+    # How many versions the guard has accepted as good.
+    good_version_count: int = 0
+    # The longest step since the last good version for which only one member's norm was known.
+    unconfirmed_step_norm: float = 0.0
     # By member, the clipped norm of its latest nonzero update, over the trainable layers.
     update_norms: dict[str, float] = field(default_factory=dict)
     # The largest `Assessment.typical_norm` so far.

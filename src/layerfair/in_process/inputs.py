@@ -1,11 +1,12 @@
 """Validation of the inputs of `FairAggregator`, as the server's admission does it."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from numbers import Integral
 from typing import Any
 
 from layerfair.aggregation import EvaluationSummary, UpdateSummary
+from layerfair.aggregation.fairness_score import score_confusion_matrix
 from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.row_matrix import RowData
 from layerfair.in_process.threads import MapFunction
@@ -97,14 +98,21 @@ def summarize_evaluations(
     summaries, rejections = {}, {}
     for member_id, evaluation in evaluations.items():
         if isinstance(evaluation, EvaluationSummary):
-            evaluation = Evaluation(**vars(evaluation))
+            fields = asdict(evaluation)
+            metrics = {"balanced_accuracy": fields.pop("balanced_accuracy")}
+            evaluation = Evaluation(**fields, metrics=metrics)
         try:
             _validate_member_id(member_id)
             valid = validate_evaluation(evaluation)
         except InvalidUpdateError as error:
             rejections[member_id] = str(error)
         else:
-            summaries[member_id] = EvaluationSummary(valid.loss, valid.accuracy, valid.sample_count)
+            balanced_accuracy = score_confusion_matrix(valid.confusion_matrix)[0]
+            if balanced_accuracy is None:  # A report gives it by name, for replays.
+                balanced_accuracy = (valid.metrics or {}).get("balanced_accuracy")
+            summaries[member_id] = EvaluationSummary(
+                valid.loss, valid.accuracy, valid.sample_count, balanced_accuracy
+            )
     return summaries, rejections
 
 

@@ -4,7 +4,7 @@ Every member can read the fields of `Summary` and `Layer`. A field that names a 
 describes a single one, belongs in `Report`, and `rounds.visibility` decides who receives it.
 """
 
-from typing import Annotated, Literal, Required
+from typing import Annotated, Literal, NotRequired, Required
 
 from pydantic import Field
 from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
@@ -160,6 +160,7 @@ class ReportedEvaluation(TypedDict):
     loss: float | None
     accuracy: Fraction | None
     sample_count: Count
+    metrics: NotRequired[dict[str, float]]
 
 
 class Layer(TypedDict):

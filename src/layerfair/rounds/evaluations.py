@@ -3,9 +3,8 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-import numpy as np
-
 from layerfair._support.serialization import encode_json
+from layerfair.aggregation.fairness_score import score_confusion_matrix
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.protocol.evaluation import Evaluation
@@ -75,20 +74,6 @@ async def record_evaluation(
             return
 
 
-def _score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[float | None]:
-    """Return balanced accuracy, recall and precision. A mean omits the classes without rows."""
-    if counts is None:
-        return [None, None, None]
-    matrix = np.array(counts, np.float64)
-    scored = slice(1, 2) if len(matrix) == 2 else slice(None)
-    scores = []
-    for classes, axis in ((slice(None), 1), (scored, 1), (scored, 0)):
-        correct, totals = matrix.diagonal()[classes], matrix.sum(axis)[classes]
-        ratios = correct[totals > 0] / totals[totals > 0]
-        scores.append(float(ratios.mean()) if len(ratios) else None)
-    return scores
-
-
 def _count_balanced_samples(counts: Sequence[Sequence[int]] | None) -> int | None:
     """Return the number of classes with rows, times the harmonic mean of their row counts."""
     totals = [total for total in map(sum, counts or ()) if total]
@@ -98,7 +83,7 @@ def _count_balanced_samples(counts: Sequence[Sequence[int]] | None) -> int | Non
 def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
     """Replace the confusion matrix by its scores."""
     evaluation = bound.evaluation
-    balanced_accuracy, recall, precision = _score_confusion_matrix(evaluation.confusion_matrix)
+    balanced_accuracy, recall, precision = score_confusion_matrix(evaluation.confusion_matrix)
     return StoredEvaluation(
         member_id=bound.member_id,
         version=bound.version,

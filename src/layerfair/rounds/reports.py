@@ -5,7 +5,12 @@ from dataclasses import dataclass
 from operator import attrgetter
 from typing import Literal
 
-from layerfair.aggregation import LayerReport, compute_confidence_interval, summarize_accuracies
+from layerfair.aggregation import (
+    EvaluationSummary,
+    LayerReport,
+    compute_confidence_interval,
+    summarize_accuracies,
+)
 from layerfair.errors import RequestError
 from layerfair.protocol.report import (
     SCORE_NAMES,
@@ -13,6 +18,7 @@ from layerfair.protocol.report import (
     MemberResult,
     OwnResults,
     Report,
+    ReportedEvaluation,
     ReportedUpdate,
     ScoreName,
     Summary,
@@ -159,12 +165,7 @@ def build_report(
             if update.member_id in rejections
         ],
         "evaluations": {
-            key: {
-                "loss": value.loss,
-                "accuracy": value.accuracy,
-                "sample_count": value.sample_count,
-            }
-            for key, value in record.evaluations.items()
+            key: _describe_evaluation(value) for key, value in record.evaluations.items()
         },
         "restore_version": record.restore_version,
         "removed_member_ids": list(record.removed_member_ids),
@@ -181,6 +182,18 @@ def describe_own_results(evaluation: StoredEvaluation | None) -> OwnResults:
         "own_scores": {name: score for name, score in scores.items() if score is not None},
         "own_metrics": evaluation.metrics or {},
     }
+
+
+def _describe_evaluation(evaluation: EvaluationSummary) -> ReportedEvaluation:
+    """Return the arguments of an `Evaluation` that gives `FairAggregator` the same input."""
+    entry: ReportedEvaluation = {
+        "loss": evaluation.loss,
+        "accuracy": evaluation.accuracy,
+        "sample_count": evaluation.sample_count,
+    }
+    if evaluation.balanced_accuracy is not None:
+        entry["metrics"] = {"balanced_accuracy": evaluation.balanced_accuracy}
+    return entry
 
 
 def _describe_update(update: UpdateInput) -> ReportedUpdate:

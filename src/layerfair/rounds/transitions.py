@@ -54,7 +54,9 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         strategy=state.settings.strategy,
         policy_settings=state.settings.get_policy_settings(),
         evaluations={
-            entry.member_id: EvaluationSummary(entry.loss, entry.accuracy, entry.sample_count)
+            entry.member_id: EvaluationSummary(
+                entry.loss, entry.accuracy, entry.sample_count, entry.balanced_accuracy
+            )
             for entry in list_evaluations(details, state.published.version)
             if entry.sample_count
         },

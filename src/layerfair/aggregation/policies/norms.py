@@ -4,10 +4,13 @@ It is taken over the latest update of every known member, so members that are al
 are not their own reference, however many rounds they are alone for.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
-from layerfair.aggregation.ranks import get_lower_median
-from layerfair.aggregation.records import FloatArray, RoundPlan
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
+from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
+from layerfair.aggregation.records import AggregatorState, FloatArray, RoundPlan
 from layerfair.aggregation.settings import AggregationSettings
 
 # A norm grows with the number of local steps, so larger ones would let row counts buy weight. Up to
@@ -35,8 +38,40 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
     extreme_ids = {key for key, norm in live.items() if norm > MAX_UNCONFIRMED_NORM}
     if len(extreme_ids) <= max(1, len(plan.updates) // 2):
         live = {key: norm for key, norm in live.items() if key in earlier or key not in extreme_ids}
-    limit = plan.settings.max_norm_ratio * _get_median_norm(live | earlier)
+    median, live_median = _get_median_norm(live | earlier), _get_median_norm(live)
+    limit = plan.settings.max_norm_ratio * median
+    outlier_limit = compute_outlier_limit(len(earlier))
+    has_quorum = len(live) > max(outlier_limit, min(2 * outlier_limit, (len(earlier) - 1) // 2))
+    if has_quorum and live_median > _MAX_WEIGHTED_NORM_RATIO * median:
+        # Members that have left must not keep most of the remaining members clipped.
+        recent_ids = {
+            member_id
+            for member_id, loss in plan.state.losses.items()
+            if loss.version > plan.state.version - RECENT_ROUND_COUNT
+        }
+        floor = min(limit, live_median)
+        earlier |= {key: max(earlier[key], floor) for key in earlier.keys() - recent_ids}
     return earlier | {member_id: min(norm, limit) for member_id, norm in live.items()}
+
+
+def confirm_steps(
+    settings: AggregationSettings, state: AggregatorState
+) -> tuple[AggregatorState, str | None]:
+    """Compare the steps that one member took alone with the other members' norms, once known.
+
+    Return the next state, and the reason to discard `state.version` or None.
+    """
+    step_norm = state.unconfirmed_step_norm
+    if not step_norm or len(state.update_norms) < 2:
+        return state, None
+    state = replace(state, unconfirmed_step_norm=0.0)
+    ratio = step_norm / get_ranked_value(np.array(list(state.update_norms.values())), 1)
+    if settings.strategy == "average" or ratio <= settings.max_step_ratio * settings.max_norm_ratio:
+        return state, None
+    return state, (
+        f"a step that one member took alone was {ratio:.3g} times as long as the other members' "
+        f"updates; the weights of version {state.last_good_version} were restored"
+    )
 
 
 def equalize_norms(

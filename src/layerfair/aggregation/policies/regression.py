@@ -16,7 +16,12 @@ from layerfair.aggregation.ranks import (
     compute_winsorized_mean,
     get_lower_median,
 )
-from layerfair.aggregation.records import AggregatorState, FloatArray, GuardReport
+from layerfair.aggregation.records import (
+    AggregatorState,
+    EvaluationSummary,
+    FloatArray,
+    GuardReport,
+)
 from layerfair.aggregation.settings import AggregationSettings
 
 # The smallest number of reports whose median the outliers of a small alliance cannot choose.
@@ -28,18 +33,28 @@ _TOLERATED_SHARE = 0.2
 _MAX_GOOD_VERSION_AGE = 1000
 # Bounds the size of the state. Updates from older ranges are past any practical `max_staleness`.
 _DISCARDED_RANGE_COUNT = 16
+# The balanced accuracy of a binary classifier that always predicts the same class.
+_CONSTANT_ACCURACY = 0.5
 
 
 def judge_version(
-    settings: AggregationSettings, state: AggregatorState, reports: Reports
+    settings: AggregationSettings,
+    state: AggregatorState,
+    reports: Reports,
+    evaluations: Mapping[str, EvaluationSummary],
 ) -> tuple[AggregatorState, str | None]:
     """Record `reports`. Return the next state, and the reason to discard `state.version` or None.
 
     The version becomes `last_good_version` if the mean loss is no higher than on that version.
     A restored version is good by definition, so a loss increase that the data caused costs one
     restore.
+
+    The reported loss need not be the trained one: an unweighted loss rises while training with
+    class weights succeeds. So a slow rise counts only if balanced accuracy does not contradict it,
+    and if either that accuracy has fallen or training is known to lower this loss.
     """
-    state = replace(state, guard_reports=_record_reports(state, reports))
+    earlier_reports = state.guard_reports
+    state = replace(state, guard_reports=_record_reports(state, reports, evaluations))
     panel = _select_panel(state)
     if not panel:
         return state, None
@@ -51,6 +66,10 @@ def judge_version(
     outlier_limit = compute_outlier_limit(len(state.guard_reports))
     # The majority's losses may rise a little while the worst-off members gain more.
     change = min(median_change, _compute_mean_change(scale, panel, outlier_limit))
+    accuracy_change = _compare_accuracies(panel)
+    if change > tolerance and median_change <= limit and accuracy_change > 0:
+        return _accept_version(state, scale, median_change), None
+    is_informative = accuracy_change < 0 or _has_loss_fallen(state, scale, tolerance)
     # A cumulative sum (Page, 1954) also detects a small increase that lasts.
     if max(median_change, state.regression_excess + change) > limit:
         failed_count = int(np.isinf(changes).sum())
@@ -60,21 +79,81 @@ def judge_version(
             f"{state.last_good_version}; the weights of version {state.last_good_version} "
             "were restored"
         )
-    excess = max(0.0, state.regression_excess + change - tolerance)
+    excess = max(0.0, state.regression_excess + change - tolerance) * is_informative
     state = replace(state, regression_excess=excess)
 
     latest = [report for report in panel if report.version == state.version]
     allowance = tolerance * min(
         1, (state.version - state.last_good_version) / _MAX_GOOD_VERSION_AGE
     )
-    if all(
+    has_settled = not is_informative and 2 * _count_falling_losses(state, panel) > len(panel)
+    if has_settled or all(
         _compute_mean_change(scale, part, outlier_limit) <= allowance for part in (panel, latest)
     ):
         state = _accept_version(state, scale, get_lower_median(_compute_changes(scale, latest)))
+    elif 3 * np.count_nonzero(changes <= tolerance) >= len(panel):
+        state = _accept_jumps(state, earlier_reports, scale, limit)
     return state, None
 
 
-def _record_reports(state: AggregatorState, reports: Reports) -> dict[str, GuardReport]:
+def _compare_accuracies(panel: list[GuardReport]) -> int:
+    """Return 1 if most balanced accuracies rose since the good version, -1 if most fell, else 0.
+
+    A classifier that still predicts only one class counts as rising, since a restore gains nothing.
+    """
+    signs = [
+        1 if report.accuracy == good == _CONSTANT_ACCURACY else np.sign(report.accuracy - good)
+        for report in panel
+        if report.accuracy is not None and (good := report.good_accuracy) is not None
+    ]
+    return sum(sign for sign in (1, -1) if 2 * signs.count(sign) > len(panel))
+
+
+def _has_loss_fallen(state: AggregatorState, scale: LossScale, tolerance: float) -> bool:
+    """Return whether training has lowered the losses many times, or by more than `tolerance`."""
+    return state.good_version_count >= RECENT_ROUND_COUNT or tolerance < get_lower_median(
+        np.array(
+            [
+                scale.to_log(state.losses[member_id].first) - scale.to_log(report.good_loss)
+                for member_id, report in state.guard_reports.items()
+                if report.good_loss is not None and member_id in state.losses
+            ]
+        )
+    )
+
+
+def _count_falling_losses(state: AggregatorState, panel: list[GuardReport]) -> int:
+    """Return the number of reports in `panel` that are below the same member's smoothed loss."""
+    first_version = min(report.version for report in panel)
+    return sum(
+        report.is_comparable and report.version >= first_version and report.loss < loss.smoothed
+        for member_id, loss in state.losses.items()
+        if (report := state.guard_reports.get(member_id))
+        and report.loss is not None
+        and loss.smoothed is not None
+    )
+
+
+def _accept_jumps(
+    state: AggregatorState, earlier: Mapping[str, GuardReport], scale: LossScale, limit: float
+) -> AggregatorState:
+    """Make a loss the member's reference if its log ratio to the `earlier` one exceeds `limit`.
+
+    While many members' losses are unchanged, such a jump shows that this member's data changed.
+    """
+    reports = dict(state.guard_reports)
+    for member_id, previous in earlier.items():
+        loss = reports[member_id].loss
+        if loss is None or previous.loss is None:
+            continue
+        if scale.to_log(loss) - scale.to_log(previous.loss) > limit:
+            reports[member_id] = replace(reports[member_id], good_loss=loss)
+    return replace(state, guard_reports=reports)
+
+
+def _record_reports(
+    state: AggregatorState, reports: Reports, evaluations: Mapping[str, EvaluationSummary]
+) -> dict[str, GuardReport]:
     """Return `state.guard_reports` with `reports`. A member's first loss is its reference."""
     recorded = dict(state.guard_reports)
     for member_id, (version, loss) in reports.items():
@@ -82,14 +161,25 @@ def _record_reports(state: AggregatorState, reports: Reports) -> dict[str, Guard
         if version <= previous.version:
             continue
         is_good = version == state.last_good_version
+        report = GuardReport(
+            version, loss, previous.good_loss, good_accuracy=previous.good_accuracy
+        )
         if loss is None:
             is_failing = is_good or previous.fails_on_good_version
-            recorded[member_id] = GuardReport(version, None, previous.good_loss, is_failing)
-        elif is_good or previous.good_loss is None:
-            recorded[member_id] = GuardReport(version, loss, loss, is_comparable=False)
-        else:
-            recorded[member_id] = GuardReport(version, loss, previous.good_loss)
+            recorded[member_id] = replace(report, fails_on_good_version=is_failing)
+            continue
+        if evaluation := evaluations.get(member_id):
+            report = replace(report, accuracy=evaluation.balanced_accuracy)
+        if is_good or previous.good_loss is None:
+            report = _set_reference(report)
+        recorded[member_id] = report
     return recorded
+
+
+def _set_reference(report: GuardReport) -> GuardReport:
+    return replace(
+        report, good_loss=report.loss, good_accuracy=report.accuracy, is_comparable=False
+    )
 
 
 def _select_panel(state: AggregatorState) -> list[GuardReport]:
@@ -139,36 +229,28 @@ def _accept_version(state: AggregatorState, scale: LossScale, change: float) -> 
     """Make the latest version the good one. The log ratio `change` stands in for absent members."""
 
     def update_reference(report: GuardReport) -> GuardReport:
+        is_failing = report.fails_on_good_version or (report.is_comparable and report.loss is None)
         good_loss = report.good_loss
         if report.version == state.version:
             good_loss = report.loss
         elif good_loss is not None:
             good_loss = scale.from_log(scale.to_log(good_loss) + change)
-        is_failing = report.fails_on_good_version or (report.is_comparable and report.loss is None)
-        return GuardReport(report.version, report.loss, good_loss, is_failing, is_comparable=False)
+        return replace(
+            report,
+            good_loss=good_loss,
+            good_accuracy=report.accuracy,
+            fails_on_good_version=is_failing,
+            is_comparable=False,
+        )
 
     return replace(
         state,
         last_good_version=state.version,
+        good_version_count=state.good_version_count + 1,
+        unconfirmed_step_norm=0.0,
         guard_reports={key: update_reference(value) for key, value in state.guard_reports.items()},
         regression_excess=0.0,
     )
-
-
-def accept_shift(state: AggregatorState) -> AggregatorState:
-    """Make the latest version the good one after a shift that affected only a minority's data.
-
-    If most members' losses rose, the version may be at fault, and the guard keeps its references.
-    """
-    if state.regression_excess or not _select_panel(state):
-        return state
-    reports = {
-        member_id: replace(report, good_loss=report.loss)
-        if report.version == state.version
-        else report
-        for member_id, report in clear_references(state.guard_reports).items()
-    }
-    return replace(state, last_good_version=state.version, guard_reports=reports)
 
 
 def discard_versions(state: AggregatorState, restore_version: int) -> AggregatorState:
@@ -183,6 +265,7 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
         },
         guard_reports=clear_references(state.guard_reports),
         regression_excess=0.0,
+        unconfirmed_step_norm=0.0,
         discarded_versions=discarded[-_DISCARDED_RANGE_COUNT:],
     )
 
