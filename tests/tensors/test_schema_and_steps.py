@@ -90,3 +90,22 @@ def test_a_zero_change_keeps_every_bit_pattern(code):
     direction = np.resize(np.array([0, -0.0, 1], np.float32), len(base))
     result = apply_step(TensorSpec("a", code, base.shape, 0, 0), base, direction, 1.0)
     assert result[direction == 0].tobytes() == base[direction == 0].tobytes()
+
+
+@pytest.mark.parametrize(
+    ("mean_name", "variance_name", "variance", "is_buffer"),
+    [
+        ("batch_stats/BatchNorm_0/mean", "batch_stats/BatchNorm_0/var", 0.3, True),
+        ("norm.mean", "norm.var", 0.3, True),
+        ("norm._mean", "norm._variance", 0.3, True),
+        ("latent.mean", "latent.var", -0.3, False),
+        ("latent.mean", "latent.log_var", 0.3, False),
+        ("first.mean", "second.var", 0.3, False),
+    ],
+)
+def test_statistics_of_other_frameworks_are_buffers(mean_name, variance_name, variance, is_buffer):
+    weights = {mean_name: np.full(4, 0.1), variance_name: np.full(4, variance), "w": np.ones(3)}
+    schema = build_schema(weights)
+    for name in (mean_name, variance_name):
+        assert schema.layers[schema.tensor_by_name[name].layer_index].is_buffer == is_buffer
+    assert schema.tensor_by_name[variance_name].is_variance == is_buffer

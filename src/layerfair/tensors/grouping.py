@@ -40,7 +40,7 @@ def build_schema(
     layer_by_tensor = {name: re.sub(r"(?<=.)[./][^./]*$", "", name) for name in names}
     for layer_name, patterns in (layers or {}).items():
         layer_by_tensor |= dict.fromkeys(match_names(names, patterns), layer_name)
-    buffer_names = match_names(names, buffers) | set(filter(_STATISTIC_PATTERN.search, names))
+    buffer_names = match_names(names, buffers) | _find_statistic_names(weights)
     frozen_names = _find_frozen_names(weights, frozen, buffer_names, tied_names or ())
     for name in names:
         if name in frozen_names:
@@ -98,6 +98,16 @@ def _check_weights(weights: Mapping[str, NDArray[Any]]) -> None:
             raise InvalidModelError(f"tensor {name!r} has unsupported dtype {array.dtype}")
     if not any(array.size for array in weights.values()):
         raise InvalidModelError("the model has no parameters")
+
+
+def _find_statistic_names(weights: Mapping[str, NDArray[Any]]) -> set[str]:
+    """Return the names of BatchNorm statistics, including vectors named only `mean` and `var`."""
+    names = set(filter(_STATISTIC_PATTERN.search, weights))
+    for name, array in weights.items():
+        match = re.fullmatch(r"(.*[./]_?)(var|variance)", name)
+        if match and f"{match[1]}mean" in weights and array.ndim == 1 and (array >= 0).all():
+            names |= {name, f"{match[1]}mean"}
+    return names
 
 
 def _find_frozen_names(
