@@ -44,7 +44,7 @@ def fetch_settings(kit_directory):
 def test_the_command_publishes_typed_values_and_is_audited(cluster):
     kit_directory = cluster.member_kits["member-001"]
     assert fetch_settings(kit_directory) == {}
-    assignments = ["rate=.5", "decay=1e-4", "local-epochs=2", "shuffle=False", 'code="7"']
+    assignments = ["rate=.5", "decay=1e-4", "local-epochs=2", "shuffle=FALSE", 'code="7"']
     printed = read_json(cluster.admin_kit, "member", "settings", *assignments, "note=Tromsø=\r\nx")
     expected = {"code": "7", "decay": 1e-4, "local-epochs": 2, "note": "Tromsø=\r\nx"}
     expected |= {"rate": 0.5, "shuffle": False}

@@ -18,13 +18,13 @@ from layerfair.cli.session_options import (
 
 
 def _parse_value(text: str | None) -> Any:
-    """Parse JSON, and Python's spellings of booleans and floats. Anything else stays text."""
+    """Parse JSON, booleans in any case and Python's floats. Anything else stays text."""
     if text is None:
         return None
     if re.fullmatch(r"[+-]?([0-9]+\.[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?", text):
         return float(text)
     try:
-        return json.loads(text.lower() if text in ("True", "False") else text)
+        return json.loads(text.lower() if text.lower() in ("true", "false") else text)
     except ValueError:
         return text
 
