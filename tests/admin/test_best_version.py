@@ -38,6 +38,15 @@ def test_best_version_outlives_retention_and_is_exported(tmp_path):
         assert hashlib.sha256(path.read_bytes()).hexdigest() == best.digest
         assert "exclude" in run_command(kit, "model", "export", 4, "--best", expected_code=1)
 
+        # Nobody evaluates the rollback, so no report says yet that it discards version 9.
+        run_command(kit, "model", "pin", best.version)
+        commit_next_version(
+            cluster, dict.fromkeys(cluster.member_kits, create_evaluation(2000, 1, 1, 1))
+        )
+        run_command(kit, "model", "rollback", best.version)
+        wait_until(lambda: read_json(kit, "status")["published_version"] == 10)
+        assert [v["version"] for v in read_json(kit, "model", "list") if v["is_best"]] == [4]
+
 
 def summarize_version(version, results, restored_version=None):
     """`results` has each member's (loss, accuracy)."""

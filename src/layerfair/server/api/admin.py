@@ -28,7 +28,9 @@ from layerfair.rounds.records import (
     OpenRound,
     Published,
     RetainedVersion,
+    RoundRecord,
     StoredEvaluation,
+    find_record,
     get_overrides,
     get_record,
     get_settings,
@@ -166,7 +168,15 @@ async def list_versions(request: web.Request) -> web.Response:
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
     summaries = await request.app[NODE].lookup.find_summaries([item.version for item in records])
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
-    best_version = find_best_version([s for s in summaries if s["version"] >= schema_version])
+    # The latest round may have discarded versions, and has no summary until it is committed.
+    round_key = keys.build_key(keys.ROUNDS, records[-1].version)
+    latest = find_record(await request.app[NODE].metadata.read(round_key), round_key, RoundRecord)
+    discarded = range(0)
+    if latest and latest.publication and latest.publication.restored_version is not None:
+        discarded = range(latest.publication.restored_version + 1, latest.number)
+    best_version = find_best_version(
+        [s for s in summaries if s["version"] >= schema_version and s["version"] not in discarded]
+    )
     summary_by_version = {summary["version"]: summary for summary in summaries}
 
     def describe_version(retained: RetainedVersion) -> dict[str, Any]:
