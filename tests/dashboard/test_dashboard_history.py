@@ -119,6 +119,11 @@ def test_pages_show_the_values_of_the_report(admin_page, report):
     )
     open_page(page, "rounds")
     expect(page.locator("#round-rows tr").last).to_contain_text("restored the weights")
+    open_time = page.locator("#round-rows tr").first.locator("td").nth(5).inner_text()
+    value, unit = open_time.partition(" ")[::2]
+    assert unit in ("ms", "s", "min")
+    seconds = float(value) * {"ms": 0.001, "s": 1, "min": 60}[unit]
+    assert seconds == pytest.approx(report["closed_at"] - report["opened_at"], rel=0.01)
 
 
 def test_members_can_be_filtered_searched_and_sorted(admin_page, report):

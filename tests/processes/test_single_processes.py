@@ -24,18 +24,14 @@ def cluster(shared_cluster):
     return shared_cluster
 
 
-def list_problem_codes(member):
-    """Return the codes by server, or nothing while etcd elects a leader."""
-    servers = member.request("GET", "/v1/status").json.get("servers", [])
-    return [{problem["code"] for problem in server.get("problems", ())} for server in servers]
-
-
 def wait_for_problem(member, server_index, code):
-    def has_problem():
-        codes = list_problem_codes(member)
-        return codes and code in codes[server_index]
+    def find_server_with_problem():
+        # The response lists no servers while etcd elects a leader.
+        servers = member.request("GET", "/v1/status").json.get("servers")
+        problems = servers[server_index]["problems"] if servers else ()
+        return code in {problem["code"] for problem in problems} and servers[server_index]
 
-    wait_until(has_problem, timeout=30)
+    assert wait_until(find_server_with_problem, timeout=30)["state"] == "degraded"
 
 
 @pytest.mark.parametrize(

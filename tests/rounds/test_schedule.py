@@ -32,8 +32,10 @@ def create_state(
     ("fields", "seconds", "action", "reason"),
     [
         ({}, 9, "wait", "closes in 1 s"),
+        ({}, -86386, "wait", "closes in 1 d"),
         ({}, 10, "close", "round 8"),
-        ({"update_count": 1}, 99, "wait", "1 of the 2"),
+        ({"update_count": 1}, 99, "wait", "1 of the 2 updates that"),
+        ({"is_committed": False}, 4, "wait", "3 participants (1 evaluation so far)"),
         ({"paused": True}, 99, "wait", "paused"),
         ({"paused": True, "update_count": 0, "rollback_version": 3}, 0, "close", "version 3"),
         ({"paused": True, "is_closed": True}, 0, "publish", "round 8"),
