@@ -276,8 +276,7 @@ def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) 
     """Use the servers that are up. While a majority remains, omit `excluded` and failing ones."""
     table = control.table
     servers = table.list_up()
-    failing = [index for index in servers if not table.get_health(index).can_run_rounds]
-    for index in (*excluded, *failing):
+    for index in (*excluded, *table.list_failing()):
         if index in servers and len(servers) > table.majority_count:
             servers.remove(index)
     if len(servers) < table.majority_count:

@@ -192,10 +192,10 @@ class Coordinator:
         """Raise UnavailableError when a server of `job` has a problem that a new job avoids."""
         await asyncio.sleep(_MIN_ABORT_SECONDS)
         while True:
-            for index in job.server_indexes:
+            for index in job.control.table.list_failing():
                 if (
                     self.failed_attempt_count < _MAX_ABORT_COUNT
-                    and not job.control.table.get_health(index).can_run_rounds
+                    and index in job.server_indexes
                     and index not in self._create_job().server_indexes
                 ):
                     name = self.term.config.servers[index].name

@@ -34,6 +34,8 @@ class ServerHealth:
     worker_restart_count: int = 0
     has_stalled_workers: bool = False
     """A worker does not respond, or no worker of one kind has been running for a while."""
+    blocked_indexes: tuple[int, ...] = ()
+    """The servers that answer its heartbeats, but accept no connection to their peer port."""
     is_coordinator: bool = False
     excluded_indexes: tuple[int, ...] = ()
     """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
@@ -133,6 +135,17 @@ class PeerTable:
 
     def has_majority(self) -> bool:
         return len(self.list_up()) >= self.majority_count
+
+    def list_failing(self) -> list[int]:
+        """Return the servers that are up, but would make a round's stages fail or wait."""
+        healths = {index: self.get_health(index) for index in self.list_up()}
+        reports = [index for health in healths.values() for index in health.blocked_indexes]
+        return [
+            index
+            for index, health in healths.items()
+            # After a single report, the fault may be the reporter's.
+            if not health.can_run_rounds or reports.count(index) > 1
+        ]
 
     def list_successors(self, server_index: int) -> list[int]:
         """Return the servers that should lead instead of one whose disk is failing, if it is."""

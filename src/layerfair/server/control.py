@@ -88,6 +88,7 @@ class ControlPlane:
             repeat_forever(self._update_health, _HEALTH_SECONDS),
             repeat_forever(self._health.probe_metadata, _MAINTENANCE_SECONDS),
             repeat_forever(self._health.probe_disk, _MAINTENANCE_SECONDS),
+            repeat_forever(self._health.probe_peer_ports, HEARTBEAT_INTERVAL_SECONDS),
             self._identity.run(),
             self._run_metadata_tasks(),
         ]

@@ -8,10 +8,12 @@ import statistics
 import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.text import format_duration
 from layerfair.compute.row_objects import get_row_size
+from layerfair.config import ServerAddress
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
@@ -28,10 +30,27 @@ _DISK_PROBE_SPACING_SECONDS = 0.1
 _MIN_SLOW_DISK_SECONDS = 0.5
 # When every disk is slow the cluster is loaded, and omitting a server would add load.
 _SLOW_DISK_FACTOR = 4
+# A slow disk becomes faster once it is avoided, so the limit for its recovery is lower.
+_MAX_RECOVERED_DISK_SECONDS = 0.1
+_CONNECT_ATTEMPT_COUNT = 2
+_CONNECT_TIMEOUT_SECONDS = 0.6
 _DISK_PROBE_CONTENT = bytes(512)
 _DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 _DISK_SLOW_DETAIL = "writes to the disk take far longer than on the other servers"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
+
+
+async def _is_peer_port_open(server: ServerAddress) -> bool:
+    """Try TCP connections. The kernel accepts them, however busy the server's workers are."""
+    for _ in range(_CONNECT_ATTEMPT_COUNT):
+        deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
+        with suppress(OSError):
+            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                _, writer = await asyncio.open_connection(server.host, server.peer_port)
+            writer.close()
+            return True
+        await asyncio.sleep(deadline - time.monotonic())
+    return False
 
 
 @dataclass
@@ -42,6 +61,7 @@ class HealthMonitor:
     maintainer: ShardMaintainer
     workers: Mapping[ProblemCode, Sequence[SupervisedWorker]]
     _details: dict[ProblemCode, str] = field(default_factory=dict)
+    _blocked_indexes: tuple[int, ...] = ()
     _disk_latency_seconds: float = 0.0
     _free_disk_bytes: int = 0
     _metadata_bytes: int = 0
@@ -80,6 +100,17 @@ class HealthMonitor:
         detail = f"etcd has raised the alarm {', '.join(alarms)}"
         self._set_problem("metadata_alarm", detail if alarms else None)
 
+    async def probe_peer_ports(self) -> None:
+        """Find the slow servers whose peer port is blocked, and keep them marked as slow."""
+        table, config = self.node.table, self.node.config
+        indexes = [i for i in table.list_up() if table.is_slow(i) and i != config.server_index]
+        results = await asyncio.gather(*(_is_peer_port_open(config.servers[i]) for i in indexes))
+        self._blocked_indexes = tuple(
+            index for index, is_open in zip(indexes, results, strict=True) if not is_open
+        )
+        for index in self._blocked_indexes:
+            table.mark_slow(index)
+
     def update_health(self, has_metadata_contact: bool, coordinator: Coordinator | None) -> None:
         """Write this server's row of the peer table."""
         table = self.node.table
@@ -106,6 +137,7 @@ class HealthMonitor:
             worker_restart_count=sum(
                 worker.restart_count for workers in self.workers.values() for worker in workers
             ),
+            blocked_indexes=self._blocked_indexes,
             has_stalled_workers=any(
                 any(worker.is_unresponsive() for worker in workers)
                 or all(worker.is_restart_overdue() for worker in workers)
@@ -137,8 +169,10 @@ class HealthMonitor:
             for index in table.list_up()
             if index != own_index
         ]
+        was_slow = "disk_failing" in self._details
+        min_seconds = _MAX_RECOVERED_DISK_SECONDS if was_slow else _MIN_SLOW_DISK_SECONDS
         return bool(latencies) and self._disk_latency_seconds > max(
-            _MIN_SLOW_DISK_SECONDS, _SLOW_DISK_FACTOR * statistics.median_low(latencies)
+            min_seconds, _SLOW_DISK_FACTOR * statistics.median_low(latencies)
         )
 
     async def _measure_disk_latency(self) -> float:
