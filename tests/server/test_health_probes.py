@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from layerfair.compute.driver import GramMemory, create_job
+from layerfair.coordinator.round_loop import Coordinator
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.health import HealthMonitor
 
@@ -14,7 +15,7 @@ from layerfair.server.health import HealthMonitor
 def table():
     table = PeerTable(3)
     for index in range(3):
-        table.set_health(index, ServerHealth(disk_latency_seconds=0.002))
+        table.set_health(index, ServerHealth(is_ready=True, disk_latency_seconds=0.002))
     return table
 
 
@@ -46,13 +47,43 @@ async def test_server_is_omitted_while_two_others_cannot_connect_to_its_peer_por
         assert await probe_from(1) == (0, 1, 2)
 
 
-async def test_slow_disk_is_omitted_until_it_is_fast_without_load(table, monkeypatch):
+@pytest.fixture
+def monitor(table, monkeypatch):
     monkeypatch.setattr("layerfair.server.health.get_row_size", lambda *_: 0)
     monkeypatch.setattr("layerfair.server.health._DISK_PROBE_SPACING_SECONDS", 0)
-    monitor, server_counts = create_monitor(table, 2), []
+    return create_monitor(table, 2)
+
+
+async def probe_disk(monitor, write_seconds):
+    monitor._write_disk_probe = lambda: write_seconds
+    await monitor.probe_disk()
+    monitor.update_health(True, None)
+
+
+async def test_slow_disk_is_omitted_until_it_is_fast_without_load(table, monitor):
+    server_counts = []
     for seconds in (0.3, 2, 0.3, 0.15, 0.02, 0.3):
-        monitor._write_disk_probe = lambda seconds=seconds: seconds
-        await monitor.probe_disk()
-        monitor.update_health(True, None)
+        await probe_disk(monitor, seconds)
         server_counts.append(len(list_job_servers(table)))
     assert server_counts == [3, 2, 2, 2, 3, 3]
+
+
+async def test_moderately_slow_disk_computes_but_yields_leadership_between_attempts(table, monitor):
+    for seconds, expected_indexes in ((0.2, []), (0.02, []), (0.2, []), (0.2, [0, 1])):
+        await probe_disk(monitor, seconds)
+        assert table.list_successors(2) == expected_indexes
+    assert list_job_servers(table) == (0, 1, 2)
+    term = SimpleNamespace(
+        is_publishing=True, config=SimpleNamespace(servers=[]), schema=SimpleNamespace(layers=[])
+    )
+    monitor.update_health(True, Coordinator(term, None))
+    assert table.list_successors(2) == []
+
+
+async def test_equally_slow_disks_change_nothing(table, monitor):
+    for index in (0, 1):
+        table.set_health(index, ServerHealth(is_ready=True, disk_latency_seconds=1))
+    for _ in range(3):
+        await probe_disk(monitor, 2)
+    assert table.list_successors(2) == []
+    assert list_job_servers(table) == (0, 1, 2)

@@ -31,6 +31,8 @@ class ServerHealth:
     problems: tuple[ServerProblem, ...] = ()
     disk_latency_seconds: float = 0.0
     """The median duration of the latest synced probe writes."""
+    is_too_slow_to_lead: bool = False
+    """Its disk is fast enough for the stages, but delays each of a round's many transactions."""
     worker_restart_count: int = 0
     has_stalled_workers: bool = False
     """A worker does not respond, or no worker of one kind has been running for a while."""
@@ -44,6 +46,10 @@ class ServerHealth:
 
     def has_problem(self, code: ProblemCode) -> bool:
         return any(problem.code == code for problem in self.problems)
+
+    @property
+    def can_lead(self) -> bool:
+        return not (self.is_too_slow_to_lead or self.has_problem("disk_failing"))
 
     @property
     def can_run_rounds(self) -> bool:
@@ -148,15 +154,11 @@ class PeerTable:
         ]
 
     def list_successors(self, server_index: int) -> list[int]:
-        """Return the servers that should lead instead of one whose disk is failing, if it is."""
-        if not self.get_health(server_index).has_problem("disk_failing"):
+        """Return the servers that should lead instead of one whose disk is slow, if it is."""
+        if self.get_health(server_index).can_lead:
             return []
         healths = {index: self.get_health(index) for index in self.list_up()}
-        return [
-            index
-            for index, health in healths.items()
-            if health.is_ready and not health.has_problem("disk_failing")
-        ]
+        return [index for index, health in healths.items() if health.is_ready and health.can_lead]
 
     def select_servers(self, excluded: frozenset[int] = frozenset()) -> list[int]:
         """Return the servers that are up, without the slow ones if a majority remains."""

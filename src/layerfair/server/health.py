@@ -5,6 +5,7 @@ import errno
 import logging
 import os
 import statistics
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -30,8 +31,9 @@ _DISK_PROBE_SPACING_SECONDS = 0.1
 _MIN_SLOW_DISK_SECONDS = 0.5
 # When every disk is slow the cluster is loaded, and omitting a server would add load.
 _SLOW_DISK_FACTOR = 4
-# A slow disk becomes faster once it is avoided, so the limit for its recovery is lower.
-_MAX_RECOVERED_DISK_SECONDS = 0.1
+# The limit for leading, and for the recovery of a failing disk, which gets faster once avoided.
+_MAX_FAST_DISK_SECONDS = 0.1
+_MAX_LEADER_SLOW_PROBE_COUNT = 1
 _CONNECT_ATTEMPT_COUNT = 2
 _CONNECT_TIMEOUT_SECONDS = 0.6
 _DISK_PROBE_CONTENT = bytes(512)
@@ -63,6 +65,8 @@ class HealthMonitor:
     _details: dict[ProblemCode, str] = field(default_factory=dict)
     _blocked_indexes: tuple[int, ...] = ()
     _disk_latency_seconds: float = 0.0
+    _slow_probe_count: int = 0
+    """The consecutive probes that exceeded `_MAX_FAST_DISK_SECONDS`."""
     _free_disk_bytes: int = 0
     _metadata_bytes: int = 0
     _is_metadata_responding: bool = False
@@ -80,7 +84,10 @@ class HealthMonitor:
         is_full, failure = False, None
         try:
             self._disk_latency_seconds = await probe
-            if self._is_disk_slow():
+            is_slow = self._is_disk_slower_than(_MAX_FAST_DISK_SECONDS)
+            self._slow_probe_count = self._slow_probe_count + 1 if is_slow else 0
+            is_still_failing = is_slow and "disk_failing" in self._details
+            if is_still_failing or self._is_disk_slower_than(_MIN_SLOW_DISK_SECONDS):
                 failure = _DISK_SLOW_DETAIL
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
@@ -131,6 +138,9 @@ class HealthMonitor:
             free_disk_bytes=self._free_disk_bytes,
             metadata_bytes=self._metadata_bytes,
             disk_latency_seconds=self._disk_latency_seconds,
+            # A change of coordinator would discard the running attempt, which can take minutes.
+            is_too_slow_to_lead=self._slow_probe_count > _MAX_LEADER_SLOW_PROBE_COUNT
+            and not (coordinator and coordinator.term.is_publishing),
             problems=tuple(
                 ServerProblem(code=code, detail=detail) for code, detail in self._details.items()
             ),
@@ -162,15 +172,14 @@ class HealthMonitor:
             return "etcd confirms no reads, because it has no leader or is catching up"
         return "etcd does not respond"
 
-    def _is_disk_slow(self) -> bool:
+    def _is_disk_slower_than(self, min_seconds: float) -> bool:
+        """Return whether the latency exceeds `min_seconds`, and far exceeds the other servers'."""
         table, own_index = self.node.table, self.node.config.server_index
         latencies = [
             table.get_health(index).disk_latency_seconds
             for index in table.list_up()
             if index != own_index
         ]
-        was_slow = "disk_failing" in self._details
-        min_seconds = _MAX_RECOVERED_DISK_SECONDS if was_slow else _MIN_SLOW_DISK_SECONDS
         return bool(latencies) and self._disk_latency_seconds > max(
             min_seconds, _SLOW_DISK_FACTOR * statistics.median_low(latencies)
         )
@@ -181,22 +190,23 @@ class HealthMonitor:
         A slow disk is reported as soon as a lower bound of that median shows it.
         """
         durations = [0.0] * _DISK_PROBE_WRITE_COUNT
-        for index in range(_DISK_PROBE_WRITE_COUNT):
-            write = self._disk_executor.submit(self._write_disk_probe)
-            await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
+        # A stalled disk can block the event loop, which would start each write between two stalls.
+        writes = [self._disk_executor.submit(self._write_disk_probe) for _ in durations]
+        for index, write in enumerate(writes):
+            await asyncio.sleep(2 * _DISK_PROBE_SPACING_SECONDS)
             while not write.done():
                 durations[index] += _DISK_PROBE_SPACING_SECONDS
                 if (latency := statistics.median(durations)) > self._disk_latency_seconds:
                     self._disk_latency_seconds = latency
-                    if self._is_disk_slow():
+                    if self._is_disk_slower_than(_MIN_SLOW_DISK_SECONDS):
                         self._set_problem("disk_failing", _DISK_SLOW_DETAIL)
                 await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
             durations[index] = write.result()
-            await asyncio.sleep(_DISK_PROBE_SPACING_SECONDS)
         return statistics.median(durations)
 
     def _write_disk_probe(self) -> float:
-        """Return the duration of one synced write, in seconds."""
+        """Wait for the spacing, then return the duration of one synced write, in seconds."""
+        threading.Event().wait(_DISK_PROBE_SPACING_SECONDS)  # libfaketime breaks time.sleep.
         started_at = time.monotonic()
         self._free_disk_bytes = self.node.network.local.get_free_bytes()
         descriptor = os.open(self.node.scratch.root / "disk-probe", os.O_WRONLY | os.O_CREAT, 0o600)
