@@ -194,7 +194,7 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
         assert client.get_report(1) == old_report
 
 
-def test_pinned_version_of_the_old_model_is_never_the_best(tmp_path, new_model_path):
+def test_best_version_of_the_old_model_is_kept_and_no_longer_competes(tmp_path, new_model_path):
     with (
         start_cluster(tmp_path / "cluster", retained_versions=1, **SETTINGS) as cluster,
         Client(cluster.member_kits["member-001"], upload_dtype="float32") as client,
@@ -212,9 +212,8 @@ def test_pinned_version_of_the_old_model_is_never_the_best(tmp_path, new_model_p
             return {entry["version"]: entry["is_best"] for entry in versions}
 
         publish_version(0.99)
-        run_command(cluster.admin_kit, "model", "pin", 1)
         run_command(cluster.admin_kit, "model", "replace", new_model_path)
         for accuracy in (0.85, 0.9):
             publish_version(accuracy)
         wait_until(lambda: 2 not in read_best_flags())
-        assert read_best_flags()[4]
+        assert read_best_flags().items() >= {(1, False), (4, True)}

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
-from layerfair.admin_actions.round_control import refuse_during_replacement
+from layerfair.admin_actions.round_control import refuse_during_replacement, set_pinned
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
@@ -60,9 +60,17 @@ def import_replacement(
 
 
 def request_replacement(
-    arguments: object, model: StoredModel, schema: ModelSchema, intent: Intent
+    arguments: object,
+    model: StoredModel,
+    schema: ModelSchema,
+    intent: Intent,
+    best_version: int | None,
 ) -> Action:
-    """Make the open round close at once and publish `model`, which `intent` has made durable."""
+    """Make the open round close at once and publish `model`, which `intent` has made durable.
+
+    This pins `best_version`, which retention would otherwise delete once it no longer competes.
+    """
+    pin = None if best_version is None else set_pinned(best_version, True)
     guards = (keys.REPLACEMENT, keys.ROLLBACK, keys.OPEN_ROUND)
 
     def plan_change(snapshot: Snapshot) -> Change:
@@ -76,6 +84,10 @@ def request_replacement(
             keys.REPLACEMENT: encode_json(Replacement(version, model)),
             keys.build_key(keys.SCHEMAS, version): encode_json(schema),
         }
+        revisions = get_revisions(snapshot, *guards)
+        if pin and (pinning := pin.plan(snapshot)):
+            revisions |= pinning.transaction.expected_revisions
+            puts |= pinning.transaction.puts
         details = {
             "new_version": version,
             "digest": model.digest,
@@ -83,6 +95,7 @@ def request_replacement(
             "frozen_tensor_count": sum(tensor.is_frozen for tensor in schema.tensors),
             "trainable_layer_count": sum(not layer.is_buffer for layer in schema.layers),
         }
-        return Change(intent.extend(Transaction(get_revisions(snapshot, *guards), puts)), details)
+        return Change(intent.extend(Transaction(revisions, puts)), details)
 
-    return Action("model.replace", arguments, [*guards, *intent.keys], plan_change)
+    ranges = [*guards, *intent.keys, *(pin.ranges if pin else ())]
+    return Action("model.replace", arguments, ranges, plan_change)

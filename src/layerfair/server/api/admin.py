@@ -40,7 +40,7 @@ from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
-from layerfair.server.node import NODE
+from layerfair.server.node import NODE, Node
 
 MAX_AUDIT_ENTRY_COUNT = 1000
 routes = web.RouteTableDef()
@@ -160,17 +160,14 @@ async def rotate_administrator_credential(request: web.Request) -> web.Response:
     return await _apply_action(request, action)
 
 
-@routes.get("/v1/admin/versions")
-async def list_versions(request: web.Request) -> web.Response:
-    snapshot = await request.app[NODE].metadata.read(
-        keys.OPEN_ROUND, keys.build_range(keys.VERSIONS)
-    )
+async def read_versions(node: Node) -> list[documents.ListedVersion]:
+    snapshot = await node.metadata.read(keys.OPEN_ROUND, keys.build_range(keys.VERSIONS))
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
-    summaries = await request.app[NODE].lookup.find_summaries([item.version for item in records])
+    summaries = await node.lookup.find_summaries([item.version for item in records])
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     # The latest round may have discarded versions, and has no summary until it is committed.
     round_key = keys.build_key(keys.ROUNDS, records[-1].version)
-    latest = find_record(await request.app[NODE].metadata.read(round_key), round_key, RoundRecord)
+    latest = find_record(await node.metadata.read(round_key), round_key, RoundRecord)
     discarded = range(0)
     if latest and latest.publication and latest.publication.restored_version is not None:
         discarded = range(latest.publication.restored_version + 1, latest.number)
@@ -179,7 +176,7 @@ async def list_versions(request: web.Request) -> web.Response:
     )
     summary_by_version = {summary["version"]: summary for summary in summaries}
 
-    def describe_version(retained: RetainedVersion) -> dict[str, Any]:
+    def describe_version(retained: RetainedVersion) -> documents.ListedVersion:
         summary = summary_by_version.get(retained.version)
         return documents.ListedVersion(
             version=retained.version,
@@ -192,9 +189,15 @@ async def list_versions(request: web.Request) -> web.Response:
             failed_evaluation_count=summary["failed_evaluation_count"] if summary else None,
             headline=summary["headline"] if summary else None,
             metrics=summary["metrics"] if summary else {},
-        ).model_dump()
+        )
 
-    return web.json_response({"versions": list(map(describe_version, records))})
+    return list(map(describe_version, records))
+
+
+@routes.get("/v1/admin/versions")
+async def list_versions(request: web.Request) -> web.Response:
+    versions = await read_versions(request.app[NODE])
+    return web.json_response({"versions": [version.model_dump() for version in versions]})
 
 
 @routes.get("/v1/admin/versions/{version}/model", allow_head=False)

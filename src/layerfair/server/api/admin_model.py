@@ -19,7 +19,7 @@ from layerfair.backup.manifest import compute_file_digest
 from layerfair.errors import RequestError
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
-from layerfair.server.api.admin import parse_token
+from layerfair.server.api.admin import parse_token, read_versions
 from layerfair.server.node import NODE, Node
 from layerfair.server.spool import Spool
 from layerfair.storage.catalog import declare_intent
@@ -79,5 +79,7 @@ async def _store_model(
     async with declare_intent(node.metadata, model.reference) as intent:
         source = create_memory_source(content)
         await write_object(node.network, model.reference, source, node.reserved_bytes)
-        action = request_replacement([upload_digest, asdict(options)], model, schema, intent)
+        best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
+        arguments = [upload_digest, asdict(options)]
+        action = request_replacement(arguments, model, schema, intent, best_version)
         await apply_action(node.metadata, action, origin)
