@@ -4,7 +4,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from support.alliance import create_alliance
 from support.commands import run_command
-from support.raw_api import RawApi, connect_members
+from support.raw_api import RawApi
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +22,7 @@ def test_model_that_flags_nothing_has_the_lowest_headline(cluster):
 
 
 def test_every_figure_stays_the_same_when_the_worst_members_stop_evaluating(cluster):
-    _, present, absent = connect_members(cluster)[0].get_json("/v1/report-summaries")["summaries"]
+    _, present, absent = RawApi(cluster.admin_kit).get_json("/v1/report-summaries")["summaries"]
     assert absent["headline"]["all_members"] == present["headline"]["all_members"]
     assert absent["headline"]["all_members"]["gap_points"] == pytest.approx(35)
     assert absent["headline"]["fairness_score"] == present["headline"]["fairness_score"]

@@ -1,4 +1,4 @@
-"""An anonymous report discloses no row counts, and still gives the exact fairness score."""
+"""An anonymous report discloses no row counts, and its fairness score can be recomputed."""
 
 from dataclasses import replace
 from fractions import Fraction
@@ -10,7 +10,8 @@ from hypothesis import strategies as st
 from support.committed_rounds import create_round
 
 from layerfair.rounds.reports import build_report
-from layerfair.rounds.visibility import anonymize_report
+from layerfair.rounds.visibility import anonymize_report, anonymize_summary
+from layerfair.server.api.report_csv import format_csv
 
 
 def check_other_accuracies(accuracies):
@@ -21,19 +22,21 @@ def check_other_accuracies(accuracies):
     assert all(0 <= accuracy <= 1 for accuracy in others)
     values = np.array([accuracies[0], *others])
     jain_index = values.mean() ** 2 / np.square(values).mean() if values.any() else 1
-    assert anonymous["fairness_score"] == report["fairness_score"]
-    assert jain_index == pytest.approx(report["fairness_score"], abs=1e-13)
+    if len(accuracies) > 10:
+        assert anonymous["fairness_score"] == report["fairness_score"]
+    assert jain_index == pytest.approx(anonymous["fairness_score"], abs=1e-13)
+    assert jain_index == pytest.approx(np.cos(anonymous["fairness_angle"]) ** 2, abs=1e-13)
     return others
 
 
 @settings(derandomize=True, deadline=None, database=None)
 @given(st.lists(st.fractions(0, 1, max_denominator=10**6).map(float), min_size=1, max_size=40))
-def test_other_accuracies_give_the_exact_fairness_score(accuracies):
+def test_other_accuracies_give_the_fairness_score(accuracies):
     check_other_accuracies(accuracies)
     check_other_accuracies(accuracies * 11)
 
 
-@pytest.mark.parametrize("member_count", [11, 40, 600])
+@pytest.mark.parametrize("member_count", [2, 3, 10, 11, 40, 600])
 @pytest.mark.parametrize("seed", range(5))
 def test_other_accuracies_do_not_have_row_counts_as_denominators(member_count, seed):
     generator = np.random.default_rng(seed)
@@ -83,5 +86,28 @@ def test_statistics_of_few_members_do_not_give_one_members_recall(member_count):
     for name in ("recall", "precision"):
         assert (name in report["scores"]) == is_disclosed
         assert (report[f"worst_decile_{name}"] is not None) == is_disclosed
-    assert list(report["metrics"]) == ["auc", "val_Recall"][: 1 + is_disclosed]
+    assert ("val_Recall" in report["metrics"]) == is_disclosed
+    assert ("auc" in report["metrics"]) == (member_count != 2)
+    assert "metric:auc" in format_csv(report, has_text_ids=False)
     assert report["headline"]["evaluated"]["worst_decile"] == (0.538 if member_count > 1 else 0.9)
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 10])
+def test_no_figure_of_few_members_depends_on_their_unrounded_accuracies(member_count):
+    def list_figures(other_accuracy):
+        accuracies = [7 / 9, *[other_accuracy] * (member_count - 1)]
+        report = build_report(create_round(accuracies, member_count), {})
+        summary = anonymize_summary(report, {"accuracy": 7 / 9}, ())
+        return list_numbers(anonymize_report(report, "m0")) + list_numbers(summary)
+
+    assert list_figures(36 / 43) == list_figures(36 / 43 + 1e-8)
+
+
+def test_accuracies_that_need_no_rounding_keep_their_exact_statistics():
+    report = build_report(create_round([7 / 9, 0.837, 0.9], 3), {})
+    for form in (
+        anonymize_report(report, "m0"),
+        anonymize_summary(report, {"accuracy": 7 / 9}, ()),
+    ):
+        for name in ("fairness_score", "fairness_angle", "mean_accuracy", "headline"):
+            assert form[name] == report[name]

@@ -59,7 +59,7 @@ def read_everything(api):
     paths = [re.sub("{.*?}", "1", route.split()[1]) for route in routes]
     paths += [
         f"/v1/reports/{target}format={output_format}"
-        for target in ("1?", "1?revision=1&", "1?revision=9&", "latest?")
+        for target in ("1?", "1?revision=1&", "1?revision=2&", "1?revision=9&", "latest?")
         for output_format in ("json", "csv", "csv-text-ids")
     ]
     return b"\n".join(api.request("GET", path).body for path in paths).decode(errors="replace")

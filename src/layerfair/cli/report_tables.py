@@ -118,6 +118,7 @@ def _describe_last_known(member: MemberResult) -> str:
 
 def print_members(report: Report, limit: int | None) -> None:
     """Print the `limit` members with the lowest headline value, absent ones included."""
+    from layerfair.protocol.report import list_metric_names
 
     def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
         value, loss = _get_headline_value(item[1]), item[1].get("loss")
@@ -127,11 +128,12 @@ def print_members(report: Report, limit: int | None) -> None:
     participant_ids = {update["member_id"] for update in report["updates"]}
     behind_ids = set(report["behind_member_ids"])
     is_balanced = "balanced_accuracy" in report["scores"]
+    metric_names = list_metric_names(report)
     headers = [
         "Member",
         *[">Balanced accuracy"] * is_balanced,
         *(">Accuracy", ">95% interval"),
-        *(f">{name}" for name in report["metrics"]),
+        *(f">{name}" for name in metric_names),
         *(">Loss", ">Samples", "Update", "State", "Last known"),
     ]
     rows = [
@@ -140,7 +142,7 @@ def print_members(report: Report, limit: int | None) -> None:
             *[format_percentage(member.get("balanced_accuracy"))] * is_balanced,
             format_percentage(member["accuracy"]),
             " to ".join(map(format_percentage, member.get("confidence_interval", ()))) or None,
-            *(format_score(member.get("metrics", {}).get(name)) for name in report["metrics"]),
+            *(format_score(member.get("metrics", {}).get(name)) for name in metric_names),
             format_score(member.get("loss")),
             member.get("sample_count"),
             "yes" if member_id in participant_ids else "no",

@@ -5,6 +5,7 @@ type check until it is handled here, and is never disclosed by default. Scores a
 the denominator of an exact fraction is a member's number of rows, or of positive rows.
 """
 
+import math
 import re
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -12,10 +13,11 @@ from typing import Any, cast
 
 import numpy as np
 
-from layerfair.protocol.report import SCORE_NAMES, Report, Summary
+from layerfair.aggregation.fairness_score import summarize_accuracies
+from layerfair.protocol.report import SCORE_NAMES, Report, ScoreName, Summary
 
 # With at most this many accuracies, the exact fairness score determines them despite any rounding.
-MAX_EXACT_ACCURACY_COUNT = 10
+_MAX_SMALL_GROUP_SIZE = 10
 _MAX_ADJUSTMENT = 0.0005
 _BISECTION_RANGE = 2**50
 _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
@@ -36,47 +38,80 @@ def _round_statistic(name: str, value: float, is_fraction: bool) -> float:
     return _round_fraction(value) if is_fraction else float(f"{value:.4g}")
 
 
-def _round_groups(groups: Mapping[str, Any], score_name: str | None) -> dict[str, Any]:
+def _count_exact_accuracies(summary: Summary, own_accuracy: float) -> int:
+    """Return the size of the evaluated group if its statistics need no rounding, and otherwise 0.
+
+    That is so in a small group whose other accuracies are all multiples of 0.001, which shows in
+    their sum and their sum of squares.
+    """
+    count, mean = _count_accuracies(summary), summary["mean_accuracy"] or 0
+    square_mean = mean**2 + (summary["accuracy_standard_deviation"] or 0) ** 2
+    sums = (1e3 * (count * mean - own_accuracy), 1e6 * (count * square_mean - own_accuracy**2))
+    are_integers = all(abs(math.remainder(value, 1)) < 1e-7 for value in sums)
+    return count if are_integers and count <= _MAX_SMALL_GROUP_SIZE else 0
+
+
+def _count_accuracies(summary: Summary) -> int:
+    score = summary["scores"].get("accuracy")
+    return score["evaluated"]["member_count"] if score and score["evaluated"] else 0
+
+
+def _round_groups(
+    groups: Mapping[str, Any], score_name: str | None, exact_count: int = 0
+) -> dict[str, Any]:
     """Round the `Score` or `Headline` of `score_name`, or a `Metric` if that is None."""
-    exact_count = MAX_EXACT_ACCURACY_COUNT if score_name == "accuracy" else 0
     rounded = dict(groups)
     for group in ("all_members", "evaluated"):
-        if groups[group] and groups[group]["member_count"] > exact_count:
+        statistics = groups[group]
+        if statistics and (score_name, statistics["member_count"]) != ("accuracy", exact_count):
             rounded[group] = {
                 name: _round_statistic(name, value, score_name is not None)
-                for name, value in groups[group].items()
+                for name, value in statistics.items()
             }
     return rounded
 
 
 def _omit_small_groups(scores: dict[str, Any], own_names: Collection[str]) -> dict[str, Any]:
-    """Omit a recall or precision whose statistics would hold a single other member's value."""
-    for name in filter(_CLASS_SCORE_NAME.search, scores):
-        hidden_counts = range(2 if name in own_names else 1, MAX_EXACT_ACCURACY_COUNT + 1)
+    """Omit the groups whose statistics would disclose one other member's score.
+
+    Accuracies stay, since P5 publishes them.
+    """
+    for name in scores.keys() - {"accuracy", "balanced_accuracy"}:
+        min_count = 2 if name in own_names else 1
+        max_count = _MAX_SMALL_GROUP_SIZE if _CLASS_SCORE_NAME.search(name) else 2
         for group, statistics in scores[name].items():
-            if statistics and statistics["member_count"] in hidden_counts:
+            if statistics and min_count <= statistics["member_count"] <= max_count:
                 scores[name][group] = None
     return {name: score for name, score in scores.items() if score["all_members"]}
 
 
+def _set_fairness(summary: Summary, score: float, angle: float) -> None:
+    """Replace the fairness score of an anonymous `summary`, also where the headline repeats it."""
+    if (headline := summary["headline"]) and headline["fairness_score"] == summary[
+        "fairness_score"
+    ]:
+        headline["fairness_score"] = score
+    summary["fairness_score"], summary["fairness_angle"] = score, angle
+
+
 def anonymize_summary(
-    summary: Summary, own_score_names: Collection[str], own_metric_names: Collection[str]
+    summary: Summary, own_scores: Mapping[ScoreName, float], own_metric_names: Collection[str]
 ) -> Summary:
     """Return the `Summary` fields, rounded, without losses and names unique to another member."""
     fields: dict[str, Any] = {
         name: value for name, value in summary.items() if name in Summary.__annotations__
     }
     fields["loss_summary"] = None
-    scores = {str(name): _round_groups(score, name) for name, score in summary["scores"].items()}
-    metrics = {
-        name: _round_groups(metric, None)
-        for name, metric in summary["metrics"].items()
-        if metric["all_members"]["member_count"] > 1 or name in own_metric_names
+    exact_count = _count_exact_accuracies(summary, own_scores.get("accuracy", 0))
+    scores = {
+        str(name): _round_groups(score, name, exact_count)
+        for name, score in summary["scores"].items()
     }
-    fields["scores"] = _omit_small_groups(scores, own_score_names)
+    metrics = {name: _round_groups(metric, None) for name, metric in summary["metrics"].items()}
+    fields["scores"] = _omit_small_groups(scores, own_scores)
     fields["metrics"] = _omit_small_groups(metrics, own_metric_names)
     if headline := summary["headline"]:
-        fields["headline"] = _round_groups(headline, headline["metric"])
+        fields["headline"] = _round_groups(headline, headline["metric"], exact_count)
         if headline["fairness_score"] != summary["fairness_score"]:
             fields["headline"]["fairness_score"] = round(headline["fairness_score"], 4)
     for name in SCORE_NAMES:
@@ -84,23 +119,27 @@ def anonymize_summary(
         for statistic in _STATISTIC_NAMES:
             if f"{statistic}_{name}" in fields:
                 fields[f"{statistic}_{name}"] = evaluated.get(statistic)
-        if name == "accuracy" and evaluated.get("member_count", 0) > MAX_EXACT_ACCURACY_COUNT:
-            deviation = fields["accuracy_standard_deviation"]
-            fields["accuracy_standard_deviation"] = _round_fraction(deviation)
-    return cast(Summary, fields)
+    anonymous = cast(Summary, fields)
+    if (score := fields["fairness_score"]) is not None and not exact_count:
+        deviation = fields["accuracy_standard_deviation"]
+        anonymous["accuracy_standard_deviation"] = _round_fraction(deviation)
+        if _count_accuracies(summary) <= _MAX_SMALL_GROUP_SIZE:
+            _set_fairness(anonymous, round(score, 4), round(fields["fairness_angle"], 3))
+    return anonymous
 
 
 def _round_other_accuracies(accuracies: Sequence[float], own_accuracy: float | None) -> list[float]:
     """Return sorted values within 0.001 of `accuracies` that keep Jain's index with `own_accuracy`.
 
     Each is rounded, and then all move toward or away from their centre until the index is restored.
-    The result thus depends only on the rounded values, `own_accuracy` and the index.
+    The result thus depends only on the rounded values, `own_accuracy` and the index. A small
+    group's values are only rounded, which changes the index.
     """
     own = [] if own_accuracy is None else [own_accuracy]
     exact = sorted(accuracies)
     rounded = np.array([_round_fraction(accuracy) for accuracy in exact])
-    if len(exact) + len(own) <= MAX_EXACT_ACCURACY_COUNT or rounded.tolist() == exact:
-        return exact
+    if len(exact) + len(own) <= _MAX_SMALL_GROUP_SIZE or rounded.tolist() == exact:
+        return list(rounded.tolist())
 
     def compute_index(others: Any) -> float:
         values = np.append(others, own)
@@ -136,17 +175,23 @@ def anonymize_report(report: Report, member_id: str) -> Report:
 
     members, evaluations = report["members"], report["evaluations"]
     own = members.get(member_id) or {"accuracy": None}
-    own_score_names = [name for name in SCORE_NAMES if own.get(name) is not None]
+    own_scores = {name: score for name in SCORE_NAMES if (score := own.get(name)) is not None}
     other_accuracies = [
         result["accuracy"]
         for key, result in members.items()
         if key != member_id and result["accuracy"] is not None
     ]
+    summary = anonymize_summary(report, own_scores, own.get("metrics", {}))
+    rounded = _round_other_accuracies(other_accuracies, own["accuracy"])
+    if 0 < _count_accuracies(report) <= _MAX_SMALL_GROUP_SIZE:
+        own_accuracies = [] if own["accuracy"] is None else [own["accuracy"]]
+        fairness = summarize_accuracies(rounded + own_accuracies)
+        _set_fairness(summary, fairness.fairness_score, fairness.fairness_angle)
     return {
-        **anonymize_summary(report, own_score_names, own.get("metrics", {})),
+        **summary,
         "visibility": "anonymous",
         "members": {key: members[key] for key in keep_own_id(members)},
-        "other_accuracies": _round_other_accuracies(other_accuracies, own["accuracy"]),
+        "other_accuracies": rounded,
         "behind_member_ids": keep_own_id(report["behind_member_ids"]),
         "outlier_member_ids": keep_own_id(report["outlier_member_ids"]),
         "layers": [

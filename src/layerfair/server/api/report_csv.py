@@ -4,7 +4,7 @@ import csv
 import io
 from collections.abc import Iterator
 
-from layerfair.protocol.report import Report
+from layerfair.protocol.report import Report, list_metric_names
 
 _COLUMNS = (
     "round_number",
@@ -61,7 +61,7 @@ def format_csv(report: Report, has_text_ids: bool) -> str:
     """Return the CSV text. It starts with a byte order mark, by which spreadsheets detect UTF-8."""
     output = io.StringIO()
     output.write("\ufeff")
-    columns = [*_COLUMNS, *(f"metric:{name}" for name in report["metrics"])]
+    columns = [*_COLUMNS, *(f"metric:{name}" for name in list_metric_names(report))]
     writer = csv.DictWriter(output, columns, extrasaction="ignore")
     writer.writeheader()
     writer.writerows(
