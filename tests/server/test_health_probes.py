@@ -1,6 +1,8 @@
 """Which servers the health probes keep out of a round."""
 
+import asyncio
 import socket
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -78,6 +80,23 @@ async def test_moderately_slow_disk_computes_but_yields_leadership_between_attem
     )
     monitor.update_health(True, Coordinator(term, None))
     assert table.list_successors(2) == []
+
+
+async def test_disk_whose_first_write_never_returns_is_omitted(table, monitor, monkeypatch):
+    monkeypatch.setattr("layerfair.server.health._DISK_PROBE_SPACING_SECONDS", 0.01)
+    monkeypatch.setattr("layerfair.server.health._MIN_SLOW_DISK_SECONDS", 0.02)
+    monkeypatch.setattr("layerfair.server.health._MAX_DISK_PROBE_SECONDS", 3600)
+    is_unfrozen = threading.Event()
+    monitor._write_disk_probe = is_unfrozen.wait
+    probe = asyncio.create_task(monitor.probe_disk())
+    try:
+        async with asyncio.timeout(20):
+            while list_job_servers(table) != (0, 1):
+                await asyncio.sleep(0.05)
+                monitor.update_health(True, None)
+    finally:
+        is_unfrozen.set()
+        await probe
 
 
 async def test_equally_slow_disks_change_nothing(table, monitor):

@@ -29,6 +29,8 @@ _MAX_DISK_PROBE_SECONDS = 10.0
 _DISK_PROBE_WRITE_COUNT = 3
 _DISK_PROBE_SPACING_SECONDS = 0.1
 _MIN_SLOW_DISK_SECONDS = 0.5
+# A frozen disk never yields a median, so one pending write has this multiple of the limits.
+_PENDING_WRITE_RATIO = 10
 # When every disk is slow the cluster is loaded, and omitting a server would add load.
 _SLOW_DISK_FACTOR = 4
 # The limit for leading, and for the recovery of a failing disk, which gets faster once avoided.
@@ -196,7 +198,8 @@ class HealthMonitor:
             await asyncio.sleep(2 * _DISK_PROBE_SPACING_SECONDS)
             while not write.done():
                 durations[index] += _DISK_PROBE_SPACING_SECONDS
-                if (latency := statistics.median(durations)) > self._disk_latency_seconds:
+                latency = max(statistics.median(durations), durations[index] / _PENDING_WRITE_RATIO)
+                if latency > self._disk_latency_seconds:
                     self._disk_latency_seconds = latency
                     if self._is_disk_slower_than(_MIN_SLOW_DISK_SECONDS):
                         self._set_problem("disk_failing", _DISK_SLOW_DETAIL)
