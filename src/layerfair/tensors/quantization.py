@@ -29,8 +29,8 @@ _HASH_MULTIPLIERS = _DITHER_KEYS[:BLOCK_SIZE] | 1
 # Updates are rounded stochastically: the nearest code of a value far below its block's largest is
 # zero in every round, so that weight never trains. See journal/compact-encodings.md.
 Rounding = Literal["stochastic", "nearest"]
-# This many values stay in a core's cache between the operations that decode them.
-_CACHED_VALUE_COUNT = 1 << 17
+# This many values stay in the processor's cache between the operations that decode them.
+_CACHED_VALUE_COUNT = 1 << 19
 
 
 def count_blocks(value_count: int) -> int:
@@ -187,15 +187,14 @@ def decode_values(
 
 
 def _decode_rows(content: NDArray[np.uint8], encoding: Encoding, out: NDArray[np.float32]) -> None:
-    content = np.ascontiguousarray(content)
     scales = _read_scales(content, encoding)
     if encoding == "int4":
         # Moves each nibble to the top of a byte of its own, which is then 16 times the code.
-        pairs = content.astype("<u2")
+        pairs = content.astype("<u2", order="C")
         pairs *= 0x1001
         pairs &= 0xF0F0
         codes = pairs.view(np.int8)
-        codes >>= 4
+        scales /= 16
     else:
         codes = content.view(np.int8)
     _multiply_blocks(codes.reshape(*scales.shape, -1)[..., -BLOCK_SIZE:], scales, out)
