@@ -5,6 +5,7 @@ followed by one checksum per block, so that a corrupt block is never served or t
 """
 
 import asyncio
+import errno
 import fcntl
 import hashlib
 import os
@@ -84,7 +85,23 @@ class ModelCache:
     def open(self, reference: ObjectReference) -> Iterator[CachedModel]:
         path = self.directory / reference.object_id
         with path.open("rb", buffering=0) as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+            if not os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                raise FileNotFoundError(errno.ENOENT, "the file was evicted", str(path))
             yield CachedModel(file, path, reference.size)
+
+    def recycle_file(self, destination: Path, required_id: str) -> None:
+        """Evict the oldest model to `destination`, unless it is required, the newest or being read.
+
+        Overwriting a file's pages is up to 25 times as fast as allocating new ones in a VM.
+        """
+        with suppress(FileNotFoundError, BlockingIOError):
+            for path in self._list_files("model-*")[:-1]:
+                if path.name != required_id:
+                    with path.open("rb") as file:
+                        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                        path.rename(destination)
+                    return
 
     async def ensure_cached(self, network: ShardNetwork, model: StoredModel) -> None:
         """Rebuild an absent model from its shards, in at most one process at a time."""
@@ -103,10 +120,13 @@ class ModelCache:
         """Keep the published files and the newest ones, which may be about to be published."""
         for pattern in ("model-*", "step-*"):
             with suppress(FileNotFoundError):
-                paths = sorted(self.directory.glob(pattern), key=lambda path: path.stat().st_mtime)
-                for path in paths[:-_RETAINED_COUNT]:
+                for path in self._list_files(pattern)[:-_RETAINED_COUNT]:
                     if path.name not in published_ids:
                         path.unlink()
+
+    def _list_files(self, pattern: str) -> list[Path]:
+        """Return the matching files, oldest first."""
+        return sorted(self.directory.glob(pattern), key=lambda path: path.stat().st_mtime)
 
     async def _rebuild(
         self, network: ShardNetwork, reference: ObjectReference, digest: str
