@@ -19,17 +19,17 @@ class ChunkShare:
 def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, ChunkShare]:
     """Assign every chunk to an available server.
 
-    One owner takes all of a stripe's absent chunks, so that the stripe is decoded once.
+    One owner takes all of a stripe's absent chunks, so that the stripe is decoded once. Its stripes
+    are consecutive, so that it reads one range of each shard.
     """
     home: dict[int, list[int]] = {index: [] for index in owner_indexes}
     substitute: dict[int, list[int]] = {index: [] for index in owner_indexes}
-    owner_by_stripe: dict[int, int] = {}
     for chunk_index in range(layout.chunk_count):
-        if (home_index := chunk_index % layout.server_count) in home:
+        home_index, stripe_index, _ = layout.locate_chunk(chunk_index)
+        if home_index in home:
             home[home_index].append(chunk_index)
         else:
-            next_owner = owner_indexes[len(owner_by_stripe) % len(owner_indexes)]
-            owner = owner_by_stripe.setdefault(chunk_index // layout.data_count, next_owner)
+            owner = owner_indexes[stripe_index * len(owner_indexes) // layout.stripe_count]
             substitute[owner].append(chunk_index)
     return {index: ChunkShare(tuple(home[index]), tuple(substitute[index])) for index in home}
 

@@ -32,6 +32,9 @@ class TileLoader:
         self._worker = worker
         self._row_ids = row_ids
         self._tile_indexes = tile_indexes
+        self._record_indexes: dict[int, list[int]] = defaultdict(list)  # By shard index.
+        for shard_index, _, record_index in map(worker.layout.locate_chunk, tile_indexes):
+            self._record_indexes[shard_index].append(record_index)
         self._encodings = [get_row_encoding(row_id) for row_id in row_ids]
         self._rows_by_encoding: dict[Encoding, list[int]] = defaultdict(list)
         for row, encoding in enumerate(self._encodings):
@@ -60,6 +63,9 @@ class TileLoader:
 
     async def load_tile(self, tile_index: int) -> None:
         """Load and verify this tile of every row."""
+        shard_index = self._worker.layout.locate_chunk(tile_index)[0]
+        for row in self._records:  # Opening all shards first lets the disk read them concurrently.
+            self._get_descriptor(row, shard_index)
         if absent_rows := [r for r in self._records if not self._try_read_local(tile_index, r)]:
             await self._fetch_rows(tile_index, absent_rows)
 
@@ -93,8 +99,15 @@ class TileLoader:
                 elif self._encodings[row]:  # Shards of format 1 hold no tiles.
                     path = self._worker.network.local.get_path(object_id, source)
                     descriptor = os.open(path, os.O_RDONLY)
+                    self._prefetch_records(descriptor, source, len(self._records[row]))
             self._descriptors[row, source] = descriptor
         return self._descriptors[row, source]
+
+    def _prefetch_records(self, descriptor: int, shard_index: int, record_size: int) -> None:
+        """Start reading the required range. The kernel's readahead would cache parity too."""
+        indexes = self._record_indexes[shard_index]
+        start, stop = indexes[0] * record_size, (indexes[-1] + 1) * record_size
+        os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_WILLNEED)
 
     def _try_read_local(self, tile_index: int, row: int) -> bool:
         """Return whether the row's record was read and verified. Mark a corrupt shard."""
