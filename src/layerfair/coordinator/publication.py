@@ -1,5 +1,6 @@
 """Compute a closed round, make its results durable and publish them."""
 
+import heapq
 import logging
 import time
 from collections.abc import Sequence
@@ -182,8 +183,16 @@ async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) ->
     checkpoint = await term.load_checkpoint(state.published)
     settings = _build_settings(state.settings.strategy, state.settings.get_policy_settings())
     plan = plan_round(settings, checkpoint.state, RoundInputs(_summarize_updates(updates)))
-    if plan.rows:
-        row_ids = _list_row_ids(plan, updates, checkpoint, state.published)
+    # The updates that the round still awaits probably replace the most recent stored rows.
+    absent_ids = [row.member_id for row in plan.rows if row.kind == "stored" and row.member_id]
+    returning_ids = heapq.nlargest(
+        state.settings.min_updates - len(updates),
+        absent_ids,
+        key=lambda member_id: checkpoint.state.history[member_id].base_version,
+    )
+    deferred_ids = {checkpoint.history[member_id].object_id for member_id in returning_ids}
+    row_ids = _list_row_ids(plan, updates, checkpoint, state.published)
+    if row_ids := [row_id for row_id in row_ids if row_id not in deferred_ids]:
         await job.update_grams(row_ids, snapshot.count(members.key))
 
 
