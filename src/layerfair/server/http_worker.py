@@ -74,6 +74,7 @@ def create_api_application(node: Node) -> web.Application:
         min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
     )
     application[downloads.WATCHER] = downloads.VersionWatcher(node.metadata)
+    application[downloads.SEND_LOCK] = asyncio.Lock()
     application[reports.REPORTS] = reports.ReportCache()
     for module in (*API_MODULES, dashboard):
         application.add_routes(module.routes)

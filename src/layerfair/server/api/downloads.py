@@ -27,6 +27,9 @@ from layerfair.storage.model_cache import BLOCK_BYTES
 
 MAX_WAIT_SECONDS = 60
 _WATCH_SECONDS = 2.0
+# One download in each iteration of the event loop may start this many bytes. If hundreds did, an
+# iteration would be so long that metadata requests time out. Shorter turns lower the throughput.
+_TURN_BYTES = 8 * BLOCK_BYTES
 routes = web.RouteTableDef()
 
 
@@ -63,6 +66,7 @@ class VersionWatcher:
 
 
 WATCHER = web.AppKey("watcher", VersionWatcher)
+SEND_LOCK = web.AppKey("send_lock", asyncio.Lock)
 
 
 @dataclass(frozen=True)
@@ -176,6 +180,9 @@ async def _send_file(
         with node.scratch.models.open(file.reference) as cached:
             await response.prepare(request)
             while remaining:
+                if remaining.start % _TURN_BYTES == 0:
+                    async with request.app[SEND_LOCK]:
+                        await asyncio.sleep(0)
                 stop = min(remaining.stop, (remaining.start // BLOCK_BYTES + 1) * BLOCK_BYTES)
                 try:
                     block = cached.read(remaining.start, stop)
