@@ -90,13 +90,14 @@ def test_round_closes_despite_broken_uploads_and_their_files_are_reclaimed(tmp_p
 
 @pytest.fixture
 def small_disk(tmp_path):
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", tmp_path]).returncode:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=56m", "tmpfs", tmp_path]).returncode:
         pytest.skip("needs permission to mount a file system")
     yield tmp_path
     subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def test_abandoned_uploads_are_evicted_when_disk_space_is_short(small_disk):
+    """The 76 MB of uploads exceed the disk. It holds twice the reserve, a round and one upload."""
     weights, limits = create_large_weights(500_000), Limits(reserved_disk_bytes=1 << 20)
     with start_cluster(small_disk, weights, 1, 20, limits=limits, **FAST_ROUNDS) as cluster:
         active, *others = connect_members(cluster)
