@@ -87,9 +87,9 @@ def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
 @pytest.mark.parametrize("first_loss", [0.5, -0.5])
 @pytest.mark.parametrize("is_falling", [False, True])
 def test_step_size_falls_to_one_unless_the_losses_keep_falling(first_loss, is_falling):
-    _, records = run_rounds_with_losses(first_loss - 0.003 * is_falling * np.arange(80))
+    _, records = run_rounds_with_losses(first_loss - 0.0045 * is_falling * np.arange(80))
     assert records[3].outcome.step_size > 2
-    assert records[-1].outcome.step_size == pytest.approx(3.35 if is_falling else 1, abs=0.05)
+    assert records[-1].outcome.step_size == pytest.approx(3.3 if is_falling else 1, abs=0.05)
 
 
 def test_fluctuating_losses_shrink_the_step_limit_faster_than_constant_ones():
@@ -125,6 +125,39 @@ def test_few_members_get_a_lower_step_limit(member_count, expected):
 def test_long_local_training_buys_at_most_twice_the_median_weight():
     direction = RoundRunner([5]).run_round(np.diag([1, 1, 1, 1, 100])).direction
     assert direction[4] == pytest.approx(2 * direction[0])
+
+
+def test_short_update_is_raised_toward_the_median_norm_by_at_most_a_factor_of_two():
+    direction = RoundRunner([5]).run_round(np.diag([0.1, 0.7, 1, 1, 1])).direction
+    np.testing.assert_allclose(direction / direction[4], [0.2, 1, 1, 1, 1], rtol=1e-5)
+
+
+def test_member_keeps_its_priority_after_one_good_round():
+    records = run_rounds_with_losses([[0.9] + [0.3] * 9, 0.3], member_count=10)[1]
+    assert records[-1].assessment.priorities[0] > 5 * records[-1].assessment.priorities[1]
+
+
+@pytest.mark.parametrize(("first_loss", "expected"), [(0.8, 0.25), (0.5, 1)])
+def test_losses_that_rise_after_a_fall_take_the_step_size_below_one(first_loss, expected):
+    losses = np.r_[first_loss, np.linspace(0.5, 0.7, 19), np.linspace(0.7, 0.4, 20)]
+    sizes = [record.outcome.step_size for record in run_rounds_with_losses(losses)[1]]
+    assert sizes[19] == pytest.approx(expected)
+    assert sizes[-1] > 1
+
+
+@pytest.mark.parametrize(
+    ("embedding", "expected"),
+    [(np.eye(4), 4), (np.eye(40), 10), (np.ones((4, 4)), 1), (1000 * np.eye(4), 1)],
+)
+def test_slow_layer_gets_a_longer_step_as_far_as_averaging_shortened_it(embedding, expected):
+    deltas = np.hstack([0.01 * embedding, np.ones((len(embedding), SIZE))])
+    runner = RoundRunner([len(embedding), SIZE])
+    assert runner.run_round(deltas).outcome.steps == (1, 1)
+    record = runner.run_round(deltas)
+    assert record.outcome.steps[0] / record.outcome.steps[1] == pytest.approx(expected, rel=1e-4)
+    step = record.direction * np.repeat(record.outcome.steps, [len(embedding), SIZE])
+    length = record.outcome.step_size * np.linalg.norm(record.direction)
+    assert np.linalg.norm(step) == pytest.approx(length, rel=1e-4)
 
 
 def test_average_strategy_is_the_plain_mean():
@@ -190,8 +223,8 @@ def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_progr
     # Members 0-3 rise to 0.9 and members 4-7 fall to it, while the others improve.
     first, later = [0.7] * 4 + [1.5] * 4 + [0.7] * 32, [0.9] * 8 + [0.3] * 32
     records = run_rounds_with_losses([first] + [later] * 120)[1]
-    early, late = (records[index].assessment.priorities for index in (10, -1))
-    assert early[0] == early[4] > 8 * early[8]
+    early, late = (records[index].assessment.priorities for index in (20, -1))
+    assert early[4] > early[0] > 5 * early[8]
     assert late[8] <= late[0] < late[4] / 3
 
 

@@ -31,7 +31,7 @@ def create_conflicting_deltas(member_count, size, seed):
 @pytest.mark.parametrize(("member_count", "size"), [(3, 70), (30, 200), (30, 20_000)])
 def test_quantized_step_conflicts_with_no_decoded_update(step_encoding, member_count, size):
     layers = []
-    for seed in range(8):
+    for seed in range(32):
         layer, cosines = run_round(
             create_conflicting_deltas(member_count, size, seed), step_encoding
         )

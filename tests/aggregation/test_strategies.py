@@ -83,7 +83,7 @@ def test_projected_direction_is_the_nearest_point_of_the_cone(seed):
     deltas = generate_matrix("clustered", 30, 200, np.random.default_rng(seed)).astype(np.float64)
     record = RoundRunner([200]).run_round(deltas)
     priorities = np.array(record.assessment.priorities)
-    target = priorities @ deltas / priorities.sum()
+    target = priorities * record.assessment.norm_scales @ deltas / priorities.sum()
     multipliers, _ = nnls(deltas.T, -target)
     expected = target + multipliers @ deltas
     assert record.outcome.layers[0].conflict_count == (deltas @ target < 0).sum() > 0
@@ -103,7 +103,7 @@ def test_min_norm_direction_is_the_rescaled_min_norm_point(has_equal_losses):
     deltas = generate_matrix("clustered", 30, 200, generator).astype(np.float64)
     losses = np.ones(30) if has_equal_losses else generator.uniform(0.5, 1, 30)
     record = RoundRunner([200], strategy="min-norm").run_round(deltas, losses)
-    rows = deltas
+    rows = deltas = deltas * np.array(record.assessment.norm_scales)[:, None]
     if not has_equal_losses:
         rows = np.vstack([deltas, (losses * losses.sum() / (losses @ losses) - 1) @ deltas])
     expected = find_min_norm_point(normalize_rows(rows))

@@ -142,7 +142,8 @@ def _solve_trainable(
         is_constraint=is_constraint,
         is_direction=np.array([row.kind == "direction" for row in plan.rows]),
     )
-    mean_products = cosines @ problem.compute_fair_mean(use_history=False)
+    live_mean = problem.compute_fair_mean(use_history=False)
+    mean_products = cosines @ live_mean
     report = replace(report, conflict_count=int((mean_products[is_constraint] < 0).sum()))
 
     if settings.strategy == "average":
@@ -171,8 +172,14 @@ def _solve_trainable(
         for index, update in enumerate(plan.updates)
         if update.member_id in assessment.suspects
     }
-    solution = _build_solution(problem, norms, coefficients, report)
-    return replace(solution, suspect_products=suspect_products)
+    update_norm, squared_length = float(live_mean.sum()), float(live_mean @ mean_products)
+    return replace(
+        _build_solution(problem, norms, coefficients, report),
+        size=size,
+        update_norm=update_norm,
+        cancellation=update_norm**2 / squared_length if squared_length > 0 else 1.0,
+        suspect_products=suspect_products,
+    )
 
 
 def _build_solution(

@@ -30,9 +30,10 @@ def migrate_state(fields: Any) -> Any:
     ) | {
         "has_blocking_suspect": fields["has_suspected_veto"],
         "format_version": 2,
-        # The stored size may have run away. It restarts at 1, and grows only if losses fall.
+        # The stored size may have run away. It restarts at 1, with steps of at most one typical
+        # update norm until losses fall.
         "step": step
-        and {"base_size": 1.0, "applied_size": step["applied_size"], "limit_share": 0.0},
+        and {"base_size": 1.0, "applied_size": step["applied_size"], "limit_share": 1 / 3},
         "losses": {
             member_id: _remove_fields(loss, "stagnation")
             for member_id, loss in fields["losses"].items()

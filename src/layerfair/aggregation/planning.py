@@ -10,6 +10,7 @@ from layerfair.aggregation.policies.history import (
     advance_history,
     select_stored_members,
 )
+from layerfair.aggregation.policies.layer_scales import compute_layer_scales
 from layerfair.aggregation.policies.losses import (
     Reports,
     measure_trend,
@@ -72,7 +73,7 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.last_good_version, regression
     else:
-        state = _apply_losses(state, reports)
+        state = _apply_losses(settings, state, reports)
         settings = adapt_momentum(settings, state.step)
         rows = _select_rows(settings, state, updates)
         return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
@@ -87,9 +88,9 @@ def finish_round(
 ) -> RoundOutcome:
     """Conclude the round. `solutions` has one entry per layer of the model, in order."""
     version = plan.state.version + 1
-    lengths = {solution.report: solution.length for solution in solutions if solution.report}
+    trainable = {solution.report: solution for solution in solutions if solution.report}
     step = plan.state.step or start_step_state(plan.settings)
-    length = math.hypot(*lengths.values())
+    length = math.hypot(*(solution.length for solution in trainable.values()))
     step = choose_step(plan.settings, step, assessment, length)
     unconfirmed_norm = step.applied_size * length * (len(assessment.update_norms) == 1)
     buffer_norms = dict(plan.state.buffer_norms)
@@ -110,11 +111,15 @@ def finish_round(
         has_blocking_suspect=assessment.has_blocking_suspect,
         suspects=record_alignments(assessment.suspects, solutions),
     )
+    scales = compute_layer_scales(plan, trainable)
     return RoundOutcome(
         # A step above 1 would take a buffer outside the convex hull of the members' values.
-        steps=tuple(step.applied_size if solution.report else 1.0 for solution in solutions),
+        steps=tuple(
+            step.applied_size * scales[solution.report] if solution.report else 1.0
+            for solution in solutions
+        ),
         state=state,
-        layers=tuple(lengths),
+        layers=tuple(trainable),
         step_size=step.applied_size,
         outlier_member_ids=tuple(sorted(buffer_outlier_ids.union(assessment.outlier_member_ids))),
     )
@@ -144,10 +149,12 @@ def _collect_reports(
     return reports
 
 
-def _apply_losses(state: AggregatorState, reports: Reports) -> AggregatorState:
+def _apply_losses(
+    settings: AggregationSettings, state: AggregatorState, reports: Reports
+) -> AggregatorState:
     """Record `reports`, and adapt the step limit to their trend."""
     losses = record_losses(state.losses, reports)
-    trend = measure_trend(state.losses, losses)
+    trend = measure_trend(state.losses, losses, settings.regression_loss_ratio)
     if trend.has_shifted:
         losses = {member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()}
     return replace(state, losses=losses, step=state.step and adapt_limit(state.step, trend))

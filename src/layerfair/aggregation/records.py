@@ -94,8 +94,9 @@ class StepState:
     applied_size: float
     # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
     limit_share: float = 1.0
-    # The latest `LossTrend.progress`.
+    # The latest `LossTrend.progress` and `LossTrend.has_fallen`.
     progress: float = 0.0
+    has_loss_fallen: bool = False
     # Moving average over the positive part of the alignment. Starting at 1 warms up the momentum.
     mean_square_alignment: float = 1.0
 
@@ -249,6 +250,11 @@ class LayerSolution:
     report: LayerReport | None
     # Norm of the direction over all layers of `report`.
     length: float = 0.0
+    # Those layers' coordinate count, and the priority-weighted mean of the clipped live norms.
+    size: int = 0
+    update_norm: float = 0.0
+    # (`update_norm` / norm of the mean update) squared: 1 for equal updates, n for n orthogonal.
+    cancellation: float = 1.0
     # By live suspect, the inner product of its update and that direction.
     suspect_products: dict[str, float] = field(default_factory=dict)
     # For a buffer layer: its entry of `AggregatorState.buffer_norms`, and who sent extreme values.

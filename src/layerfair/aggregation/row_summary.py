@@ -41,7 +41,7 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     positive_losses = {
         member_id: MemberLoss(
             scale.to_positive(loss.latest),
-            None,
+            None if loss.smoothed is None else scale.to_positive(loss.smoothed),
             loss.version,
             scale.to_positive(loss.first),
             scale.to_positive(loss.lowest),

@@ -12,7 +12,7 @@ from layerfair.protocol.policy import (
 from layerfair.protocol.policy import Strategy as Strategy
 
 # Increases whenever the same inputs and settings give another step.
-POLICY_VERSION = 2
+POLICY_VERSION = 3
 
 # Inclusive (minimum, maximum) of every numeric setting.
 _RANGES = {
@@ -63,7 +63,7 @@ class AggregationSettings:
     # Against fully opposed history, this keeps a third of the live members' progress.
     max_history_share: float = 0.4
     # A version is discarded when most members' losses grow by more than this factor, which
-    # ordinary steps do not reach.
+    # ordinary steps do not reach. Such a jump of fewer members' losses is a shift of their data.
     regression_loss_ratio: float = 2.0
 
     def __post_init__(self) -> None:

@@ -17,8 +17,6 @@ Reports = Mapping[str, tuple[int, float | None]]
 # The time constant of a member's smoothed loss, and the age up to which a member counts as present.
 # It spans a few gaps between ordinary attendances.
 RECENT_ROUND_COUNT = 10
-# Steps change a loss by less than this factor, and new labels by more.
-_SHIFT_LOSS_RATIO = 1.5
 # Losses below this share of the median first loss often double by chance.
 _LINEAR_SHARE = 0.05
 # These keep the scale finite when losses are 0 or extreme.
@@ -72,15 +70,20 @@ class LossTrend:
     latest_progress: float = 0.0
     # Whether jumps of losses outnumber falls by more than dishonesty or chance can explain.
     has_shifted: bool = False
+    # Whether most of the new losses are below the same member's first loss.
+    has_fallen: bool = False
 
 
-def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLoss]) -> LossTrend:
+def measure_trend(
+    before: Mapping[str, MemberLoss], after: Mapping[str, MemberLoss], jump_ratio: float
+) -> LossTrend:
     """Compare each loss that `record_losses` added in `after` with the same member's average."""
     scale = LossScale.from_losses(before)
     values = [
         [
             *map(scale.to_positive, (old.smoothed, old.latest, new.smoothed, new.latest)),
             new.version - old.version,
+            new.latest < new.first,
         ]
         for member_id, old in sorted(before.items())
         if (new := after[member_id]).version > old.version
@@ -89,7 +92,7 @@ def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLo
     ]
     if not values:
         return LossTrend()
-    old_smoothed, old_latest, smoothed, latest, intervals = np.array(values).T
+    old_smoothed, old_latest, smoothed, latest, intervals, has_fallen = np.array(values).T
     outlier_limit = compute_outlier_limit(len(before))
     clipped_count = min(outlier_limit, (len(values) - 1) // 3)
 
@@ -99,12 +102,13 @@ def measure_trend(before: Mapping[str, MemberLoss], after: Mapping[str, MemberLo
 
     # `smoothed` has decayed toward `latest` for a member that returns from a long absence. It may
     # only have been forgotten, so it is no evidence of a shift.
-    jump_count = np.count_nonzero(latest > _SHIFT_LOSS_RATIO * smoothed)
-    fall_count = np.count_nonzero(smoothed > _SHIFT_LOSS_RATIO * latest)
+    jump_count = np.count_nonzero(latest > jump_ratio * smoothed)
+    fall_count = np.count_nonzero(smoothed > jump_ratio * latest)
     return LossTrend(
         progress=compute_progress(old_smoothed - latest, old_smoothed),
         latest_progress=compute_progress(
             (old_latest - latest) * RECENT_ROUND_COUNT / intervals, old_latest
         ),
         has_shifted=bool(jump_count - fall_count > max(outlier_limit, math.sqrt(len(values)))),
+        has_fallen=bool(2 * has_fallen.sum() > len(values)),
     )

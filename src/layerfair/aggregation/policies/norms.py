@@ -14,7 +14,8 @@ from layerfair.aggregation.records import AggregatorState, FloatArray, RoundPlan
 from layerfair.aggregation.settings import AggregationSettings
 
 # A norm grows with the number of local steps, so larger ones would let row counts buy weight. Up to
-# this multiple of the median, it mostly shows how much the member has left to learn.
+# this multiple of the median, it mostly shows how much the member has left to learn. A norm below
+# the median is raised by up to the same factor.
 _MAX_WEIGHTED_NORM_RATIO = 2.0
 # A limit on input that has no other update to be compared with. Training moves weights far less.
 MAX_UNCONFIRMED_NORM = 1e6
@@ -79,7 +80,8 @@ def equalize_norms(
 ) -> FloatArray:
     """Return the norms with which the rows enter the mean update."""
     ratio = min(_MAX_WEIGHTED_NORM_RATIO, settings.max_norm_ratio)
-    return np.minimum(norms, ratio * _get_median_norm(update_norms))
+    median = _get_median_norm(update_norms)
+    return np.clip(norms, np.minimum(ratio * norms, median), ratio * median)
 
 
 def compute_typical_norm(settings: AggregationSettings, update_norms: dict[str, float]) -> float:

@@ -24,8 +24,13 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -
 
     An inflated loss comes from a false report. A loss that is still above the member's first one
     when `progress` has slowed comes from labels that no model can fit.
+
+    A loss counts at least as its moving average. Otherwise two conflicting groups would take turns:
+    each would lose its priority after one good step, and the next step would undo it.
     """
-    latest, first, lowest = np.array([(x.latest, x.first, x.lowest) for x in rows.losses]).T
+    latest, first, lowest = np.array(
+        [(max(loss.latest, loss.smoothed or 0), loss.first, loss.lowest) for loss in rows.losses]
+    ).T
     median = np.median(latest[is_live])
     # A loss that once fell is known to respond to training, so a later rise keeps its priority.
     ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)

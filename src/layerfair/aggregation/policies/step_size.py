@@ -13,15 +13,14 @@ from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, LossTrend
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
 
-# Pulls the logarithm of the step size toward 0. Without it the size settles where the alignment is
-# 0, at the edge of stability. A fixed positive setpoint is out of reach for noisy updates.
-_SIZE_DECAY = 0.015
-# The relative fall of the losses per `RECENT_ROUND_COUNT` rounds that keeps the limit constant.
-# Without any progress the limit halves in 35 rounds, which anneals the noise of attendance.
-_REQUIRED_PROGRESS = 0.02
+# Without progress the limit's share is 1 / (1 + 0.05 * rounds), which anneals the noise of
+# attendance. After an exponential decay, steps would be too short to show new progress.
+_LIMIT_DECAY = 0.05
 # A rise of the losses counts this much more than a fall, so losses that fluctuate shrink the limit.
 # Long steps cause both that and overfitting, which the reported losses do not always show.
-_RISE_WEIGHT = 1.5
+_RISE_WEIGHT = 2.0
+# The step size that rising losses leave. It slows overfitting, and still lets them fall again.
+_MIN_LIMITED_SIZE = 0.25
 
 
 def start_step_state(settings: AggregationSettings) -> StepState:
@@ -34,8 +33,14 @@ def adapt_limit(state: StepState, trend: LossTrend) -> StepState:
     if trend.has_shifted:
         return replace(state, limit_share=1.0)
     progress = min(trend.latest_progress, _RISE_WEIGHT * trend.latest_progress)
-    share = state.limit_share * math.exp(progress - _REQUIRED_PROGRESS)
-    return replace(state, limit_share=min(1.0, share), progress=trend.progress)
+    # Mere lack of progress stops at a size of 1, which is that of plain averaging.
+    decay = _LIMIT_DECAY * state.limit_share * (state.base_size > 1)
+    return replace(
+        state,
+        limit_share=min(1.0, state.limit_share * math.exp(progress - decay)),
+        progress=trend.progress,
+        has_loss_fallen=trend.has_fallen,
+    )
 
 
 def adapt_momentum(settings: AggregationSettings, state: StepState | None) -> AggregationSettings:
@@ -64,13 +69,14 @@ def choose_step(
         return state
     size, mean_square = state.base_size, state.mean_square_alignment
     if (alignment := assessment.alignment) is not None:
-        size = size ** (1 - _SIZE_DECAY) * math.exp(alignment)
+        size *= math.exp(alignment)
         mean_square += (min(1.0, max(0.0, alignment)) ** 2 - mean_square) / RECENT_ROUND_COUNT
     # Going farther than the members did is safe only as far as averaging reduces their noise.
     max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
     max_size = max_ratio * assessment.typical_norm / length
-    # Lack of progress never limits the size to less than 1, which is that of plain averaging.
-    share = max(state.limit_share, min(1.0, 1 / max_size))
+    # Losses above their first values may not be the trained ones, so they prove no overfitting.
+    min_size = _MIN_LIMITED_SIZE if state.has_loss_fallen else 1.0
+    share = max(state.limit_share, min(1.0, min_size / max_size))
     size = min(size, share * max_size)
 
     def clamp_size(value: float) -> float:
