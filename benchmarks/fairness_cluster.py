@@ -52,7 +52,7 @@ class ClusterStrategy:
         self._admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
 
         def submit_result(index, loss, accuracy, delta=None):
-            evaluation = Evaluation(loss, accuracy, self._federation.row_counts[index])
+            evaluation = Evaluation(loss, accuracy, self._federation.validation_row_counts[index])
             if delta is None:
                 self._clients[index].submit_evaluation(model, evaluation, TIMEOUT_SECONDS)
             else:

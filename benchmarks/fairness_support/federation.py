@@ -58,6 +58,7 @@ class TorchFederation:
         self._rows = split_members(self._table, task, np.random.default_rng(seed))
         self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self._rows))]
         self.row_counts = np.array([len(rows["training"]) for rows in self._rows])
+        self.validation_row_counts = np.array([len(rows["validation"]) for rows in self._rows])
         self.is_minority = np.arange(len(self._rows)) >= task.attendance.always_present_count
         self.is_attacker = task.attack.select_attackers(len(self._rows))
         self._presence = task.attendance.draw_presence(

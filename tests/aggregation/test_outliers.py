@@ -7,6 +7,8 @@ import pytest
 from scipy.special import expit
 
 from layerfair import FairAggregator, MemberUpdate
+from layerfair._support.serialization import decode_json
+from layerfair.aggregation import AggregatorState
 
 MEMBER_COUNT, FEATURE_COUNT, ROW_COUNT = 40, 30, 300
 
@@ -19,6 +21,8 @@ class Member:
     labels: np.ndarray
     sign: int = 1
     loss_scale: float = 1.0
+    constant_loss: float | None = None
+    sample_count: int = ROW_COUNT
 
     def create_update(self, member_id, base):
         weights = base.copy()
@@ -26,8 +30,9 @@ class Member:
             rows = slice(start, start + ROW_COUNT)
             errors = expit(self.features[rows] @ weights) - self.labels[rows]
             weights -= 0.1 * errors @ self.features[rows] / ROW_COUNT
-        loss = self.loss_scale * np.logaddexp(0, -self.compute_margins(base)).mean()
-        return MemberUpdate(member_id, {"weight": self.sign * (weights - base)}, loss, ROW_COUNT)
+        losses = np.logaddexp(0, -self.compute_margins(base)[: self.sample_count])
+        loss = self.constant_loss or self.loss_scale * losses.mean()
+        return MemberUpdate(member_id, {"weight": self.sign * (weights - base)}, loss, len(losses))
 
     def compute_margins(self, weights):
         return self.features[:ROW_COUNT] @ weights * (2 * self.labels[:ROW_COUNT] - 1)
@@ -79,6 +84,58 @@ def test_honest_member_with_opposite_labels_is_never_named(row_scale, loss_noise
     for _ in range(150):
         alliance.members[0].loss_scale = generator.lognormal(0, loss_noise)
         assert alliance.run_rounds(1) == [()]
+
+
+def test_negating_member_with_a_constant_loss_is_named():
+    alliance = Alliance()
+    alliance.members[0].sign, alliance.members[0].constant_loss = -1, 0.6
+    assert set(alliance.run_rounds(60)[30:]) == {("0",)}
+
+
+@pytest.mark.parametrize(("sign", "expected"), [(1, ()), (-1, ("0",))])
+def test_member_with_rare_features_is_named_only_if_it_negates(sign, expected):
+    alliance = Alliance()
+    for index, member in enumerate(alliance.members):
+        member.features *= 10 * ((np.arange(FEATURE_COUNT) < 15) == (index < 3))
+        member.features[:, :2] *= index == 0
+        member.labels = member.features.sum(axis=1) > 0
+    alliance.members[0].sign = sign
+    outlier_ids = alliance.run_rounds(50)
+    assert set(outlier_ids) <= {(), expected}
+    assert set(outlier_ids[35:]) == {expected}
+
+
+@pytest.mark.parametrize("sample_count", [1, 4])
+def test_dissenter_whose_few_validation_rows_agree_with_the_majority_is_not_named(sample_count):
+    alliance, generator = Alliance(), np.random.default_rng(0)
+    alliance.members[0].sample_count = sample_count
+    teacher = (alliance.members[1].labels - 0.5) @ alliance.members[1].features
+    alliance.members[0].features[:sample_count] = teacher / 100
+    alliance.members[0].labels[:sample_count] = True
+    for _ in range(60):
+        features = generator.normal(size=(ROW_COUNT, FEATURE_COUNT))
+        alliance.members[0].features[ROW_COUNT:] = features
+        is_flipped = generator.random(ROW_COUNT) < 0.7
+        alliance.members[0].labels[ROW_COUNT:] = (features @ teacher > 0) ^ is_flipped
+        assert alliance.run_rounds(1) == [()]
+
+
+@pytest.mark.parametrize("first_round", [0, 30])
+@pytest.mark.parametrize("duration", [5, 30])
+def test_member_whose_labels_shift_gradually_is_not_named(first_round, duration):
+    alliance = Alliance()
+    alliance.run_rounds(first_round)
+    for offset in range(duration):
+        alliance.members[0].labels[offset::duration] ^= True
+        assert alliance.run_rounds(1) == [()]
+    assert set(alliance.run_rounds(10)) == {()}
+
+
+def test_stored_counts_of_contradictory_rounds_are_converted():
+    suspect = b'{"score": %d, "lowest_loss": 0.5, "version": 3, "norm": 1.0, "alignment": 0.0}'
+    stored = b'{"format_version": 2, "suspects": {"a": %s, "b": %s}}' % (suspect % 9, suspect % 10)
+    suspects = decode_json(AggregatorState, stored).suspects
+    assert (suspects["a"].outlier_score, suspects["b"].outlier_score) == (0, 1)
 
 
 def test_member_that_stops_negating_is_cleared():

@@ -5,10 +5,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_length, invert_norms, is_negligible
+from layerfair.aggregation.policies.contradictions import update_suspects
 from layerfair.aggregation.policies.history import compute_decay_weight
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.policies.norms import compute_typical_norm, equalize_norms, record_norms
-from layerfair.aggregation.policies.outliers import detect_outliers, update_suspects
+from layerfair.aggregation.policies.outliers import detect_outliers
 from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
 from layerfair.aggregation.row_summary import RowSummary, summarize_rows
@@ -33,8 +34,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     if settings.strategy == "average":
         ones = (1.0,) * len(plan.rows)
         return Assessment(ones, ones, (0.0,) * len(ones), ones, update_norms=update_norms)
-    suspects = update_suspects(plan, rows)
-    is_outlier, has_blocking_suspect = detect_outliers(plan, rows, suspects)
+    is_outlier, has_blocking_suspect = detect_outliers(plan, rows)
     is_live = rows.is_update & ~is_outlier
     is_member = is_live | rows.is_absent
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
@@ -62,7 +62,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         norm_scales=tuple((norms * invert_norms(rows.norms)).tolist()),
         outlier_member_ids=outlier_ids,
         has_blocking_suspect=has_blocking_suspect,
-        suspects=suspects,
+        suspects=update_suspects(plan, rows, mean),
         update_norms={key: norm for key, norm in update_norms.items() if key not in outlier_ids},
         typical_norm=compute_typical_norm(settings, update_norms),
         # Only an update that was trained on the latest version has seen the last step.

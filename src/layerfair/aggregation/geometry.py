@@ -49,6 +49,15 @@ def compute_length(cosines: FloatArray, coefficients: FloatArray) -> float:
     return math.sqrt(max(0.0, float(coefficients @ cosines @ coefficients)))
 
 
+def compare_with_others(cosines: FloatArray, weights: FloatArray | BoolArray) -> FloatArray:
+    """Return each row's cosine with the other unit rows' weighted sum, or 0 if they cancel."""
+    own_products = weights * cosines.diagonal()
+    products = cosines @ weights
+    squares = products @ weights - weights * (2 * products - own_products)
+    is_nonzero = squares > _MIN_RELATIVE_NORM**2 * (own_products @ weights)
+    return np.asarray((products - own_products) * invert_norms(np.sqrt(squares * is_nonzero)))
+
+
 def is_negligible(cosines: FloatArray, coefficients: FloatArray) -> bool:
     """Return whether the rows cancel, so that the direction cannot be told from zero."""
     length = compute_length(cosines, coefficients)

@@ -21,8 +21,12 @@ def migrate_settings(settings: AggregationSettings) -> AggregationSettings:
 
 
 def migrate_state(fields: Any) -> Any:
-    """Convert the decoded JSON of a format-1 `AggregatorState`. Return other values unchanged."""
-    if not isinstance(fields, dict) or fields.get("format_version") != 1:
+    """Convert the decoded JSON of an older `AggregatorState`. Return other values unchanged."""
+    if not isinstance(fields, dict):
+        return fields
+    if isinstance(suspects := fields.get("suspects"), dict):
+        fields = fields | {"suspects": {key: _migrate_suspect(suspects[key]) for key in suspects}}
+    if fields.get("format_version") != 1:
         return fields
     step = fields["step"]
     return _remove_fields(
@@ -52,6 +56,12 @@ def migrate_state(fields: Any) -> Any:
             for member_id, loss in fields["losses"].items()
         },
     }
+
+
+def _migrate_suspect(fields: Any) -> Any:
+    """Convert a count of contradictory rounds, of which 10 made an outlier."""
+    is_count = isinstance(fields, dict) and isinstance(fields.get("score"), int)
+    return {"outlier_score": float(fields["score"] >= 10)} if is_count else fields
 
 
 def _remove_fields(fields: dict[str, Any], *names: str) -> dict[str, Any]:

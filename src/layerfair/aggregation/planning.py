@@ -6,6 +6,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 from layerfair.aggregation.buffers import collect_buffer_outliers
+from layerfair.aggregation.policies.contradictions import record_alignments
 from layerfair.aggregation.policies.history import (
     advance_history,
     select_stored_members,
@@ -17,7 +18,6 @@ from layerfair.aggregation.policies.losses import (
     record_losses,
 )
 from layerfair.aggregation.policies.norms import confirm_steps
-from layerfair.aggregation.policies.outliers import record_alignments
 from layerfair.aggregation.policies.regression import (
     discard_versions,
     is_discarded,

@@ -110,12 +110,17 @@ class StoredUpdate:
 
 @dataclass(frozen=True)
 class Suspect:
-    """A member whose updates oppose the others'. `score` rises when they contradict its losses."""
+    """A member whose updates oppose the others'. Scores are in [0, 1]."""
 
-    score: int = 0
-    # The lowest loss that it has sent with an update since it became a suspect.
-    lowest_loss: float | None = None
-    # The base version of its latest update, or None if that update was late or not opposed.
+    # Evidence from a loss that falls or rises against the updates, and from concave updates.
+    fall_score: float = 0.0
+    rise_score: float = 0.0
+    concavity_score: float = 0.0
+    # Starts at 1 when that evidence suffices. The member is an outlier until it reaches 0.
+    outlier_score: float = 0.0
+    # The lowest, latest and highest loss on the scale of `LossScale.to_log`.
+    log_losses: tuple[float, float, float] | None = None
+    # The base version of its latest update, or None if that update was late.
     version: int | None = None
     # That update's norm, and its cosine with the direction of the same round.
     norm: float = 0.0

@@ -47,6 +47,7 @@ class CustomFederation:
         self.member_ids = list(members)
         self._members, self._seed = list(members.values()), seed
         self.row_counts: IndexArray = np.array([member.row_count for member in self._members])
+        self.validation_row_counts: IndexArray = np.zeros_like(self.row_counts)
         self.is_minority = np.array([member.is_minority for member in self._members])
         self.is_attacker = np.zeros(len(members), np.bool_)
 
@@ -91,6 +92,8 @@ class CustomFederation:
             )
             for member in members
         ]
+        if split == "validation":
+            self.validation_row_counts[member_indices] = [item.sample_count for item in results]
         return (
             np.array([float(result.loss) for result in results]),
             np.array([float(result.accuracy) for result in results]),

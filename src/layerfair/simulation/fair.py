@@ -54,7 +54,7 @@ class AggregatorStrategy:
         self.restore_count = 0
 
     def aggregate(self, updates: RoundUpdates) -> Weights:
-        member_ids, row_counts = self._federation.member_ids, self._federation.row_counts
+        member_ids, row_counts = self._federation.member_ids, self._federation.validation_row_counts
         summaries = [
             UpdateSummary(member_ids[index], loss, int(row_counts[index]), self.aggregator.version)
             for index, loss in zip(updates.member_indices, updates.losses.tolist(), strict=True)

@@ -38,6 +38,10 @@ class ScenarioFederation:
         self._row_offsets = np.cumsum(self.row_counts) - self.row_counts
         self._presence = self._draw_presence(scenario.round_count)
 
+    @property
+    def validation_row_counts(self) -> IndexArray:
+        return np.full_like(self.row_counts, self.dataset.validation_features.shape[1])
+
     def get_present_indices(self, round_number: int) -> IndexArray:
         """Return the members that report in `round_number`, which may exceed the run length."""
         if round_number > len(self._presence):

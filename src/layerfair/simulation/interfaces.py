@@ -22,6 +22,10 @@ class Federation(Protocol):
     is_minority: NDArray[np.bool_]
     is_attacker: NDArray[np.bool_]
 
+    @property
+    def validation_row_counts(self) -> IndexArray:
+        """The number of rows behind each member's latest validation loss."""
+
     def get_present_indices(self, round_number: int) -> IndexArray:
         """Return the members that report in `round_number`."""
 

@@ -5,98 +5,26 @@ also contradicts itself over several rounds, has an implausible norm, or cancels
 updates exactly. Measurements: journal/outliers.md.
 """
 
-import math
-from collections.abc import Mapping, Sequence
-from dataclasses import replace
-
 import numpy as np
 
-from layerfair.aggregation.geometry import compute_length, invert_norms
+from layerfair.aggregation.geometry import compare_with_others, compute_length
+from layerfair.aggregation.policies.contradictions import OPPOSED_COSINE
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
-from layerfair.aggregation.records import BoolArray, FloatArray, LayerSolution, RoundPlan, Suspect
-from layerfair.aggregation.row_summary import INFLATED_LOSS_RATIO, RowSummary
+from layerfair.aggregation.records import BoolArray, FloatArray, RoundPlan
+from layerfair.aggregation.row_summary import RowSummary
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
-# Below this cosine with the others' mean, an update opposes them. Noisy negations miss -0.5.
-_OPPOSED_COSINE = -0.3
-# A smaller change of a cosine, or relative change of a loss, is rounding or a converged model.
-_MIN_CHANGE = 0.005
-# Contradictory less other rounds that make an outlier: twice the most that honest members reached.
-_OUTLIER_SCORE = 10
 # Honest members' local step counts, and so their norms, differ up to 100-fold.
 INFLATED_NORM_RATIO = 100.0
 # Training is blocked when the constraints leave less than this fraction of the mean update.
 _BLOCKED_PROGRESS = 0.02
-# Above this cosine, two updates are copies. Stochastic training does not reach it.
-_DUPLICATE_COSINE = 0.99
+# Within the same tolerance, two updates are copies.
+_DUPLICATE_COSINE = 1 - _BLOCKED_PROGRESS
 # Smaller eigenvalues of a cosine matrix are float32 rounding errors.
 _MIN_EIGENVALUE = 1e-4
 
 
-def update_suspects(plan: RoundPlan, rows: RowSummary) -> dict[str, Suspect]:
-    """Return the members that oppose the others or have a positive score after this round."""
-    version, suspects = plan.state.version, dict(plan.state.suspects)
-    similarities = _compare_with_others(rows.cosines, rows.is_update)
-    alignments = rows.cosines @ rows.is_direction
-    has_step = rows.norms[rows.is_direction].any()
-    for index, update in enumerate(plan.updates):
-        previous = suspects.pop(update.member_id, Suspect())
-        loss = update.loss if update.sample_count else None
-        is_named = previous.score >= _OUTLIER_SCORE
-        # Near convergence, noise leaves a negated update only slightly opposed.
-        is_opposed = similarities[index] < (0 if is_named else _OPPOSED_COSINE)
-        # A late update was not computed at either end of a single step.
-        is_observed = is_opposed and update.base_version == version
-        score = previous.score - (not is_opposed)
-        if is_observed and previous.version == version - 1 and has_step:
-            score += _score_step(previous, float(alignments[index]), loss)
-        if is_observed or score > 0:
-            losses = [value for value in (previous.lowest_loss, loss) if value is not None]
-            suspects[update.member_id] = Suspect(
-                score=min(max(score, 0), 2 * _OUTLIER_SCORE),
-                # An outlier keeps the value that it had when it was named.
-                lowest_loss=min(losses[:1] if is_named else losses, default=None),
-                version=version if is_observed else None,
-                norm=float(rows.norms[index]),
-            )
-    return suspects
-
-
-def _score_step(suspect: Suspect, alignment: float, loss: float | None) -> int:
-    """Return the change of score, given the member's alignment and loss after the last step.
-
-    An honest update points downhill. So it favours a step less after that step than before, and
-    the loss does not reach a new minimum along a step that the updates at its two ends oppose.
-    """
-    lowest = suspect.lowest_loss
-    loss_change = (loss - lowest) / abs(lowest) if loss is not None and lowest else 0.0
-    opposes_step = suspect.alignment + alignment < 0
-    is_concave = alignment > suspect.alignment + _MIN_CHANGE
-    if opposes_step and loss_change < -_MIN_CHANGE:
-        return 1
-    if suspect.score >= _OUTLIER_SCORE:
-        # A member that is worse off than when it was named needs its constraint back.
-        return -1 if loss_change > _MIN_CHANGE else 0
-    return 1 if is_concave else -1
-
-
-def record_alignments(
-    suspects: Mapping[str, Suspect], solutions: Sequence[LayerSolution]
-) -> dict[str, Suspect]:
-    """Return `suspects` with the cosine between each one's update and the round's direction."""
-    distinct = {solution.report: solution for solution in solutions if solution.report}.values()
-    length = math.hypot(*(solution.length for solution in distinct))
-    recorded = {}
-    for member_id, suspect in suspects.items():
-        product = math.fsum(item.suspect_products.get(member_id, 0.0) for item in distinct)
-        scale = suspect.norm * length
-        recorded[member_id] = replace(suspect, alignment=product / scale if scale else 0.0)
-    return recorded
-
-
-def detect_outliers(
-    plan: RoundPlan, rows: RowSummary, suspects: Mapping[str, Suspect]
-) -> tuple[BoolArray, bool]:
+def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, bool]:
     """Return a flag per row, and the next value of `AggregatorState.has_blocking_suspect`.
 
     Candidates that number more than max(1, 5% of the known members), absent ones included, or at
@@ -106,8 +34,8 @@ def detect_outliers(
     if not rows.norms[:live_count].any():
         return np.zeros_like(rows.is_update), False
     max_count = min(rows.outlier_limit, (live_count - 1) // 3)
-    contradicting_ids = {key for key, item in suspects.items() if item.score >= _OUTLIER_SCORE}
-    is_candidate = _detect_inflated_opponents(rows, plan.state.peak_norm)
+    contradicting_ids = {key for key, item in plan.state.suspects.items() if item.outlier_score}
+    is_candidate = _detect_inflated_opponents(plan, rows)
     is_candidate |= rows.is_update & [row.member_id in contradicting_ids for row in plan.rows]
     is_outlier = is_candidate & rows.is_update
     if is_outlier.sum() > max_count or is_candidate.sum() > rows.outlier_limit:
@@ -131,7 +59,7 @@ def _is_derived_from_others(
     proven_ids = plan.state.update_norms.keys() | plan.state.history.keys()
     if proven_ids.isdisjoint(plan.rows[index].member_id for index in np.flatnonzero(is_blocking)):
         # In a model with n parameters, n + 1 random updates cancel with a probability of 2 ** -n.
-        is_negated = _compare_with_others(rows.cosines, is_kept) < -_DUPLICATE_COSINE
+        is_negated = compare_with_others(rows.cosines, is_kept) < -_DUPLICATE_COSINE
         return bool(rows.is_update.sum() >= MEMBERS_PER_OUTLIER or is_negated[is_blocking].all())
     # Deterministic updates also cancel at a Pareto-stationary model. Stochastic ones do not, if
     # their noise has more dimensions than one round's updates span.
@@ -142,16 +70,7 @@ def _is_derived_from_others(
     return _is_independent(rows.cosines[np.ix_(indices, indices)])
 
 
-def _compare_with_others(cosines: FloatArray, is_reference: BoolArray) -> FloatArray:
-    """Return each row's cosine with the sum of the other unit rows in `is_reference`."""
-    own_products = is_reference * cosines.diagonal()
-    products = cosines @ is_reference
-    squared_lengths = products @ is_reference - 2 * is_reference * products + own_products
-    inverse_lengths = invert_norms(np.sqrt(squared_lengths * (squared_lengths > _MIN_EIGENVALUE)))
-    return np.asarray((products - own_products) * inverse_lengths)
-
-
-def _detect_inflated_opponents(rows: RowSummary, peak_norm: float) -> BoolArray:
+def _detect_inflated_opponents(plan: RoundPlan, rows: RowSummary) -> BoolArray:
     """Flag the members with an implausible norm that oppose the others or the last step.
 
     No loss is implausible: a model that was trained without a member's data can be arbitrarily
@@ -159,18 +78,18 @@ def _detect_inflated_opponents(rows: RowSummary, peak_norm: float) -> BoolArray:
     """
     is_member = rows.is_update | rows.is_absent
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
-    is_inflated = rows.norms > INFLATED_NORM_RATIO * max(typical_norm, peak_norm)
+    is_inflated = rows.norms > INFLATED_NORM_RATIO * max(typical_norm, plan.state.peak_norm)
     # More local steps explain a long update, but not one that is an exact multiple of the mean.
-    is_long = rows.norms > INFLATED_LOSS_RATIO * typical_norm
+    is_long = rows.norms > plan.settings.max_norm_ratio * typical_norm
     mean = rows.norms * (rows.is_update & ~is_long)
     opposite_product = (_MIN_EIGENVALUE - 1) * compute_length(rows.cosines, mean)
     is_inflated |= is_long & (rows.cosines @ mean < opposite_product)
 
-    is_opposed = _compare_with_others(rows.cosines, rows.is_update & ~is_inflated) < _OPPOSED_COSINE
+    is_opposed = compare_with_others(rows.cosines, rows.is_update & ~is_inflated) < OPPOSED_COSINE
     alignments = rows.cosines @ rows.is_direction
     # After an overshoot, most updates oppose the last step.
-    if np.median(alignments[rows.is_update]) > _OPPOSED_COSINE:
-        is_opposed |= alignments < _OPPOSED_COSINE
+    if np.median(alignments[rows.is_update]) > OPPOSED_COSINE:
+        is_opposed |= alignments < OPPOSED_COSINE
     return np.asarray(is_member & is_inflated & is_opposed)
 
 

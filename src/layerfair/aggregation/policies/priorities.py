@@ -36,6 +36,8 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -
     ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)
     reducible = latest * np.maximum(rows.loss_inflation, 1) ** -_EXCESS_LOSS_EXPONENT
     stagnation = np.clip(1 - progress / _FAST_PROGRESS, 0, 1)
+    # Until the mean loss has halved, a high loss may be the effect of another member's updates.
+    stagnation *= np.clip(first @ ~rows.is_direction / (latest @ ~rows.is_direction) - 1, 0, 1)
     reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * stagnation)
     return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
 

@@ -1,0 +1,215 @@
+"""Evidence that a member's updates contradict its losses, or each other.
+
+An honest update points downhill, and a loss is nearly convex along one step. So the loss does not
+fall unless the update before the step favours it, does not rise if the update after the step still
+favours it, and the later update favours the step less. A negated update breaks all three rules.
+
+Only a loss outside the member's earlier range is evidence, while every consistent change counts in
+its favour. So noise does not accumulate, however long the run. Measurements: journal/outliers.md.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from layerfair.aggregation.geometry import compare_with_others
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, LossScale
+from layerfair.aggregation.ranks import get_lower_median
+from layerfair.aggregation.records import FloatArray, LayerSolution, MemberLoss, RoundPlan, Suspect
+from layerfair.aggregation.row_summary import RowSummary
+
+# Below this cosine with the others' mean, an update opposes them. Noisy negations miss -0.6.
+OPPOSED_COSINE = -0.3
+# Honest losses of deep networks can be concave too, but not along updates as opposed as this.
+_NEGATED_COSINE = -0.8
+# The unexplained change of the log loss that names a member. Honest members stay near half of it.
+_MAX_CHANGE = 0.2
+# Limits on the evidence of one step. Noise rarely gives six new lowest losses, each 3% lower.
+_MAX_FALL_EVIDENCE = 0.17
+# A rise does its harm within a few steps. Three are more than an abrupt shift of the data takes.
+_MAX_RISE_EVIDENCE = 0.4
+# By chance, the loss on n rows with random labels falls by up to 10 / n. Fewer rows than this
+# therefore count in proportion.
+_FULL_SAMPLE_COUNT = 50
+# A numerical tolerance: the rounding margin of a binding constraint is below this cosine.
+_ZERO_COSINE = 1e-3
+_DECAY = 1 / RECENT_ROUND_COUNT
+_CLEARED = Suspect()
+
+
+@dataclass(frozen=True)
+class _Step:
+    """What all members' observations of the last step have in common."""
+
+    # The step's length relative to the median update's.
+    ratio: float
+    # How far the median member's log loss has fallen since its first report.
+    total_progress: float
+    median_first_loss: float
+
+
+@dataclass(frozen=True)
+class _Observation:
+    """A member's update and loss after the last step."""
+
+    # Cosines with that step, the others' mean unit update and their priority-weighted mean.
+    alignment: float
+    similarity: float
+    weighted_similarity: float
+    # Whether this update and the member's previous one were computed at the ends of that step.
+    is_paired: bool
+    # The change of the log loss, and its parts below and above the earlier range.
+    change: float = 0.0
+    fall: float = 0.0
+    rise: float = 0.0
+    # The next value of `Suspect.log_losses`.
+    log_losses: tuple[float, float, float] | None = None
+
+
+def update_suspects(plan: RoundPlan, rows: RowSummary, mean: FloatArray) -> dict[str, Suspect]:
+    """Return the suspects after this round. `mean` has the unit rows' weights in the fair mean."""
+    version, suspects = plan.state.version, dict(plan.state.suspects)
+    scale, step = LossScale.from_losses(plan.state.losses), _describe_step(plan, rows)
+    similarities = [compare_with_others(rows.cosines, item) for item in (rows.is_update, mean)]
+    cosines = np.column_stack([rows.cosines @ rows.is_direction, *similarities]).tolist()
+    for index, update in enumerate(plan.updates):
+        suspect, loss = suspects.pop(update.member_id, _CLEARED), rows.losses[index]
+        alignment, similarity, weighted_similarity = cosines[index]
+        is_fresh = update.base_version == version
+        is_paired = is_fresh and suspect.version == version - 1 and step.ratio > 0
+        observation = _Observation(alignment, similarity, weighted_similarity, is_paired)
+        floor, ceiling = math.log(loss.lowest), _compute_log_ceiling(loss, step)
+        if update.sample_count and update.loss is not None:
+            log_losses = (floor, scale.to_log(update.loss), ceiling)
+            observation = _observe_loss(observation, suspect, log_losses, update.sample_count)
+        if suspect.outlier_score:
+            suspect = _score_outlier(suspect, observation)
+        else:
+            suspect = _score_suspect(suspect, observation, step)
+        is_rising = weighted_similarity < 0 and math.log(loss.latest) > ceiling
+        if similarity < OPPOSED_COSINE or is_rising or suspect != _CLEARED:
+            suspects[update.member_id] = replace(
+                suspect,
+                log_losses=observation.log_losses,
+                version=version if is_fresh else None,
+                norm=float(rows.norms[index]),
+            )
+    return suspects
+
+
+def _describe_step(plan: RoundPlan, rows: RowSummary) -> _Step:
+    step_size = plan.state.step.applied_size if plan.state.step else 0.0
+    length = step_size * float(rows.norms[rows.is_direction].sum())
+    median_norm = get_lower_median(rows.norms[rows.is_update])
+    falls = np.log([loss.first / loss.latest for loss in rows.losses[: len(plan.updates)]])
+    first_loss = get_lower_median(np.array([loss.first for loss in rows.losses]))
+    return _Step(median_norm and length / median_norm, get_lower_median(falls), first_loss)
+
+
+def _compute_log_ceiling(loss: MemberLoss, step: _Step) -> float:
+    """Return the highest expected log loss. One that once fell can rise as far if labels shift."""
+    return math.log(max(loss.first, step.median_first_loss) * loss.first / loss.lowest)
+
+
+def _observe_loss(
+    observation: _Observation,
+    suspect: Suspect,
+    log_losses: tuple[float, float, float],
+    sample_count: int,
+) -> _Observation:
+    """Add the latest log loss to `observation`. `log_losses` has it between its expected bounds."""
+    floor, latest, ceiling = log_losses
+    lowest, previous, highest = suspect.log_losses or (latest, latest, latest)
+    highest = max(highest, ceiling)
+    weight = min(1.0, sample_count / _FULL_SAMPLE_COUNT)
+    return replace(
+        observation,
+        change=latest - previous,
+        fall=weight * max(0.0, lowest - latest),
+        rise=weight * max(0.0, latest - highest),
+        log_losses=(min(lowest, latest, floor), latest, max(highest, latest)),
+    )
+
+
+def _score_suspect(suspect: Suspect, observation: _Observation, step: _Step) -> Suspect:
+    """Add one round's evidence. A score decays while the member cannot gain that kind."""
+    fall = _add_evidence(
+        suspect.fall_score, _measure_fall(suspect, observation), _MAX_FALL_EVIDENCE
+    )
+    rise = _add_evidence(suspect.rise_score, _measure_rise(observation, step), _MAX_RISE_EVIDENCE)
+    concavity = _add_evidence(
+        suspect.concavity_score, _measure_concavity(suspect, observation, step), _DECAY
+    )
+    # Wrong labels can cause both a rise and concavity, so those two do not add up.
+    if max(fall + concavity, rise) >= 1:
+        return Suspect(outlier_score=1.0)
+    return Suspect(fall_score=fall, rise_score=rise, concavity_score=concavity)
+
+
+def _measure_fall(suspect: Suspect, observation: _Observation) -> float:
+    """Return the evidence that a member gains from the steps that it opposes."""
+    if observation.similarity >= OPPOSED_COSINE:
+        return -_DECAY
+    if not observation.is_paired or suspect.alignment > _ZERO_COSINE:
+        return 0.0
+    fall = observation.fall - max(0.0, observation.change)
+    return fall * observation.similarity**2 / _MAX_CHANGE
+
+
+def _measure_rise(observation: _Observation, step: _Step) -> float:
+    """Return the evidence that a member loses by the steps that it favours.
+
+    A member with wrong or shifting labels can lose like that too. But it opposes the majority,
+    whereas a negating member with unusual data opposes those whose losses it has raised.
+    """
+    if observation.weighted_similarity >= 0:
+        return -_DECAY
+    if not observation.is_paired or observation.alignment <= 0:
+        return 0.0
+    weight = -observation.weighted_similarity * (observation.similarity >= OPPOSED_COSINE)
+    # Unless the other members' losses have fallen, the model may be overfitting.
+    weight *= min(1.0, max(0.0, step.total_progress / _MAX_CHANGE))
+    # A step as long as an update changes a log loss by less than 1. Any more is due to the data.
+    rise = min(observation.rise, observation.alignment * step.ratio)
+    return (weight * rise + min(0.0, observation.change)) / _MAX_CHANGE
+
+
+def _measure_concavity(suspect: Suspect, observation: _Observation, step: _Step) -> float:
+    """Return the evidence that a member favours steps more afterward. It needs no true loss."""
+    if observation.similarity >= _NEGATED_COSINE:
+        return -_DECAY
+    # After a short step, the change of the alignment is mostly noise.
+    increase = (observation.alignment - suspect.alignment) * min(1.0, step.ratio)
+    return observation.is_paired * increase / _MAX_CHANGE
+
+
+def _score_outlier(suspect: Suspect, observation: _Observation) -> Suspect:
+    """Keep a member named until its loss follows its updates in most rounds."""
+    alignment = observation.is_paired * (suspect.alignment + observation.alignment)
+    contradiction = alignment * observation.change
+    if observation.similarity >= 0:
+        evidence = _DECAY if contradiction > 0 else -_DECAY
+    else:
+        # Near convergence, noise makes half of a negating member's rounds consistent.
+        evidence = -_DECAY if contradiction < 0 else 2 * _DECAY * observation.is_paired
+    return Suspect(outlier_score=_add_evidence(suspect.outlier_score, evidence, limit=1))
+
+
+def _add_evidence(score: float, evidence: float, limit: float) -> float:
+    return min(1.0, max(0.0, score + min(limit, max(-limit, evidence))))
+
+
+def record_alignments(
+    suspects: Mapping[str, Suspect], solutions: Sequence[LayerSolution]
+) -> dict[str, Suspect]:
+    """Return `suspects` with the cosine between each one's update and the round's direction."""
+    distinct = {solution.report: solution for solution in solutions if solution.report}.values()
+    length = math.hypot(*(solution.length for solution in distinct))
+    recorded = {}
+    for member_id, suspect in suspects.items():
+        product = math.fsum(item.suspect_products.get(member_id, 0.0) for item in distinct)
+        scale = suspect.norm * length
+        recorded[member_id] = replace(suspect, alignment=product / scale if scale else 0.0)
+    return recorded
