@@ -343,3 +343,8 @@ def test_the_strategy_restores_a_version_on_which_every_client_diverges():
     clients = [DivergingClient(1), DivergingClient(2)]
     run_message_strategy(clients, create_arrays())
     np.testing.assert_array_equal(clients[0].losses[:3], [1, np.nan, 1])
+
+
+def test_default_accuracy_keys_match_in_any_case():
+    evaluation = adapter.metrics.create_evaluation((0.5, 10, {"Accuracy": 0.9, "F1": 0.8}), None)
+    assert (evaluation.accuracy, evaluation.metrics) == (0.9, {"F1": 0.8})

@@ -70,5 +70,6 @@ def read_evaluate_reply(
 
 def _pop_metric(metrics: dict[str, Any], key: str | None, default_keys: Sequence[str]) -> Any:
     """Remove and return the value of `key`, or else of the first default key present, or None."""
-    keys = default_keys if key is None else [key]
-    return next((metrics.pop(name) for name in keys if name in metrics), None)
+    matches = (name for default in default_keys for name in metrics if name.lower() == default)
+    key = next(matches, None) if key is None else key
+    return None if key is None else metrics.pop(key, None)
