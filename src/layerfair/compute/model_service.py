@@ -83,10 +83,9 @@ class ModelService:
             objects.direction: get_job_path(self._scratch, job_id, "direction"),
         }
         prefixes = (self._header, encode_table(list(records.values()), step_size), b"")
-        for path in paths.values():
-            path.touch(exist_ok=False)
         self._scratch.models.recycle_file(paths[objects.model], base.object_id)
         for (reference, path), prefix in zip(paths.items(), prefixes, strict=True):
+            path.touch(exist_ok=reference is objects.model)
             with path.open("r+b") as file:
                 file.write(prefix)
                 file.truncate(reference.size)
