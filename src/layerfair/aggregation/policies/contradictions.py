@@ -24,12 +24,11 @@ from layerfair.aggregation.row_summary import RowSummary
 OPPOSED_COSINE = -0.3
 # Honest losses of deep networks can be concave too, but not along updates as opposed as this.
 _NEGATED_COSINE = -0.8
-# The unexplained change of the log loss that names a member. Honest members stay near half of it.
+# The unexplained change of the log loss that names a member. Honest members reached 0.15.
 _MAX_CHANGE = 0.2
-# Limits on the evidence of one step. Noise rarely gives six new lowest losses, each 3% lower.
-_MAX_FALL_EVIDENCE = 0.17
-# A rise does its harm within a few steps. Three are more than an abrupt shift of the data takes.
-_MAX_RISE_EVIDENCE = 0.4
+# The most that one step adds to a score. Neither noise nor an abrupt shift of the data gives six
+# large steps beyond the earlier range.
+_MAX_EVIDENCE = 0.17
 # By chance, the loss on n rows with random labels falls by up to 10 / n. Fewer rows than this
 # therefore count in proportion.
 _FULL_SAMPLE_COUNT = 50
@@ -135,10 +134,8 @@ def _observe_loss(
 
 def _score_suspect(suspect: Suspect, observation: _Observation, step: _Step) -> Suspect:
     """Add one round's evidence. A score decays while the member cannot gain that kind."""
-    fall = _add_evidence(
-        suspect.fall_score, _measure_fall(suspect, observation), _MAX_FALL_EVIDENCE
-    )
-    rise = _add_evidence(suspect.rise_score, _measure_rise(observation, step), _MAX_RISE_EVIDENCE)
+    fall = _add_evidence(suspect.fall_score, _measure_fall(suspect, observation), _MAX_EVIDENCE)
+    rise = _add_evidence(suspect.rise_score, _measure_rise(observation, step), _MAX_EVIDENCE)
     concavity = _add_evidence(
         suspect.concavity_score, _measure_concavity(suspect, observation, step), _DECAY
     )
@@ -150,12 +147,14 @@ def _score_suspect(suspect: Suspect, observation: _Observation, step: _Step) -> 
 
 def _measure_fall(suspect: Suspect, observation: _Observation) -> float:
     """Return the evidence that a member gains from the steps that it opposes."""
-    if observation.similarity >= OPPOSED_COSINE:
+    if observation.similarity >= 0:
         return -_DECAY
-    if not observation.is_paired or suspect.alignment > _ZERO_COSINE:
+    is_favoured = suspect.alignment > max(_ZERO_COSINE, -observation.alignment)
+    if is_favoured or not observation.is_paired:
         return 0.0
-    fall = observation.fall - max(0.0, observation.change)
-    return fall * observation.similarity**2 / _MAX_CHANGE
+    # Noise hides a negating member's opposition just when its loss falls fastest.
+    weight = max(observation.similarity**2, -OPPOSED_COSINE)
+    return weight * (observation.fall - max(0.0, observation.change)) / _MAX_CHANGE
 
 
 def _measure_rise(observation: _Observation, step: _Step) -> float:

@@ -12,10 +12,12 @@ from layerfair.aggregation.policies.contradictions import OPPOSED_COSINE
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray, RoundPlan
 from layerfair.aggregation.row_summary import RowSummary
+from layerfair.aggregation.settings import AggregationSettings
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
-# Honest members' local step counts, and so their norms, differ up to 100-fold.
-INFLATED_NORM_RATIO = 100.0
+_LONG_NORM_RATIO = AggregationSettings.max_norm_ratio
+# A noisy update grows with the square root of the step count, and a smooth one with the count.
+INFLATED_NORM_RATIO = _LONG_NORM_RATIO**2
 # Training is blocked when the constraints leave less than this fraction of the mean update.
 _BLOCKED_PROGRESS = 0.02
 # Within the same tolerance, two updates are copies.
@@ -80,7 +82,7 @@ def _detect_inflated_opponents(plan: RoundPlan, rows: RowSummary) -> BoolArray:
     typical_norm = get_ranked_value(rows.norms[is_member & (rows.norms > 0)], rows.outlier_limit)
     is_inflated = rows.norms > INFLATED_NORM_RATIO * max(typical_norm, plan.state.peak_norm)
     # More local steps explain a long update, but not one that is an exact multiple of the mean.
-    is_long = rows.norms > plan.settings.max_norm_ratio * typical_norm
+    is_long = rows.norms > _LONG_NORM_RATIO * typical_norm
     mean = rows.norms * (rows.is_update & ~is_long)
     opposite_product = (_MIN_EIGENVALUE - 1) * compute_length(rows.cosines, mean)
     is_inflated |= is_long & (rows.cosines @ mean < opposite_product)
