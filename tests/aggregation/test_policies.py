@@ -7,6 +7,7 @@ import pytest
 from pydantic import TypeAdapter
 from support.aggregation import STRATEGIES, RoundRunner, compute_cosines
 
+from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregationSettings, AggregatorState
 from layerfair.errors import ConfigurationError
 
@@ -139,9 +140,11 @@ def test_member_keeps_its_priority_after_one_good_round():
 
 @pytest.mark.parametrize(("first_loss", "expected"), [(0.8, 0.25), (0.5, 1)])
 def test_losses_that_rise_after_a_fall_take_the_step_size_below_one(first_loss, expected):
-    losses = np.r_[first_loss, np.linspace(0.5, 0.7, 19), np.linspace(0.7, 0.4, 20)]
+    losses = np.r_[
+        np.linspace(first_loss, 0.5, 12), np.linspace(0.5, 0.58, 19), np.linspace(0.58, 0.4, 20)
+    ]
     sizes = [record.outcome.step_size for record in run_rounds_with_losses(losses)[1]]
-    assert sizes[19] == pytest.approx(expected)
+    assert sizes[30] == pytest.approx(expected)
     assert sizes[-1] > 1
 
 
@@ -219,12 +222,12 @@ def test_blocking_update_by_a_known_member_is_relaxed_once_it_repeats():
     assert outlier_ids == [(), ("0039",), ("0039",)]
 
 
-def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_progress_ends():
+def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_the_others_fit():
     # Members 0-3 rise to 0.9 and members 4-7 fall to it, while the others improve.
     first, later = [0.7] * 4 + [1.5] * 4 + [0.7] * 32, [0.9] * 8 + [0.3] * 32
     records = run_rounds_with_losses([first] + [later] * 120)[1]
-    early, late = (records[index].assessment.priorities for index in (20, -1))
-    assert early[4] > early[0] > 5 * early[8]
+    early, late = (records[index].assessment.priorities for index in (1, -1))
+    assert early[4] > early[0] > 1.5 * early[8]
     assert late[8] <= late[0] < late[4] / 3
 
 
@@ -322,6 +325,11 @@ def test_records_round_trip_through_json(strategy):
     for value in (record.plan, record.assessment, *record.solutions, record.outcome):
         adapter = TypeAdapter(type(value))
         assert adapter.validate_json(adapter.dump_json(value)) == value
+
+
+def test_state_of_policy_version_2_is_readable():
+    encoded = b'{"format_version":2,"step":{"base_size":3,"applied_size":2,"progress":0.1}}'
+    assert decode_json(AggregatorState, encoded).step.base_size == 3
 
 
 def test_unknown_state_format_is_refused():

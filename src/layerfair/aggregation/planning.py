@@ -13,6 +13,7 @@ from layerfair.aggregation.policies.history import (
 )
 from layerfair.aggregation.policies.layer_scales import compute_layer_scales
 from layerfair.aggregation.policies.losses import (
+    RECENT_ROUND_COUNT,
     Reports,
     measure_trend,
     record_losses,
@@ -155,6 +156,9 @@ def _apply_losses(
     """Record `reports`, and adapt the step limit to their trend."""
     losses = record_losses(state.losses, reports)
     trend = measure_trend(state.losses, losses, settings.regression_loss_ratio)
+    # The rise after an early minimum can be transient.
+    if state.good_version_count < RECENT_ROUND_COUNT:
+        trend = replace(trend, has_fallen=False)
     if trend.has_shifted:
         losses = {member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()}
     return replace(state, losses=losses, step=state.step and adapt_limit(state.step, trend))

@@ -5,8 +5,9 @@ Measurements: journal/regression-guard.md.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
+from operator import attrgetter
 
 import numpy as np
 
@@ -15,12 +16,14 @@ from layerfair.aggregation.ranks import (
     compute_outlier_limit,
     compute_winsorized_mean,
     get_lower_median,
+    get_ranked_value,
 )
 from layerfair.aggregation.records import (
     AggregatorState,
     EvaluationSummary,
     FloatArray,
     GuardReport,
+    MemberLoss,
 )
 from layerfair.aggregation.settings import AggregationSettings
 
@@ -49,15 +52,17 @@ def judge_version(
     A restored version is good by definition, so a loss increase that the data caused costs one
     restore.
 
-    The reported loss need not be the trained one: an unweighted loss rises while training with
-    class weights succeeds. So a slow rise counts only if balanced accuracy does not contradict it,
-    and if either that accuracy has fallen or training is known to lower this loss.
+    The reported loss need not be the trained one. While training with class weights succeeds, an
+    unweighted loss rises, at once or after a brief minimum. So a slow rise does not count if
+    balanced accuracy rises with it. Unless that accuracy falls, a slow rise from one of the first
+    good versions counts only once it has undone the whole fall, or doubled the first loss.
     """
     earlier_reports = state.guard_reports
     state = replace(state, guard_reports=_record_reports(state, reports, evaluations))
-    panel = _select_panel(state)
-    if not panel:
+    member_ids = _select_panel(state)
+    if not member_ids:
         return state, None
+    panel = [state.guard_reports[member_id] for member_id in member_ids]
     scale = LossScale.from_losses(state.losses)
     changes = _compute_changes(scale, panel)
     limit = math.log(settings.regression_loss_ratio)
@@ -68,10 +73,26 @@ def judge_version(
     change = min(median_change, _compute_mean_change(scale, panel, outlier_limit))
     accuracy_change = _compare_accuracies(panel)
     if change > tolerance and median_change <= limit and accuracy_change > 0:
-        return _accept_version(state, scale, median_change), None
-    is_informative = accuracy_change < 0 or _has_loss_fallen(state, scale, tolerance)
+        return _accept_version(state, scale, changes), None
+
+    def compare_losses(get_reference: Callable[[MemberLoss], float | None]) -> float:
+        """Return `median_change` with other references than the good losses."""
+        rebased = [
+            replace(report, good_loss=get_reference(loss) if loss else None)
+            for report, loss in zip(panel, map(state.losses.get, member_ids), strict=True)
+        ]
+        return get_lower_median(_compute_changes(scale, rebased))
+
+    total_change = compare_losses(attrgetter("first"))
+    is_informative = (
+        accuracy_change < 0
+        or state.good_version_count >= RECENT_ROUND_COUNT
+        or 0 < total_change < median_change - tolerance
+    )
     # A cumulative sum (Page, 1954) also detects a small increase that lasts.
-    if max(median_change, state.regression_excess + change) > limit:
+    if max(median_change, state.regression_excess + change) > limit and (
+        is_informative or total_change > 0 or compare_losses(attrgetter("latest")) > limit
+    ):
         failed_count = int(np.isinf(changes).sum())
         return state, (
             f"of {len(panel)} evaluations up to version {state.version}, {failed_count} failed and "
@@ -83,14 +104,18 @@ def judge_version(
     state = replace(state, regression_excess=excess)
 
     latest = [report for report in panel if report.version == state.version]
-    allowance = tolerance * min(
-        1, (state.version - state.last_good_version) / _MAX_GOOD_VERSION_AGE
+    good_version = state.last_good_version
+    allowance = tolerance * min(1, (state.version - good_version) / _MAX_GOOD_VERSION_AGE)
+    # An early rise has ended when losses are below their average and their recent value.
+    has_settled = (
+        not is_informative
+        and compare_losses(attrgetter("smoothed")) < 0
+        and compare_losses(lambda loss: loss.latest if loss.version >= good_version else None) < 0
     )
-    has_settled = not is_informative and 2 * _count_falling_losses(state, panel) > len(panel)
     if has_settled or all(
         _compute_mean_change(scale, part, outlier_limit) <= allowance for part in (panel, latest)
     ):
-        state = _accept_version(state, scale, get_lower_median(_compute_changes(scale, latest)))
+        state = _accept_version(state, scale, _compute_changes(scale, latest))
     elif 3 * np.count_nonzero(changes <= tolerance) >= len(panel):
         state = _accept_jumps(state, earlier_reports, scale, limit)
     return state, None
@@ -107,31 +132,6 @@ def _compare_accuracies(panel: list[GuardReport]) -> int:
         if report.accuracy is not None and (good := report.good_accuracy) is not None
     ]
     return sum(sign for sign in (1, -1) if 2 * signs.count(sign) > len(panel))
-
-
-def _has_loss_fallen(state: AggregatorState, scale: LossScale, tolerance: float) -> bool:
-    """Return whether training has lowered the losses many times, or by more than `tolerance`."""
-    return state.good_version_count >= RECENT_ROUND_COUNT or tolerance < get_lower_median(
-        np.array(
-            [
-                scale.to_log(state.losses[member_id].first) - scale.to_log(report.good_loss)
-                for member_id, report in state.guard_reports.items()
-                if report.good_loss is not None and member_id in state.losses
-            ]
-        )
-    )
-
-
-def _count_falling_losses(state: AggregatorState, panel: list[GuardReport]) -> int:
-    """Return the number of reports in `panel` that are below the same member's smoothed loss."""
-    first_version = min(report.version for report in panel)
-    return sum(
-        report.is_comparable and report.version >= first_version and report.loss < loss.smoothed
-        for member_id, loss in state.losses.items()
-        if (report := state.guard_reports.get(member_id))
-        and report.loss is not None
-        and loss.smoothed is not None
-    )
 
 
 def _accept_jumps(
@@ -182,23 +182,23 @@ def _set_reference(report: GuardReport) -> GuardReport:
     )
 
 
-def _select_panel(state: AggregatorState) -> list[GuardReport]:
-    """Return the reports on the latest version, and as many earlier ones as a quorum needs.
+def _select_panel(state: AggregatorState) -> list[str]:
+    """Return the members that reported on the latest version, and earlier ones up to a quorum.
 
     The result is empty if the latest version cannot be judged. Only members that reported recently
     count toward the quorum, so the guard keeps working when only one or two members remain.
     """
-    active = [
-        report
-        for _, report in sorted(state.guard_reports.items())
+    active = {
+        member_id: report
+        for member_id, report in sorted(state.guard_reports.items())
         if report.version > state.version - RECENT_ROUND_COUNT and not report.fails_on_good_version
-    ]
+    }
     quorum = min(_QUORUM, len(active) // 2 + 1)
-    comparable = [report for report in active if report.is_comparable]
-    versions = sorted((report.version for report in comparable), reverse=True)
+    comparable = {key: report.version for key, report in active.items() if report.is_comparable}
+    versions = sorted(comparable.values(), reverse=True)
     if len(versions) < quorum or not state.last_good_version < versions[0] == state.version:
         return []
-    return [report for report in comparable if report.version >= versions[quorum - 1]]
+    return [key for key, version in comparable.items() if version >= versions[quorum - 1]]
 
 
 def _compute_changes(scale: LossScale, panel: list[GuardReport]) -> FloatArray:
@@ -225,8 +225,15 @@ def _compute_mean_change(scale: LossScale, panel: list[GuardReport], outlier_lim
     return math.log(mean / good_mean)
 
 
-def _accept_version(state: AggregatorState, scale: LossScale, change: float) -> AggregatorState:
-    """Make the latest version the good one. The log ratio `change` stands in for absent members."""
+def _accept_version(
+    state: AggregatorState, scale: LossScale, changes: FloatArray
+) -> AggregatorState:
+    """Accept the latest version as good. The log ratios `changes` stand in for absent members.
+
+    Only a fall that three quarters of them reach counts. Accepted versions are often low by chance,
+    and the median would add that error to the absent members' references again and again.
+    """
+    change = max(get_lower_median(changes), min(0.0, get_ranked_value(changes, len(changes) // 4)))
 
     def update_reference(report: GuardReport) -> GuardReport:
         is_failing = report.fails_on_good_version or (report.is_comparable and report.loss is None)
