@@ -222,12 +222,12 @@ def test_blocking_update_by_a_known_member_is_relaxed_once_it_repeats():
     assert outlier_ids == [(), ("0039",), ("0039",)]
 
 
-def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_the_others_fit():
+def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_progress_ends():
     # Members 0-3 rise to 0.9 and members 4-7 fall to it, while the others improve.
     first, later = [0.7] * 4 + [1.5] * 4 + [0.7] * 32, [0.9] * 8 + [0.3] * 32
     records = run_rounds_with_losses([first] + [later] * 120)[1]
-    early, late = (records[index].assessment.priorities for index in (1, -1))
-    assert early[4] > early[0] > 1.5 * early[8]
+    early, late = (records[index].assessment.priorities for index in (20, -1))
+    assert early[4] > early[0] > 5 * early[8]
     assert late[8] <= late[0] < late[4] / 3
 
 

@@ -39,7 +39,8 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     is_member = is_live | rows.is_absent
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
 
-    loss_ratios = compute_loss_ratios(rows, is_live) * is_member
+    progress = state.step.progress if state.step else 1.0
+    loss_ratios = compute_loss_ratios(rows, is_live, progress) * is_member
     norms = equalize_norms(settings, rows.norms, update_norms)
     priorities = compute_priorities(settings, loss_ratios, norms)
     live_priority = priorities[is_live].sum()

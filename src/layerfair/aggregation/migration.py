@@ -26,10 +26,9 @@ def migrate_state(fields: Any) -> Any:
         return fields
     if isinstance(suspects := fields.get("suspects"), dict):
         fields = fields | {"suspects": {key: _migrate_suspect(suspects[key]) for key in suspects}}
-    if isinstance(step := fields.get("step"), dict):
-        fields = fields | {"step": _remove_fields(step, "progress")}
     if fields.get("format_version") != 1:
         return fields
+    step = fields["step"]
     return _remove_fields(
         fields, "typical_agreement", "recovery_round_count", "has_suspected_veto"
     ) | {

@@ -94,7 +94,8 @@ class StepState:
     applied_size: float
     # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
     limit_share: float = 1.0
-    # The latest `LossTrend.has_fallen`.
+    # The latest `LossTrend.progress` and `LossTrend.has_fallen`.
+    progress: float = 0.0
     has_loss_fallen: bool = False
     # Moving average over the positive part of the alignment. Starting at 1 warms up the momentum.
     mean_square_alignment: float = 1.0

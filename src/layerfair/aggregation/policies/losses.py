@@ -9,7 +9,7 @@ from typing import Self
 import numpy as np
 
 from layerfair.aggregation.ranks import compute_outlier_limit, compute_winsorized_mean
-from layerfair.aggregation.records import MemberLoss
+from layerfair.aggregation.records import FloatArray, MemberLoss
 
 # Member ID -> (version, loss). The loss is None if the evaluation failed.
 Reports = Mapping[str, tuple[int, float | None]]
@@ -64,8 +64,10 @@ def record_losses(losses: Mapping[str, MemberLoss], reports: Reports) -> dict[st
 
 @dataclass(frozen=True)
 class LossTrend:
-    # The relative fall since each member's previous report, per `RECENT_ROUND_COUNT`, in [-1, 1].
+    # How far the mean of the new losses is below that of the smoothed ones, as a share in [-1, 1].
     progress: float = 0.0
+    # The progress that the change since each member's previous report would give if it lasted.
+    latest_progress: float = 0.0
     # Whether jumps of losses outnumber falls by more than dishonesty or chance can explain.
     has_shifted: bool = False
     # Whether most of the new losses are below the same member's first loss.
@@ -75,11 +77,11 @@ class LossTrend:
 def measure_trend(
     before: Mapping[str, MemberLoss], after: Mapping[str, MemberLoss], jump_ratio: float
 ) -> LossTrend:
-    """Compare each loss that `record_losses` added in `after` with the member's earlier ones."""
+    """Compare each loss that `record_losses` added in `after` with the same member's average."""
     scale = LossScale.from_losses(before)
     values = [
         [
-            *map(scale.to_positive, (old.latest, new.smoothed, new.latest)),
+            *map(scale.to_positive, (old.smoothed, old.latest, new.smoothed, new.latest)),
             new.version - old.version,
             new.latest < new.first,
         ]
@@ -90,17 +92,23 @@ def measure_trend(
     ]
     if not values:
         return LossTrend()
-    old_latest, smoothed, latest, intervals, has_fallen = np.array(values).T
+    old_smoothed, old_latest, smoothed, latest, intervals, has_fallen = np.array(values).T
     outlier_limit = compute_outlier_limit(len(before))
     clipped_count = min(outlier_limit, (len(values) - 1) // 3)
-    decreases = (old_latest - latest) * RECENT_ROUND_COUNT / intervals
-    decrease = compute_winsorized_mean(decreases, clipped_count)
+
+    def compute_progress(decreases: FloatArray, references: FloatArray) -> float:
+        decrease = compute_winsorized_mean(decreases, clipped_count)
+        return min(1.0, max(-1.0, decrease / compute_winsorized_mean(references, clipped_count)))
+
     # `smoothed` has decayed toward `latest` for a member that returns from a long absence. It may
     # only have been forgotten, so it is no evidence of a shift.
     jump_count = np.count_nonzero(latest > jump_ratio * smoothed)
     fall_count = np.count_nonzero(smoothed > jump_ratio * latest)
     return LossTrend(
-        progress=min(1.0, max(-1.0, decrease / compute_winsorized_mean(old_latest, clipped_count))),
+        progress=compute_progress(old_smoothed - latest, old_smoothed),
+        latest_progress=compute_progress(
+            (old_latest - latest) * RECENT_ROUND_COUNT / intervals, old_latest
+        ),
         has_shifted=bool(jump_count - fall_count > max(outlier_limit, math.sqrt(len(values)))),
         has_fallen=bool(2 * has_fallen.sum() > len(values)),
     )

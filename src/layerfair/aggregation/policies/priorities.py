@@ -13,15 +13,17 @@ from layerfair.aggregation.settings import AggregationSettings
 # A loss 1.5 times its ceiling counts as a fifth of itself, which takes members with wrong labels
 # back to the median priority.
 _EXCESS_LOSS_EXPONENT = 4.0
+# While losses fall faster than this, a member above its ceiling may just not be fitted yet.
+_FAST_PROGRESS = 0.1
 # At 2, one member of 40 with a negated update and a false loss costs the others over 2 points.
 _MAX_INFLUENCE_RATIO = 1.5
 
 
-def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
+def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -> FloatArray:
     """Return losses relative to the live median, without the excess that priority cannot remove.
 
     An inflated loss comes from a false report. A loss that is still above the member's first one
-    when the mean loss has halved comes from labels that no model can fit.
+    when `progress` has slowed comes from labels that no model can fit.
 
     A loss counts at least as its moving average. Otherwise two conflicting groups would take turns:
     each would lose its priority after one good step, and the next step would undo it.
@@ -33,9 +35,10 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
     # A loss that once fell is known to respond to training, so a later rise keeps its priority.
     ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)
     reducible = latest * np.maximum(rows.loss_inflation, 1) ** -_EXCESS_LOSS_EXPONENT
+    stagnation = np.clip(1 - progress / _FAST_PROGRESS, 0, 1)
     # Until the mean loss has halved, a high loss may be the effect of another member's updates.
-    progress = np.clip(first @ ~rows.is_direction / (latest @ ~rows.is_direction) - 1, 0, 1)
-    reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * progress)
+    stagnation *= np.clip(first @ ~rows.is_direction / (latest @ ~rows.is_direction) - 1, 0, 1)
+    reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * stagnation)
     return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
 
 

@@ -32,12 +32,13 @@ def adapt_limit(state: StepState, trend: LossTrend) -> StepState:
     """Scale the limit by the latest change of the losses, or reset it after a shift of the data."""
     if trend.has_shifted:
         return replace(state, limit_share=1.0)
-    progress = min(trend.progress, _RISE_WEIGHT * trend.progress)
+    progress = min(trend.latest_progress, _RISE_WEIGHT * trend.latest_progress)
     # Mere lack of progress stops at a size of 1, which is that of plain averaging.
     decay = _LIMIT_DECAY * state.limit_share * (state.base_size > 1)
     return replace(
         state,
         limit_share=min(1.0, state.limit_share * math.exp(progress - decay)),
+        progress=trend.progress,
         has_loss_fallen=trend.has_fallen,
     )
 
