@@ -34,6 +34,7 @@ _MIN_COSINE = -1e-6
 _MIN_QUANTIZED_SIZE = 1024
 _DITHER_KEYS = np.frombuffer(hashlib.shake_128(b"layerfair").digest(65536), "<u4")
 _DITHER = np.tile((_DITHER_KEYS.argsort(kind="stable") - 8191.5) / 16384, 2).astype(np.float32)
+_DITHER_WINDOWS = np.lib.stride_tricks.sliding_window_view(_DITHER, 64)
 
 
 def _compute_block_maxima(values: NDArray) -> NDArray:
@@ -68,14 +69,18 @@ class _Row:
         max_code = _get_max_code(self.encoding, workload.sizes[block.layer_index])
         if not max_code or block.layer_index in self.exact_layer_indexes:
             return values
-        fractions, exponents = np.frexp(_compute_block_maxima(values)[::64] / max_code)
+        blocks = (np.pad(values, (0, -len(values) % 64)) if len(values) % 64 else values).reshape(
+            -1, 64
+        )
+        bits = np.abs(blocks).view(np.uint32)
+        maxima = np.maximum.reduceat(bits.ravel(), np.arange(0, bits.size, 64)).view(np.float32)
+        fractions, exponents = np.frexp(maxima / max_code)
         scales = np.ldexp(np.ceil(fractions * 256), exponents - 8)
-        scales = np.where(scales, scales, 1).repeat(64)[: len(values)]
-        if not isinstance(self.source, Update):
-            return np.rint(values / scales) * scales
-        bits = np.pad(np.abs(values), (0, -len(values) % 64)).view(np.uint32).reshape(-1, 64)
-        indexes = (bits @ (_DITHER_KEYS[:64] | 1) >> 18)[:, None] + np.arange(64)
-        return np.rint(values / scales + _DITHER[indexes.ravel()[: len(values)]]) * scales
+        scales = np.where(scales, scales, 1)[:, None]
+        codes = blocks / scales
+        if isinstance(self.source, Update):
+            codes += _DITHER_WINDOWS[np.einsum("bi,i->b", bits, _DITHER_KEYS[:64] | 1) >> 18]
+        return (np.rint(codes, out=codes) * scales).ravel()[: len(values)]
 
 
 def _map_blocks(workload: Workload, function: Callable[[Block], Any]) -> Iterator[tuple[int, Any]]:
