@@ -135,6 +135,17 @@ def test_a_model_that_returns_probabilities_has_the_scores_of_its_logits(logits,
     assert actual.loss == pytest.approx(expected.loss, rel=1e-5)
 
 
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize(
+    "convert", [torch.jit.script, lambda model: torch.jit.trace(model, LOGITS)]
+)
+def test_probabilities_of_a_torchscript_model_are_recognized(convert):
+    linear, batches = nn.Linear(LOGITS.shape[1], 1), [(LOGITS, CLASSES % 2)] * 4
+    expected = adapter.evaluate_classifier(linear, batches)
+    actual = adapter.evaluate_classifier(convert(nn.Sequential(linear, nn.Sigmoid())), batches)
+    assert actual.loss == pytest.approx(expected.loss, rel=1e-3)
+
+
 def test_saturated_probabilities_give_a_finite_loss():
     model = nn.Sequential(Identity(), nn.Sigmoid())
     evaluation = adapter.evaluate_classifier(model, [(torch.tensor([-200.0, 200.0]), [1, 0])])

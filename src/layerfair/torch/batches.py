@@ -6,7 +6,7 @@ from typing import Any
 
 import torch
 from torch import nn
-from torch.overrides import TorchFunctionMode
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from layerfair.torch.state_dict import unwrap_module
 
@@ -22,7 +22,7 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
             f"a generative model's logits may be shifted against its labels; {_PREDICT_HINT}"
         )
     device = next(model.parameters()).device
-    signature = inspect.getfullargspec(inspect.unwrap(unwrap_module(model).forward))
+    signature = _get_signature(unwrap_module(model).forward)
     arguments, keywords, labels = _split_batch(batch, signature)
     if not isinstance(model, nn.DataParallel):
         # DistributedDataParallel waits for the other ranks, and Opacus requires cleared gradients.
@@ -46,15 +46,22 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
     return _compute_logits(compute_output), labels
 
 
-class _ActivationRecorder(TorchFunctionMode):
-    """Records the name and the result of the last sigmoid or softmax."""
+def _get_signature(forward: Any) -> inspect.FullArgSpec:
+    if schema := getattr(forward, "schema", None):  # A TorchScript method.
+        names = [argument.name for argument in schema.arguments]
+        return inspect.FullArgSpec(names, None, None, None, [], None, {})
+    return inspect.getfullargspec(inspect.unwrap(forward))
+
+
+class _ActivationRecorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Records the name and the result of the last sigmoid or softmax, in TorchScript too."""
 
     name = ""
     result = torch.empty(0)
 
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = func(*args, **(kwargs or {}))
-        if (name := getattr(func, "__name__", "").rstrip("_")) in ("sigmoid", "softmax"):
+        if (name := func.__name__.partition(".")[0].strip("_")) in ("sigmoid", "softmax"):
             self.name, self.result = name, result
         return result
 
@@ -67,7 +74,7 @@ def _compute_logits(compute_output: Callable[[], torch.Tensor]) -> torch.Tensor:
     output = compute_output()
     if not ((output >= 0) & (output <= 1)).all():
         return output
-    with _ActivationRecorder() as activation:
+    with _ActivationRecorder() as activation:  # type: ignore[no-untyped-call]
         output = compute_output()
     if output.untyped_storage().data_ptr() != activation.result.untyped_storage().data_ptr():
         return output
