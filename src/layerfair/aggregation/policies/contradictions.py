@@ -20,9 +20,9 @@ from layerfair.aggregation.ranks import get_lower_median
 from layerfair.aggregation.records import FloatArray, LayerSolution, MemberLoss, RoundPlan, Suspect
 from layerfair.aggregation.row_summary import RowSummary
 
-# Below this cosine with the others' mean, an update opposes them. Noisy negations miss -0.6.
+# Below this cosine with the others' mean, an update opposes them. Noise alone rarely reaches it.
 OPPOSED_COSINE = -0.3
-# Honest losses of deep networks can be concave too, but not along updates as opposed as this.
+# Honest updates can be concave too. At -0.7, that named members with wrong labels.
 _NEGATED_COSINE = -0.8
 # The unexplained change of the log loss that names a member. Honest members reached 0.15.
 _MAX_CHANGE = 0.2
@@ -154,7 +154,8 @@ def _measure_fall(suspect: Suspect, observation: _Observation) -> float:
         return 0.0
     # Noise hides a negating member's opposition just when its loss falls fastest.
     weight = max(observation.similarity**2, -OPPOSED_COSINE)
-    return weight * (observation.fall - max(0.0, observation.change)) / _MAX_CHANGE
+    expected_rise = max(0.0, observation.change) * (observation.alignment < 0)
+    return weight * (observation.fall - expected_rise) / _MAX_CHANGE
 
 
 def _measure_rise(observation: _Observation, step: _Step) -> float:

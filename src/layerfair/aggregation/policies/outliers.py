@@ -15,6 +15,7 @@ from layerfair.aggregation.row_summary import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
+# The default bound on a row's norm, which few honest updates exceed.
 _LONG_NORM_RATIO = AggregationSettings.max_norm_ratio
 # A noisy update grows with the square root of the step count, and a smooth one with the count.
 INFLATED_NORM_RATIO = _LONG_NORM_RATIO**2
