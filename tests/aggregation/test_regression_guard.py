@@ -128,3 +128,24 @@ def test_slow_decline_of_a_pretrained_model_is_restored_if_balanced_accuracy_fal
     run_classifier_round(aggregator, 0.3, 0.8)
     results = [run_classifier_round(aggregator, 0.45, 0.7) for _ in range(3)]
     assert results[-1].base_version == 0
+
+
+def test_early_minimum_that_training_leaves_again_is_restored_only_once():
+    aggregator = create_aggregator()
+    losses, restore_count = iter([0.65, 0.48]), 0
+    for _ in range(30):
+        if run_round(aggregator, range(3), next(losses, 0.8)).restore_reason:
+            losses, restore_count = iter([0.48]), restore_count + 1
+    assert restore_count == 1
+
+
+def test_shift_that_reaches_one_member_at_a_time_causes_no_restore():
+    aggregator, losses = create_aggregator(), np.full(30, 0.2)
+    for level in np.linspace(0.7, 0.2, 15):
+        run_round(aggregator, range(30), level)
+    for member in range(10):
+        losses[member] = 1.5
+        run_round(aggregator, range(30), losses)
+        losses[member] = 0.6
+    losses[10:] = 0.28
+    assert not any(run_round(aggregator, range(30), losses).restore_reason for _ in range(20))

@@ -87,7 +87,8 @@ def judge_version(
     is_informative = (
         accuracy_change < 0
         or state.good_version_count >= RECENT_ROUND_COUNT
-        or 0 < total_change < median_change - tolerance
+        # This evidence is weak, and a second restore on it would start an endless loop.
+        or (0 < total_change < median_change - tolerance and not state.discarded_versions)
     )
     # A cumulative sum (Page, 1954) also detects a small increase that lasts.
     if max(median_change, state.regression_excess + change) > limit and (
