@@ -149,3 +149,10 @@ def test_shift_that_reaches_one_member_at_a_time_causes_no_restore():
         losses[member] = 0.6
     losses[10:] = 0.28
     assert not any(run_round(aggregator, range(30), losses).restore_reason for _ in range(20))
+
+
+def test_good_version_advances_after_the_data_became_slightly_harder():
+    aggregator = create_aggregator()
+    for loss in [*np.linspace(0.7, 0.3, 15), *[0.306] * 200]:
+        run_round(aggregator, range(3), loss)
+    assert plan_evaluations(aggregator, [None] * 3).base_version == aggregator.version - 1
