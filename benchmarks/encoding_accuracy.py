@@ -10,42 +10,46 @@ Float32 runs are shared with benchmarks/fairness.py.
 """
 
 import argparse
-import hashlib
-import sys
-import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 from fairness_support.figures import get_finals, print_table
+from fairness_support.linear import LINEAR_TASKS
 from fairness_support.rounding_audit import Audit, run_audited
-from fairness_support.runs import POLICY_SOURCE, run_cached
-from fairness_support.tasks import TASKS
+from fairness_support.runs import (
+    POLICY_SOURCE,
+    get_cache_path,
+    get_reported_seeds,
+    load_or_compute,
+    run_cached,
+)
+from fairness_support.tasks import REAL_TASKS, REPORTED_TASK_NAMES, TASKS
 from pydantic import TypeAdapter
 from scipy import stats
 
-from layerfair._support.files import stage_file
 from layerfair.simulation import SimulationResult
 from layerfair.tensors import quantization
 
 RUN_ADAPTER = TypeAdapter(tuple[SimulationResult, Audit])
 SOURCE = POLICY_SOURCE + Path(quantization.__file__).read_bytes()
+# Tasks that are cheap and vary most between seeds get more of them.
+SEED_COUNTS = {
+    **dict.fromkeys([*REPORTED_TASK_NAMES, *LINEAR_TASKS], 10),
+    **dict.fromkeys(["stops", "fraud", "wrong-labels", "digits", "small", "multiclass"], 20),
+    **dict.fromkeys(["wages", "flights", "bookings"], 60),
+}
 
 
 def run_variant(cache_directory, task_name, variant, seed):
     """Return the result and audit of one run, from the cache if possible."""
     upload_dtype, step_encoding, *flags = variant.split("/")
     label = f"fair:upload_dtype={upload_dtype},step_encoding={step_encoding},min_quantized_size=0"
-    digest = hashlib.sha256(repr(TASKS[task_name]).encode() + SOURCE).hexdigest()[:8]
-    path = cache_directory / f"{task_name}_{variant.replace('/', '-')}_{seed}_{digest}.audit"
-    if not path.exists():
-        start_time = time.process_time()
-        run = run_audited(TASKS[task_name], label, seed, flags)
-        with stage_file(path) as temporary_path:
-            temporary_path.write_bytes(RUN_ADAPTER.dump_json(run))
-        print(f"{path.stem}: {time.process_time() - start_time:.0f} s of CPU", file=sys.stderr)
-    return RUN_ADAPTER.validate_json(path.read_bytes())
+    path = get_cache_path(cache_directory, task_name, variant.replace("/", "-"), seed, SOURCE)
+    run = partial(run_audited, TASKS[task_name], label, seed, flags)
+    return load_or_compute(path, RUN_ADAPTER, run)
 
 
 def format_interval(samples):
@@ -83,16 +87,19 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--cache", type=Path, required=True, help="directory of finished runs")
-    parser.add_argument("--tasks", nargs="+", choices=TASKS, required=True)
-    parser.add_argument("--variants", nargs="+", default=["int4/int4", "int4/int4/forced"])
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(100, 110))
+    parser.add_argument("--tasks", nargs="+", choices=SEED_COUNTS, default=list(SEED_COUNTS))
+    parser.add_argument("--variants", nargs="+", default=["int4/int4"])
+    parser.add_argument("--seeds", nargs="+", type=int, help="default: the reported seeds")
     parser.add_argument("--processes", type=int)
     arguments = parser.parse_args()
-    cache, variants, seeds = arguments.cache, arguments.variants, arguments.seeds
+    cache, variants = arguments.cache, arguments.variants
+    seeds_by_task = {
+        name: arguments.seeds or get_reported_seeds(SEED_COUNTS[name]) for name in arguments.tasks
+    }
     cache.mkdir(parents=True, exist_ok=True)
     references, runs = {}, {}
     with ProcessPoolExecutor(arguments.processes) as executor:
-        for name in arguments.tasks:
+        for name, seeds in seeds_by_task.items():
             for seed in seeds:
                 references[name, seed] = executor.submit(run_cached, cache, name, "fair", seed)
                 for key in ((name, variant, seed) for variant in variants):
@@ -100,13 +107,21 @@ def main():
     for variant in variants:
         tasks = {
             name: [(references[name, s].result(), *runs[name, variant, s].result()) for s in seeds]
-            for name in arguments.tasks
+            for name, seeds in seeds_by_task.items()
         }
-        rows = [[f"`{name}`", *summarize_tasks([task])] for name, task in tasks.items()]
+        groups = {f"`{name}`": [task] for name, task in tasks.items()} | {
+            "Average of real tasks": [tasks[name] for name in tasks if name in REAL_TASKS],
+            "Average of the others": [tasks[name] for name in tasks if name not in REAL_TASKS],
+            "Average": list(tasks.values()),
+        }
         headers = ["Worst 10%, float32", "Change", "Change of the mean", "Step bits", "Exact"]
         print_table(
-            [variant, *headers, "Lowest cosine", "With unrounded updates"],
-            [*rows, ["Average", *summarize_tasks(tasks.values())]],
+            [variant, "Pairs", *headers, "Lowest cosine", "With unrounded updates"],
+            [
+                [title, sum(map(len, group)), *summarize_tasks(group)]
+                for title, group in groups.items()
+                if group
+            ],
         )
 
 

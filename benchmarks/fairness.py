@@ -2,7 +2,7 @@
 
     python benchmarks/fairness.py --cache /tmp/fairness --plot docs/fairness.png
 
-Every figure is a mean over seeds 100-104, which no tuning used, and differences are paired by seed.
+Every figure is a mean over seeds from 200, which no tuning used. Differences are paired by seed.
 Finished runs are cached: empty the cache after changing how members train. A first run takes about
 seven core-hours.
 """
@@ -21,21 +21,28 @@ from fairness_support.figures import (
     get_finals,
     print_table,
 )
-from fairness_support.runs import run_all, run_cached
-from fairness_support.tasks import ATTACKS, HELD_OUT_TASKS, REAL_TASKS, TASKS
+from fairness_support.runs import get_reported_seeds, run_all, run_cached
+from fairness_support.tasks import ATTACKS, HELD_OUT_TASKS, REPORTED_TASK_NAMES, TASKS
 
-from layerfair.simulation import SCENARIOS
 from layerfair.simulation.comparison import StrategyRuns
 from layerfair.simulation.plot import write_plot
 
-SEEDS = range(100, 105)
+SEEDS = get_reported_seeds(10)
+SEEDS_BY_TASK = {
+    **dict.fromkeys(("wages", "flights", "bookings"), get_reported_seeds(20)),
+    "five-weeks": get_reported_seeds(5),
+}
+ATTACK_SEEDS = TUNED_BASELINE_SEEDS = get_reported_seeds(5)
 TUNING_SEED = 0
 SECTIONS = ("tasks", "tuned", "shifts", "attacks", "layers")
-TASK_NAMES = [*REAL_TASKS, *(n for n in SCENARIOS if n not in ("wabash-drift", "wabash-attack"))]
 LABELS = ("fair", "fedavg", "uniform", "pooled")
 # Below this many points, the share of a gap that is closed is mostly noise.
 MIN_GAP = 5
-TUNED_TASK_NAMES = ("flights", "bookings", "stops", "diamonds", "wabash")
+TUNED_TASK_NAMES = (
+    *("wages", "flights", "bookings", "ratings", "stops", "diamonds", "demo", "wabash"),
+    *("wabash-adamw", "deep", "fraud", "drift", "long-absence", "wrong-labels", "small"),
+    *("multiclass", "regional"),
+)
 TUNED_STRATEGIES = ("uniform", "loss-weighted")
 SHIFT_TASK_NAMES = ("drift", "drift-gradual", "drift-repeated", "five-weeks")
 RECOVERY_ROUND_COUNT = 10
@@ -63,9 +70,9 @@ def format_lead(results, baselines, name):
 
 
 def report_tasks(get_runs):
-    runs = get_runs(product(TASK_NAMES, LABELS))
+    runs = get_runs(product(REPORTED_TASK_NAMES, LABELS))
     worst_rows, other_rows = [], []
-    for name in TASK_NAMES:
+    for name in REPORTED_TASK_NAMES:
         title = f"`{name}`" + " (held out)" * (name in HELD_OUT_TASKS)
         fair, fedavg, uniform, pooled = (runs[name, label] for label in LABELS)
         worst_rows.append(
@@ -93,7 +100,7 @@ def report_tasks(get_runs):
     print_table(
         ["Task", "Mean", "Lead", "Five largest", "Against FedAvg", "Largest fall"], other_rows
     )
-    for name in TASK_NAMES:
+    for name in REPORTED_TASK_NAMES:
         if named_count := sum(len(result.outlier_member_ids) for result in runs[name, "fair"]):
             print(f"Honest members named as outliers in {name}: {named_count}\n")
 
@@ -119,13 +126,15 @@ def tune_baseline(cache_directory, task_name, strategy):
 def report_tuned_baselines(get_runs, executor, cache_directory):
     names, strategies = zip(*product(TUNED_TASK_NAMES, TUNED_STRATEGIES), strict=True)
     labels = executor.map(partial(tune_baseline, cache_directory), names, strategies)
+    get_runs = partial(get_runs, seeds=TUNED_BASELINE_SEEDS, seeds_by_task={})
     baseline_runs = get_runs(zip(names, labels, strict=True))
     rows = []
     for (name, _), fair in get_runs(product(TUNED_TASK_NAMES, ["fair"])).items():
         baselines = [results for key, results in baseline_runs.items() if key[0] == name]
         figures = [get_finals(results).mean() for results in (fair, *baselines)]
-        rows.append([f"`{name}`", *figures, format_lead(fair, baselines, "worst_decile")])
-    print_table(["Task", "layerfair", *TUNED_STRATEGIES, "Lead"], rows)
+        leads = [format_lead(fair, baselines, key) for key in ("worst_decile", "mean")]
+        rows.append([f"`{name}`", *figures, *leads])
+    print_table(["Task", "layerfair", *TUNED_STRATEGIES, "Lead", "Lead of the mean"], rows)
 
 
 def report_shifts(get_runs):
@@ -148,11 +157,12 @@ def report_shifts(get_runs):
 
 
 def report_attacks(get_runs):
-    runs = get_runs(
+    keys = (
         (f"{name}+{attack_name}", "fair")
         for name, attack_names in ATTACK_NAMES.items()
         for attack_name in ("honest", *attack_names)
     )
+    runs = get_runs(keys, seeds=ATTACK_SEEDS)
     rows = []
     for (task_name, _), results in runs.items():
         name, attack_name = task_name.split("+")
@@ -199,7 +209,9 @@ def main():
     arguments = parser.parse_args()
     arguments.cache.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        get_runs = partial(run_all, executor, arguments.cache, seeds=SEEDS)
+        get_runs = partial(
+            run_all, executor, arguments.cache, seeds=SEEDS, seeds_by_task=SEEDS_BY_TASK
+        )
         reporters = {
             "tasks": report_tasks,
             "tuned": partial(
@@ -214,7 +226,7 @@ def main():
         if arguments.plot:
             runs = get_runs(product(["wabash"], LABELS))
             curves = [StrategyRuns(label, results) for (_, label), results in runs.items()]
-            write_plot(curves, "wabash, mean and range of seeds 100-104", arguments.plot)
+            write_plot(curves, "wabash, mean and range of seeds 200-209", arguments.plot)
 
 
 if __name__ == "__main__":

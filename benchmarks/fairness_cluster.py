@@ -1,8 +1,8 @@
 """Train a task through a real local cluster with default settings, and compare it with one process.
 
-    python benchmarks/fairness_cluster.py --task wages --seeds 100 101 102
-    python benchmarks/fairness_cluster.py --task wabash --rounds 100
-    python benchmarks/fairness_cluster.py --task large --strategies fedavg
+    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wages --seeds 200 201 202
+    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wabash
+    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task large --strategies fedavg
 
 Every member uploads with its own client and credential. `min_updates` is set to each round's
 attendance, so that the cluster aggregates the same members as the simulator.
@@ -13,13 +13,21 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import torch
 from fairness_support.figures import format_estimate, get_finals, print_table
-from fairness_support.runs import get_task_interval, run_task
+from fairness_support.runs import (
+    FIRST_REPORTED_SEED,
+    POLICY_SOURCE,
+    RESULT_ADAPTER,
+    get_cache_path,
+    get_task_interval,
+    load_or_compute,
+    run_cached,
+)
 from fairness_support.tasks import TASKS, create_federation
 from threadpoolctl import threadpool_limits
 
@@ -108,6 +116,13 @@ def train_on_cluster(task, seed, server_count):
         )
 
 
+def train_on_cluster_cached(cache_directory, task_name, seed, server_count):
+    label = f"cluster-{server_count}"
+    path = get_cache_path(cache_directory, task_name, label, seed, POLICY_SOURCE)
+    train = partial(train_on_cluster, TASKS[task_name], seed, server_count)
+    return load_or_compute(path, RESULT_ADAPTER, train)
+
+
 def format_row(label, results):
     names = ("worst_decile", "mean", "largest_mean")
     lowest_means = [
@@ -132,20 +147,20 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    parser.add_argument("--cache", type=Path, required=True, help="directory of finished runs")
     parser.add_argument("--task", choices=TASKS, metavar="NAME", default="wages")
-    parser.add_argument("--rounds", type=int, help="default: the task's own")
     parser.add_argument("--servers", type=int, default=3)
-    parser.add_argument("--seeds", nargs="+", type=int, default=[100])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[FIRST_REPORTED_SEED])
     parser.add_argument("--strategies", nargs="*", default=["fair"], help="run in one process")
     arguments = parser.parse_args()
-    task = TASKS[arguments.task]
-    task = replace(task, round_count=arguments.rounds or task.round_count)
+    cache, name, seeds = arguments.cache, arguments.task, arguments.seeds
+    cache.mkdir(parents=True, exist_ok=True)
     torch.set_num_threads(1)
     with threadpool_limits(1):
-        results = [train_on_cluster(task, seed, arguments.servers) for seed in arguments.seeds]
+        results = [train_on_cluster_cached(cache, name, seed, arguments.servers) for seed in seeds]
     rows = [format_row("cluster", results)]
     for label in arguments.strategies:
-        rows.append(format_row(label, [run_task(task, label, seed) for seed in arguments.seeds]))
+        rows.append(format_row(label, [run_cached(cache, name, label, seed) for seed in seeds]))
     lowest_header = f"Lowest mean from round {WARMUP_ROUND_COUNT}, by seed"
     print_table([arguments.task, "Worst 10%", "Mean", "Five largest", lowest_header], rows)
 

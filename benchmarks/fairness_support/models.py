@@ -51,6 +51,14 @@ class Perceptron:
         return nn.Sequential(*modules, nn.Linear(input_size, table.logit_count))
 
 
+def use_onednn(model):
+    """Run the frozen linear layers in oneDNN, which is twice as fast as MKL on AMD processors."""
+    for module in model.modules():
+        if isinstance(module, nn.Linear) and not module.weight.requires_grad:
+            module.register_forward_pre_hook(lambda _, inputs: inputs[0].to_mkldnn())
+            module.register_forward_hook(lambda _, inputs, output: output.to_dense())
+
+
 class TextClassifier(nn.Module):
     def __init__(self, encoder, logit_count):
         super().__init__()
@@ -75,4 +83,5 @@ class LoraEncoder:
 
         config = LoraConfig(r=self.rank, lora_alpha=16, target_modules=["query", "value"])
         encoder = get_peft_model(AutoModel.from_pretrained(ENCODER_NAME), config)
+        use_onednn(encoder)
         return TextClassifier(encoder, table.logit_count)

@@ -1,9 +1,9 @@
 """Runs one strategy on one task and seed, and caches the result."""
 
 import hashlib
-import os
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -14,13 +14,15 @@ from threadpoolctl import threadpool_limits
 import layerfair
 from fairness_support.federation import TorchTask
 from fairness_support.tasks import TASKS, create_federation
+from layerfair._support.files import stage_file
 from layerfair.simulation import SimulationResult, run_simulation
 from layerfair.simulation.comparison import parse_label
 from layerfair.simulation.runner import get_checkpoint_interval, record_checkpoints
 
 RESULT_ADAPTER = TypeAdapter(SimulationResult)
 TORCH_CHECKPOINT_INTERVAL = 5
-MAX_SEED_COUNTS = {"five-weeks": 1}
+# Lower seeds are for tuning and diagnosis.
+FIRST_REPORTED_SEED = 200
 POLICY_SOURCE = b"".join(
     path.read_bytes()
     for pattern in ("aggregation/**/*.py", "in_process/*.py", "simulation/fair.py")
@@ -51,27 +53,43 @@ def run_task(task, label, seed):
         )
 
 
-def run_cached(cache_directory, task_name, label, seed):
-    """Return `run_task`'s result, cached by the task's fields and, for `fair`, by its source."""
-    task = TASKS[task_name]
-    source = POLICY_SOURCE if label.startswith("fair") else b""
-    digest = hashlib.sha256(repr(task).encode() + source).hexdigest()[:8]
-    path = cache_directory / f"{task_name}_{label}_{seed}_{digest}.json".replace(":", "_")
+def get_reported_seeds(seed_count):
+    return range(FIRST_REPORTED_SEED, FIRST_REPORTED_SEED + seed_count)
+
+
+def get_cache_path(cache_directory, task_name, label, seed, source):
+    """Return a path that changes with the task's fields and with the bytes of `source`."""
+    digest = hashlib.sha256(repr(TASKS[task_name]).encode() + source).hexdigest()[:8]
+    return cache_directory / f"{task_name}_{label}_{seed}_{digest}.json".replace(":", "_")
+
+
+def load_or_compute(path, adapter, compute_value):
+    """Return the value stored at `path`, after storing `compute_value()` if there is none."""
     if not path.exists():
         start_time = time.process_time()
-        temporary_path = path.with_suffix(f".{os.getpid()}")
-        temporary_path.write_bytes(RESULT_ADAPTER.dump_json(run_task(task, label, seed)))
-        temporary_path.replace(path)
+        content = adapter.dump_json(compute_value())
+        with stage_file(path) as temporary_path:
+            temporary_path.write_bytes(content)
         print(f"{path.stem}: {time.process_time() - start_time:.0f} s of CPU", file=sys.stderr)
-    return RESULT_ADAPTER.validate_json(path.read_bytes())
+    return adapter.validate_json(path.read_bytes())
 
 
-def run_all(executor, cache_directory, keys, seeds):
-    """Return one result per seed for each (task name, label) in `keys`."""
+def run_cached(cache_directory, task_name, label, seed):
+    """Return `run_task`'s result, cached by the task's fields and, for `fair`, by its source."""
+    source = POLICY_SOURCE if label.startswith("fair") else b""
+    path = get_cache_path(cache_directory, task_name, label, seed, source)
+    return load_or_compute(path, RESULT_ADAPTER, partial(run_task, TASKS[task_name], label, seed))
+
+
+def run_all(executor, cache_directory, keys, seeds, seeds_by_task=None):
+    """Return one result per seed for each (task name, label) in `keys`.
+
+    `seeds_by_task` overrides `seeds` for the tasks that it names.
+    """
     futures = {
         key: [
             executor.submit(run_cached, cache_directory, *key, seed)
-            for seed in seeds[: MAX_SEED_COUNTS.get(key[0])]
+            for seed in (seeds_by_task or {}).get(key[0], seeds)
         ]
         for key in dict.fromkeys(keys)
     }

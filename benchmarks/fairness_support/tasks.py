@@ -62,6 +62,9 @@ REAL_TASKS = {
     "stops": TorchTask("stops", learning_rate=3e-3, training_fraction=0.3),
     "diamonds": TorchTask("diamonds", optimizer="sgd", learning_rate=0.05, training_fraction=0.3),
 }
+REPORTED_TASK_NAMES = [
+    name for name in REAL_TASKS | SCENARIOS if name not in ("wabash-drift", "wabash-attack")
+]
 # No default was chosen with the results of these tasks.
 HELD_OUT_TASKS = ("stops", "diamonds", *HELD_OUT_SCENARIOS)
 ATTACKS = {
