@@ -28,8 +28,9 @@ from layerfair.storage.model_cache import BLOCK_BYTES
 MAX_WAIT_SECONDS = 60
 _WATCH_SECONDS = 2.0
 # One download in each iteration of the event loop may start this many bytes. If hundreds did, an
-# iteration would be so long that metadata requests time out. Shorter turns lower the throughput.
-_TURN_BYTES = 8 * BLOCK_BYTES
+# iteration would be so long that metadata requests time out. Shorter turns lower the throughput,
+# and with longer ones a member waits so long for its next turn that it reconnects.
+_TURN_BYTES = 2 * BLOCK_BYTES
 routes = web.RouteTableDef()
 
 
