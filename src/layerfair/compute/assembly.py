@@ -141,7 +141,7 @@ async def assemble_tiles(
                 )
                 _write_new_pages(direction_file, encoded.data)
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
-            model_file.write(content)
+            _write_new_pages(model_file, content)
 
         for first in range(0, len(tile_indexes), _BATCH_TILE_COUNT):
             batch = tile_indexes[first : first + _BATCH_TILE_COUNT]
