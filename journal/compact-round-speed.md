@@ -27,7 +27,7 @@ now the uploads take 9 s and use the same cores.
 | Whole round, s | 15 | **21.0** | TLS, the network stack and Gram products share 8 cores |
 | Close to publication, s | 1.5 | **5.2** | Solving, summing and building alone take 1.5 s; the rest is Gram backlog |
 | Close until all hold the version, s | 7 | **About 11**; 7-8 on 17cf7ac | The same |
-| Coordinator killed, s | 7 | **9.6** | The lease expires, then the lost server's Gram part is recomputed |
+| Coordinator killed, s | 7 | **9.6** | The lease expires (1 s, [since removed](stall-timeouts.md)), then the lost server's Gram part is recomputed |
 | Four servers killed, s | 12 | **18.5** | Five servers decode and multiply the lost 4/9; 16.1 with disk space |
 | Acknowledgement p99 in a burst, s | 0.7 | **1.35** | CPU queueing; 0.3 with spread uploads |
 | The same, one server paused, s | 3 | 2.9 | |

@@ -45,6 +45,7 @@ PYTHONPATH=tests python -m support.history history && python benchmarks/commands
 | Starting the restored server, until it serves every report | 24 s | 24 s |
 
 Most of the last row is the indexing of archived rounds, about 20 ms each; updates wait for it too.
+It has [since become](archive-index.md) five times faster.
 
 With a 100 MB model on three local servers, a backup of 1.2 GB took 6.4 to 6.6 s in 71 MB of memory.
 In one run each, `model export` took 1.9 s, `backup restore` 2.7 s, and the restored cluster was
