@@ -8,7 +8,8 @@ We recorded each member's loss in each round, its cosine with the others (s), it
 priority-weighted mean (w), and the cosines of a step with its updates before (a) and after (b) that
 step. Rules were scored offline on those recordings, then run in the real aggregator. Members ran a C
 copy of their training, so levels differ a little from the benchmark's. All figures are from the
-tuning seeds, below 100, except the trace of seed 104.
+tuning seeds, below 100, except the trace of seed 104. Those for constant losses and
+`INFLATED_LOSS_RATIO` predate the last changes to the evidence of falls.
 
 ## Rules that named honest members
 
