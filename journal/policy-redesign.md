@@ -1,5 +1,6 @@
-# Policy version 2
+# Policy versions 2 and 3
 
+The sections before "Version 3" describe version 2.
 Figures are points of the worst 10% unless stated, on seeds 0-9 or a subset. fairness-components.md
 lists the constants, with each one's gain in the final code, and describes the scratch tasks.
 
@@ -82,18 +83,66 @@ server's momentum added a second lag, and the model oscillated. With no momentum
 losses gave 68.3 and 49.4. Scaling it by one minus the smoothed squared alignment gave 68.1 and 62.9,
 and LoRA then ended 0.6 above uniform averaging.
 
+## Version 3
+
+Version 2's mean fell by up to 17 points. Traces of single runs showed three causes. The step limit
+recovered within a few rounds of an overshoot. Two groups of `bookings` took turns, because a member lost
+its priority after one good step. And embeddings moved too slowly (layer-scales.md).
+
+Four factorial designs of 14 to 18 changes ran on 13 to 15 tasks, then paired runs on up to 16 seeds.
+
+| Kept | Effect by itself |
+|---|---|
+| A scale per layer | `bookings` +20 |
+| Priority from the higher of the latest and the smoothed loss | `few-steps-3` +2; `small` falls 0.7 to 1.6 less |
+| Raise short updates by up to 2, as a bounded form of normalizing by local work | Three-member `flights` +2.9, `bookings` +1.1. A factor of 4 costs `wages` 1.1. |
+| A rise counts twice, not 1.5 times | `wages` +1.4 to +2.5, measured at 2.2 |
+| The limit decays as 1/t | `drift-gradual` 79.3. With exponential decay and half the gain it reached 73.1: short steps showed too little progress to recover. |
+| Rising losses take the step size down to 0.25 | Three overfitting members' mean falls 3.2, not 4.5 |
+| No decay of the step size toward 1 | +0.2 on average, and one constant less |
+| A shift is a jump by `regression_loss_ratio` | No change, and one constant less. With no detection, `drift` is 5.7 lower ten rounds after a shift. |
+
+| Rejected | Effect |
+|---|---|
+| Whiten the mean in the span of the updates | `bookings` -18.5 |
+| Momentum only outside that span | `bookings` -9.2, `deep` -1.5 |
+| A cosine margin of 0.1 for high priorities | `deep` -6.9 |
+| A margin for members whose loss rose along recent steps | +0.9 on five real tasks, within noise |
+| Fade a stored update by the distance moved along it, not by age | -0.7 on average |
+| Undo the accumulated movement against a stored update | -0.3 |
+| Shorten steps that violate stored constraints | -0.1 |
+| Shorten a step whose direction is longer than recent ones | -0.1 to -0.3 |
+| Priority from the loss less half of its lowest value | -1.1, and larger falls |
+| Priority exponent 2.6 to 3 | Synthetic tasks up to +1; the mean -0.4 to -0.7 on average |
+| Clip at 3 or 5 median norms | -0.5 to -0.8 |
+| Momentum 0.9 | -1.7 |
+| A step limit of 4 to 4.5 | +0.6 to +1.1, and falls larger by 0.6 to 1.5 |
+| A history share of 0.49 | +0.2 to +0.8: too little to weaken a guarantee |
+| Half the limit's response to losses | Three-member `flights` +1.9; overfitting tasks -0.8 |
+| Cap the limit's growth per round | Falls 0.1 to 0.2 smaller, for one more constant |
+
+Not tried: curvature from a member's successive updates, which doubles the rows that a round reads.
+
+The largest fall of the mean on seeds 100-104, which were used only to trace and confirm:
+
+| | `flights` | `bookings` | `wages` | `demo` | `small` | `long-absence` |
+|---|---|---|---|---|---|---|
+| Version 2 | 16.6 | 17.4 | 5.6 | 7.0 | 5.0 | 5.0 |
+| Version 3 | 6.7 | 5.5 | 4.0 | 1.4 | 5.6 | 5.7 |
+| Runs of five above 3 points | 3 | 1 | 1 | 0 | 1 | 1 |
+
 ## Not solved
 
+- **Falls above 3 points** remain, as the table shows. In `flights`, one of 15 members can lose all of
+  its accuracy while absent, which is 6.7 points of the mean.
 - **Sign-like updates.** In `wabash-adamw` most members run one to three AdamW steps, so an update is
-  nearly the sign of a gradient. On a 120-member copy, no configuration that was run by itself passed
-  64, against 59.6 for uniform averaging and 86.5 for pooled training. That includes no projection, no
-  clipping and a step limit of 30. With SGD epochs the same members reached 78. The likely cause is
-  that the sign keeps the large component that opposes the majority, and loses the small one that
-  would fit both. FedAvg's mean is higher there.
-- **A reported loss that is not the training loss** hides overfitting. On the independent script the
-  worst 10% end at 59.6 and the mean at 73.7, against 62.9 and 74.5 for uniform averaging (ten seeds).
-- **Three members with a few noisy steps** still do 3 to 5 points better with uniform averaging.
-- **`flights` and `bookings`** reach about 48 in 100 rounds, and pooled training about 80. Their mean
-  falls by 5 points or more at some checkpoint, as it does under uniform averaging.
-- **`wabash`** scored 87.1 on seeds 0-2 before rises counted 1.5 times, against 87.2 for
-  version 1. A higher final step size changes nothing.
+  nearly the sign of a gradient. On seed 0 the worst 10% reach 56.6 and the mean 86.2, against FedAvg's
+  55.8 and 87.8. A constant step limit gives 56.7 and 87.5. With it, no loss discount and an exponent of 4
+  give 64.7 and 85.5. On a 120-member copy, SGD epochs reached 78. The likely cause is that the sign keeps
+  the large component that opposes the majority, and loses the small one that would fit both.
+- **The projection favours overfitting.** Without it, `wages` gains 1.9 and its mean 1.0. On the
+  independent script the worst 10% end at 62.1 and the mean at 74.6, against 62.9 and 74.5 for uniform
+  averaging (ten seeds). The lowest mean from round 25 is 72.7.
+- **`flights`** reaches about 45 in 100 rounds, and pooled training about 80.
+- **The synthetic scenarios** and recovery from shifts did not improve. `wabash` stayed between 86.2 and
+  86.7 on seeds 0-1 in three configurations.

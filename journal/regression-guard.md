@@ -9,7 +9,7 @@ late, the previous version was already broken.
 ## Design
 
 Each member has a reference: its loss on the last good version. When a version becomes good, absent
-members' references are scaled by the median change. Without that, and with 30 of 600 reporting,
+members' references are scaled by the others' change. Without that, and with 30 of 600 reporting,
 references would be 20 rounds old, and a declining model would still beat them.
 
 | Choice | Reason |
@@ -23,12 +23,36 @@ references would be 20 rounds old, and a declining model would still beat them.
 
 - **A slow rule on the median alone** restored nine times in three runs of `drift`, up to 90 versions
   back, and cost 1.5 points. After a shift the majority's losses rise while the minority recovers. A
-  slow decline now also needs a higher mean, and a minority's shift resets the good version. Undetected
-  shifts still cause one or two restores per run.
+  slow decline now also needs a higher mean. Resetting the good version after a detected shift still
+  left 18 restores in 12 runs of the three drift scenarios. Resetting each member's reference when its own
+  loss doubles left 7. With the next change, none remained.
+- **Scaling absent members' references by the median change** added a lucky minimum to them at every
+  good version. Pure noise caused a restore in 15 of 40 runs, and the test's one seed had hidden that.
+  Counting only the fall that three quarters of the reports reach gives 0 of 40.
 - **A restore emptied the history,** and the outlier policy took a member without history for a new
   one. It then named the honest minority of a quadratic problem. It now reads the remembered norms.
 - **A tolerance of 26%** instead of 15% changed nothing in `drift`, `fraud` and `digits`, and cost 1.2
   to 1.5 points where 3 or 10 members overfit.
+
+## The reported loss is not always the trained one
+
+One `strikes` run fell from a mean AUC of 77 to 49. Members train with class weights and report an
+unweighted loss, which rose from 0.68 to 0.86 while AUC rose. Version 0 had the lowest loss, and round 14
+restored it.
+
+| Attempt | Result |
+|---|---|
+| Trust a slow rise only after a fall of 15% or ten good versions | That run ends at 80.4. But on a three-member copy of `wages` the loss dips for three rounds, and the guard restored that dip 35 times in ten runs: mean 68.0 against uniform averaging's 72.7. |
+| Before ten good versions, the loss must also be above its first value | 4 restores, and 72.5. Seed 1 of `strikes` still returned to one dip repeatedly: 80.7 against 82.9. |
+| That early rule acts only before the first restore | Seed 1 ends at 83.1. |
+| Accept an early version whose losses are below their average | Wrong: after a steep fall, the first versions of a decline pass too. They must also be below the latest. |
+
+The price: without confusion matrices, an early decline is restored only once it passes the first loss.
+
+Balanced accuracy tells the two cases apart, so the guard uses it where members send confusion matrices.
+Plain accuracy cannot: it rises when a model stops predicting the rare class. The benchmark's members
+send no matrices, so only unit tests show this rule's gain. Without them, an unweighted loss that
+doubles from its first value can still be restored again and again.
 
 ## Bounds on steps and buffers
 
@@ -38,7 +62,9 @@ Buffer layers keep one reference norm each, which only well-attended rounds chan
 
 A model's first update has no reference. The weights' norm cannot serve: it is zero for a model that
 starts at zero. A first norm above 1e6 is therefore ignored unless most live members confirm it. A
-lone first update below that is applied as it is, and can still damage the model.
+lone first update below that is applied as it is, because a single member must be able to train. Once a
+second member's norm is known, a step over 30 times that norm is reverted. Not solved: a member that stays
+alone and reports falling losses makes its own versions the good ones.
 
-Not solved: if half of the known members leave for good after sending tiny updates, they keep the limit
-low until they are revoked.
+Members that left after tiny updates used to keep the limit low for ever. Now, when a quorum is live and
+most of it is clipped, the norms of members absent for over ten rounds are raised toward the live median.
