@@ -4,7 +4,7 @@
 
 Every figure is a mean over seeds from 200, which no tuning used. Differences are paired by seed.
 Finished runs are cached: empty the cache after changing how members train. A first run takes about
-seven core-hours.
+12 core-hours.
 """
 
 import argparse
@@ -30,16 +30,19 @@ from layerfair.simulation.plot import write_plot
 SEEDS = get_reported_seeds(10)
 SEEDS_BY_TASK = {
     **dict.fromkeys(("wages", "flights", "bookings"), get_reported_seeds(20)),
+    **{f"bookings+{name}": get_reported_seeds(20) for name in ATTACKS},
     "five-weeks": get_reported_seeds(5),
 }
 ATTACK_SEEDS = TUNED_BASELINE_SEEDS = get_reported_seeds(5)
-TUNING_SEED = 0
+# One seed often selects a step size that diverges on others.
+TUNING_SEEDS = range(3)
 SECTIONS = ("tasks", "tuned", "shifts", "attacks", "layers")
 LABELS = ("fair", "fedavg", "uniform", "pooled")
 # Below this many points, the share of a gap that is closed is mostly noise.
 MIN_GAP = 5
+# Excludes "wages": the baselines apply their momentum to BatchNorm's statistics too, and diverge.
 TUNED_TASK_NAMES = (
-    *("wages", "flights", "bookings", "ratings", "stops", "diamonds", "demo", "wabash"),
+    *("flights", "bookings", "ratings", "stops", "diamonds", "demo", "wabash"),
     *("wabash-adamw", "deep", "fraud", "drift", "long-absence", "wrong-labels", "small"),
     *("multiclass", "regional"),
 )
@@ -112,10 +115,11 @@ def tune_baseline(cache_directory, task_name, strategy):
         return f"{strategy}:step_size={point[0]:g},momentum={point[1]:g}"
 
     def get_score(point):
-        result = run_cached(cache_directory, task_name, format_label(point), TUNING_SEED)
-        return result.final.worst_decile, result.final.mean
+        label = format_label(point)
+        results = [run_cached(cache_directory, task_name, label, seed) for seed in TUNING_SEEDS]
+        return get_finals(results).mean(), get_finals(results, "mean").mean()
 
-    previous, best = None, (8, 0.9)
+    previous, best = None, max([(8, 0.9), (1, 0.7)], key=get_score)
     while best != previous:
         previous = step_size, momentum = best
         neighbours = [(2 * step_size, momentum), (step_size / 2, momentum)]
