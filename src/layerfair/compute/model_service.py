@@ -14,6 +14,7 @@ from layerfair.compute.assignment import split_chunks, split_share
 from layerfair.compute.messages import AssembleRequest, AssembleResult, CombineRequest, JobRequest
 from layerfair.compute.row_objects import get_row_encoding, get_tile_layout
 from layerfair.compute.worker import WorkerPool
+from layerfair.errors import UnavailableError
 from layerfair.storage.layout import ObjectReference, StoredModel
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.scratch import Scratch
@@ -72,6 +73,9 @@ class ModelService:
             asyncio.to_thread(insert_file, objects.step),
             gather_or_cancel(self._store_shards(paths[key], key, shards) for key in paths),
         )
+        # Another coordinator's job may have recycled the file, and overwritten it as it was read.
+        if not models.contains(objects.model):
+            raise UnavailableError(f"{objects.model.object_id} was evicted while it was stored")
         return encode_json(AssembleResult(model, step))
 
     async def _write_files(self, request: AssembleRequest) -> dict[ObjectReference, Path]:
