@@ -79,6 +79,11 @@ Reading the round state in one request instead of two, halving the coordinator's
 retaining 20 versions instead of 144 together raised 3.4 rounds a second to 3.9 (one pair of
 simultaneous runs on a busy machine).
 
-With 600 members and 50,000 parameters on 8 cores, the second round took 7.8, 7.8 and 6.3 s at
-44ed8d9 and 11.9, 7.9 and 8.0 s at ba8817e, alternating: no gain, and probably a loss. The cause was
-not found. `FairAggregator` with 100 updates of 100 MB is a tie: 4.4-4.7 s against 4.5-5.0 s.
+With 600 members and 50,000 parameters on 8 cores, the third round took 6.9, 6.9 and 5.4 s at
+44ed8d9 and 9.4, 8.6 and 10.3 s at 99ff3f0, alternating. That is a loss, mostly in the downloads:
+0.8-1.1 s became 2.3-3.1 s. Applying the step's 55 small records is about 40% of a member's download
+time, and all 600 members share the cores. The servers' CPU rose from 30-37 core-seconds to 42-49,
+probably because every read is now a Raft entry. Steps stay, since they halve the bytes and a member on
+its own machine spends only milliseconds on them.
+
+`FairAggregator` with 100 updates of 100 MB is a tie: 4.4-4.7 s against 4.5-5.0 s.
