@@ -28,7 +28,7 @@ A figure after a semicolon is that of 05af369, with one round for each kind of f
 | Bytes up + down, MB | 14 + 14 | 13.3 + 13.9 | |
 | Whole round, s | 15 | **21.0; 18.1** | TLS, the network stack and Gram products share 8 cores |
 | Close to publication, s | 1.5 | **5.2; 4.3** | Solving, summing and building alone take 1.5 s; the rest is Gram backlog |
-| Close until all hold the version, s | 7 | **About 11; 8.1** | The same |
+| Close until all hold the version, s | 7 | **About 11; 8.0** | The same |
 | Coordinator killed, s | 7 | **9.6; 7.8** | The lost server's tiles are decoded from 3.5 GB of other shards, on top of the backlog: 5.2 s |
 | Four servers killed, s | 12 | **18.5; 14.7** | Five servers decode the lost 4/9, and multiply all rows again: 11.2 s |
 | Acknowledgement p99 in a burst, s | 0.7 | **1.35; 1.08** | CPU queueing; 0.3 with spread uploads |
@@ -103,6 +103,6 @@ Wrong guesses:
 - Deleting the old file just before writing the new one should have reused its pages. It gained nothing.
 - Renaming the evicted file onto an existing one made the stage slower (0.52 to 0.61 s), probably because
   ext4 then flushes it.
-- Turns of 4 MB made members on 2-core servers wait over 4 s, and reconnect. With 1 MB none logged a retry.
+- With turns of 4 MB, members on 2-core servers waited over 4 s and reconnected. With 1 MB none logged a retry.
 - A lock for readers seemed enough to recycle a file. A review found that the shards are encoded from the
   same file, so a deposed coordinator's job could overwrite it meanwhile. Such an attempt now fails.
