@@ -18,6 +18,7 @@ import torch
 from fairness_support.federation import TorchFederation, compute_losses
 from fairness_support.figures import format_estimate, get_finals, print_table
 from fairness_support.models import Perceptron
+from fairness_support.runs import get_reported_seeds
 from fairness_support.tasks import REAL_TASKS
 from opacus import GradSampleModule
 from opacus.accountants.utils import get_noise_multiplier
@@ -87,7 +88,7 @@ def main():
     )
     parser.add_argument("--epsilons", nargs="+", type=float, default=[8, 3])
     parser.add_argument("--strategies", nargs="+", default=["fedavg", "fair"])
-    parser.add_argument("--seeds", nargs="+", type=int, default=[10, 11, 12, 13, 14])
+    parser.add_argument("--seeds", nargs="+", type=int, default=get_reported_seeds(5))
     parser.add_argument("--rounds", type=int, default=30)
     # The best of 3, 6, 12 and 24 for fedavg at epsilon 8, on seeds 0 and 1.
     parser.add_argument("--learning-rate", type=float, default=12.0)
