@@ -8,6 +8,7 @@ import typer
 
 from layerfair._support.text import format_count
 from layerfair.cli.output import format_percentage, format_score, format_time, print_table
+from layerfair.protocol.report_columns import list_metric_names
 
 if TYPE_CHECKING:  # Importing pydantic would slow down every command.
     from layerfair.protocol.report import MemberResult, Metric, Report, Score
@@ -118,7 +119,6 @@ def _describe_last_known(member: MemberResult) -> str:
 
 def print_members(report: Report, limit: int | None) -> None:
     """Print the `limit` members with the lowest headline value, absent ones included."""
-    from layerfair.protocol.report import list_metric_names
 
     def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
         value, loss = _get_headline_value(item[1]), item[1].get("loss")

@@ -192,9 +192,3 @@ class Report(Summary):
     evaluations: dict[str, ReportedEvaluation]
     restore_version: Count | None
     removed_member_ids: list[str]
-
-
-def list_metric_names(report: Report) -> list[str]:
-    """Return the summarized named scores, and those of the reader of an anonymous report."""
-    own = report["members"].values() if report["visibility"] == "anonymous" else ()
-    return sorted(set(report["metrics"]).union(*(member.get("metrics", ()) for member in own)))

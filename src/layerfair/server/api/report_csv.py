@@ -4,7 +4,8 @@ import csv
 import io
 from collections.abc import Iterator
 
-from layerfair.protocol.report import Report, list_metric_names
+from layerfair.protocol.report import Report
+from layerfair.protocol.report_columns import list_metric_names
 
 _COLUMNS = (
     "round_number",
