@@ -21,9 +21,9 @@ Most options below were decided by argument. Only those with figures were measur
 | **Building a second report from permitted fields, with one sorted list of accuracies** | Chosen. A new field of `Report` fails the type check until someone decides who gets it. |
 | Rounding the other members' accuracies | It would hide the row counts that divide exact fractions, but a member could no longer recompute the fairness score. |
 | Rounding, then an affine map that restores the mean and variance | It can leave [0, 1], and an exact mean gives a late member's exact accuracy by subtracting two revisions. |
-| **Rounding to 0.001, then moving each value by at most 0.0005 until Jain's index is exact** | Chosen. It discloses only the rounded values and the index, which is recomputed to 1e-13. All other statistics are rounded. |
+| Rounding to 0.001, then moving each value by at most 0.0005 until Jain's index is exact (until 236e18a) | The exact indexes of two revisions determine a late member's exact accuracy. No adjustment exists if nearly all values round alike. |
 | The same for 10 or fewer members | A value rounded to 0.001 leaves about 30 fractions with denominators up to 300, and the index has about 50 bits, which single out one of 30^10 combinations. At first those stayed exact, so a pilot's members could read each other's row counts. |
-| **For 10 or fewer, rounding only, with the index of the rounded values** | Chosen. The member recomputes its own index exactly, and it differs slightly from the administrator's. |
+| **Rounding only, with the index of the rounded values** | Chosen. The member recomputes its own index exactly, and it differs slightly from the administrator's. |
 
 Recall and precision were first omitted only for two members. With three, the mean and the lowest value give
 both other members' values, and up to ten, the worst decile is one member's. A recall of 0.538 is 7 of 13, and

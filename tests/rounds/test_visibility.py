@@ -18,11 +18,12 @@ def check_other_accuracies(accuracies):
     report = build_report(create_round(accuracies, len(accuracies)), {})
     anonymous = anonymize_report(report, "m0")
     others = anonymous["other_accuracies"]
-    assert others == pytest.approx(sorted(accuracies[1:]), abs=0.0010001)
+    assert others == pytest.approx(sorted(accuracies[1:]), abs=0.0005001)
     assert all(0 <= accuracy <= 1 for accuracy in others)
     values = np.array([accuracies[0], *others])
     jain_index = values.mean() ** 2 / np.square(values).mean() if values.any() else 1
-    if len(accuracies) > 10:
+    assert others == [round(accuracy, 3) for accuracy in others]
+    if others == sorted(accuracies[1:]):
         assert anonymous["fairness_score"] == report["fairness_score"]
     assert jain_index == pytest.approx(anonymous["fairness_score"], abs=1e-13)
     assert jain_index == pytest.approx(np.cos(anonymous["fairness_angle"]) ** 2, abs=1e-13)
@@ -92,8 +93,8 @@ def test_statistics_of_few_members_do_not_give_one_members_recall(member_count):
     assert report["headline"]["evaluated"]["worst_decile"] == (0.538 if member_count > 1 else 0.9)
 
 
-@pytest.mark.parametrize("member_count", [2, 3, 10])
-def test_no_figure_of_few_members_depends_on_their_unrounded_accuracies(member_count):
+@pytest.mark.parametrize("member_count", [2, 3, 10, 11, 600])
+def test_no_figure_depends_on_other_members_unrounded_accuracies(member_count):
     def list_figures(other_accuracy):
         accuracies = [7 / 9, *[other_accuracy] * (member_count - 1)]
         report = build_report(create_round(accuracies, member_count), {})

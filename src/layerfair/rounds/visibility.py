@@ -7,19 +7,14 @@ the denominator of an exact fraction is a member's number of rows, or of positiv
 
 import math
 import re
-from bisect import bisect_left
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
-
-import numpy as np
 
 from layerfair.aggregation.fairness_score import summarize_accuracies
 from layerfair.protocol.report import SCORE_NAMES, Report, ScoreName, Summary
 
-# With at most this many accuracies, the exact fairness score determines them despite any rounding.
+# The worst 10% of at most this many members are a single member.
 _MAX_SMALL_GROUP_SIZE = 10
-_MAX_ADJUSTMENT = 0.0005
-_BISECTION_RANGE = 2**50
 _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
 # Together with the accuracy, these give a member's share of positive rows.
 _CLASS_SCORE_NAME = re.compile("recall|precision", re.IGNORECASE)
@@ -41,14 +36,14 @@ def _round_statistic(name: str, value: float, is_fraction: bool) -> float:
 def _count_exact_accuracies(summary: Summary, own_accuracy: float) -> int:
     """Return the size of the evaluated group if its statistics need no rounding, and otherwise 0.
 
-    That is so in a small group whose other accuracies are all multiples of 0.001, which shows in
-    their sum and their sum of squares.
+    That is so if the other accuracies are all multiples of 0.001, which shows in their sum and
+    their sum of squares.
     """
     count, mean = _count_accuracies(summary), summary["mean_accuracy"] or 0
     square_mean = mean**2 + (summary["accuracy_standard_deviation"] or 0) ** 2
     sums = (1e3 * (count * mean - own_accuracy), 1e6 * (count * square_mean - own_accuracy**2))
-    are_integers = all(abs(math.remainder(value, 1)) < 1e-7 for value in sums)
-    return count if are_integers and count <= _MAX_SMALL_GROUP_SIZE else 0
+    are_integers = all(abs(math.remainder(value, 1)) < 1e-8 * count for value in sums)
+    return count if are_integers else 0
 
 
 def _count_accuracies(summary: Summary) -> int:
@@ -123,48 +118,8 @@ def anonymize_summary(
     if (score := fields["fairness_score"]) is not None and not exact_count:
         deviation = fields["accuracy_standard_deviation"]
         anonymous["accuracy_standard_deviation"] = _round_fraction(deviation)
-        if _count_accuracies(summary) <= _MAX_SMALL_GROUP_SIZE:
-            _set_fairness(anonymous, round(score, 4), round(fields["fairness_angle"], 3))
+        _set_fairness(anonymous, round(score, 4), round(fields["fairness_angle"], 3))
     return anonymous
-
-
-def _round_other_accuracies(accuracies: Sequence[float], own_accuracy: float | None) -> list[float]:
-    """Return sorted values within 0.001 of `accuracies` that keep Jain's index with `own_accuracy`.
-
-    Each is rounded, and then all move toward or away from their centre until the index is restored.
-    The result thus depends only on the rounded values, `own_accuracy` and the index. A small
-    group's values are only rounded, which changes the index.
-    """
-    own = [] if own_accuracy is None else [own_accuracy]
-    exact = sorted(accuracies)
-    rounded = np.array([_round_fraction(accuracy) for accuracy in exact])
-    if len(exact) + len(own) <= _MAX_SMALL_GROUP_SIZE or rounded.tolist() == exact:
-        return list(rounded.tolist())
-
-    def compute_index(others: Any) -> float:
-        values = np.append(others, own)
-        square_mean = np.square(values).mean()
-        return float(values.mean() ** 2 / square_mean) if square_mean else 1.0
-
-    # The index rises as values approach their self-weighted mean.
-    values = np.append(rounded, own)
-    distances = np.square(values).sum() / (values.sum() or 1) - rounded
-    expected_index = compute_index(exact)
-    sign = 1 if compute_index(rounded) < expected_index else -1
-    shifts = np.clip(
-        distances if sign > 0 else -np.sign(distances), -_MAX_ADJUSTMENT, _MAX_ADJUSTMENT
-    )
-
-    def adjust_values(step: int) -> Any:
-        return np.clip(rounded + shifts * (step / _BISECTION_RANGE), 0, 1)
-
-    step = bisect_left(
-        range(_BISECTION_RANGE),
-        sign * expected_index,
-        key=lambda step: sign * compute_index(adjust_values(step)),
-    )
-    # No adjustment reaches the index if nearly all accuracies round to the same value.
-    return exact if step == _BISECTION_RANGE else sorted(adjust_values(step).tolist())
 
 
 def anonymize_report(report: Report, member_id: str) -> Report:
@@ -182,8 +137,9 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         if key != member_id and result["accuracy"] is not None
     ]
     summary = anonymize_summary(report, own_scores, own.get("metrics", {}))
-    rounded = _round_other_accuracies(other_accuracies, own["accuracy"])
-    if 0 < _count_accuracies(report) <= _MAX_SMALL_GROUP_SIZE:
+    rounded = sorted(map(_round_fraction, other_accuracies))
+    # The exact scores of two revisions would determine the exact accuracy of a late member.
+    if _count_accuracies(report):
         own_accuracies = [] if own["accuracy"] is None else [own["accuracy"]]
         fairness = summarize_accuracies(rounded + own_accuracies)
         _set_fairness(summary, fairness.fairness_score, fairness.fairness_angle)

@@ -9,7 +9,6 @@ from layerfair.verification.check_reports import list_distinct_reports
 from layerfair.verification.history import Document, History, Violation
 
 _SHARED_FIELDS = ("digest", "update_count")
-_MIN_EXACT_SCORE_MEMBER_COUNT = 11
 _MAX_ROUNDING_ERROR = 0.0010001
 
 
@@ -66,7 +65,6 @@ def _list_wrongly_rounded_fields(view: Document, report: Document, member_id: st
     if square_sum := len(values) * sum(value**2 for value in values):
         is_equal = math.isclose(sum(values) ** 2 / square_sum, view["fairness_score"] or 0)
         names += [] if is_equal else ["fairness_score"]
-    is_exact = len(values) >= _MIN_EXACT_SCORE_MEMBER_COUNT or values == own + exact_others
-    if is_exact and view["fairness_score"] != report["fairness_score"]:
+    if values == own + exact_others and view["fairness_score"] != report["fairness_score"]:
         names.append("fairness_score")
     return names
