@@ -162,3 +162,66 @@ in the median, and six of the 668 faults missed the limit of 15 s:
 | `blocked_peer_port` | 9 | 15.1 s | One failed attempt of 9 s, and a slow second one. |
 
 The causes of the refusals and of the `full_disk` stall are fixed. These campaigns predate both fixes.
+
+## 1,180 faults and nine separate machines, before b379b19
+
+### Campaigns
+
+40 campaigns with the default encodings, each on its own 8-core AMD EPYC VM, injected 555, 478 and 147
+faults on 3, 5 and 9 servers. They replayed 19,160 rounds and recorded 1,123,422 requests, with 3,420
+downloads resumed on another server.
+
+No history had a violation. The longest stall of a fault was 2.2 s in the median. One of the 1,180
+faults missed the limit of 15 s: `paused_fork_server` on 9 servers, with 16.8 s. Its cause is
+[fixed](stall-timeouts.md). 157 later faults on an overloaded machine, most of them of the
+slowest kinds, had no violation and no stall over 12.2 s.
+
+### Separate machines
+
+`layerfair verify` ran for 660 s against nine 2-core AMD EPYC VMs that hosted three overlapping
+deployments, which saturated their CPUs. The 16 faults were 7 power losses (2 of all machines), 4
+partitions, 2 pauses, slow disks, packet loss, and the destruction of four machines, of which two were
+replaced.
+
+| Servers | Rounds replayed | Violations | Longest time without an acknowledgement | Without a new version |
+|---|---|---|---|---|
+| 3 | 290 | 0 | 15.9 s | 21.9 s |
+| 5 | 230 | 0 | 16.1 s | 26.4 s |
+| 9 | 158 | 0 | 15.1 s | 32.4 s |
+
+Each of these times includes a power loss of all machines. With a majority running, the longest times
+without a new version were 6.1, 12.2 and 25.7 s, the last with four disks limited to 20 operations a
+second.
+
+## 599 faults and five separate machines
+
+`docs/verification.md` has the figures.
+
+| Run | Seeds | Commit |
+|---|---|---|
+| Campaigns on 3, 5 and 9 servers | 60034-60037, 60038, 60039 | They started on 1afb98c. The four lines of fad51b2 were installed after eight minutes, and servers loaded them as faults restarted them. 363 faults, of every kind, began after all servers had. |
+| Five machines, 720 s | 601 | 1afb98c: 626 rounds and no violation. With a majority, at most 3.0 s without an acknowledgement and 10.1 s without a version. |
+| Five machines, 660 s, the same faults | 601 | a645a80, which has fad51b2. These are the published figures. |
+
+The campaigns' VMs had idle CPU time, but load averages of 2 to 4 times their cores.
+
+The second check was a script of about 100 lines on the standard library, which read `history.jsonl`.
+It is not in the repository. It covered receipts against reports, the order and digests of versions,
+the reports' permanence, answers without a majority, accuracies and Jain's index, but no weights.
+It found each of six anomalies that were written into a history.
+
+### Found by reading
+
+Reusing an evicted model's file (cfa6d77) could break P3. A job inserts its model into the cache while
+it still encodes shards from the same inode. A deposed coordinator's jobs could recycle and overwrite
+that file, and the shards then held another model's bytes under valid checksums. It was reproduced
+with the cache and a stubbed shard store, and never seen in a cluster. Skipping files with a second
+hard link would not have been enough, since a new job unlinks the files of the others while they are
+open. Since fad51b2, such an attempt fails.
+
+### Changed tests
+
+| Test | Check | Result |
+|---|---|---|
+| Eviction of abandoned uploads, on 56 instead of 48 MB | Eviction disabled, wholly or only on the upload path | It fails both times, so it is as strict. |
+| The regression guard's decline tests | Their form at b379b19, on 1afb98c | 13 cases fail. With the best loss at version 6, a rise of 1% a round is not restored within 53 rounds, and one of 10% only at 2.1-2.4 times the best loss. That is the cost of the guard's exception for early minima. |
