@@ -43,8 +43,7 @@ MIN_GAP = 5
 # Excludes "wages": the baselines apply their momentum to BatchNorm's statistics too, and diverge.
 TUNED_TASK_NAMES = (
     *("flights", "bookings", "ratings", "stops", "diamonds", "demo", "wabash"),
-    *("wabash-adamw", "deep", "fraud", "drift", "long-absence", "wrong-labels", "small"),
-    *("multiclass", "regional"),
+    *("deep", "fraud", "drift", "long-absence", "wrong-labels", "small", "multiclass", "regional"),
 )
 TUNED_STRATEGIES = ("uniform", "loss-weighted")
 SHIFT_TASK_NAMES = ("drift", "drift-gradual", "drift-repeated", "five-weeks")

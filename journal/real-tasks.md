@@ -18,7 +18,20 @@ No default was chosen with a result of `stops` or `diamonds`.
   So part of its gap is the speed of optimization, not fairness.
 - `strikes` first predicted the flight phase, which reached only 32-36%.
 
+## Tuning the baselines
+
+- Tuning on one seed chose unstable settings: the loss-weighted average reached 70.1 in `fraud`, and
+  79.0 once tuned on three seeds.
+- In `wages`, every setting that we tried scored an AUC of 50, probably because the baselines apply
+  their momentum to BatchNorm's variances too. A lead over that means nothing, so the task is left out.
+- In `wabash-adamw`, uniform averaging gave 57.4-57.9 at every step size from 0.25 to 32, and we stopped
+  the search.
+
 ## Cost
 
 Members take turns with one module, whose tensors are views of one parameter, so that an optimizer
-step is one fused call. A run of a table takes 15-50 core-seconds, and one of `strikes` about 230.
+step is one fused call. A run of a table takes 15-50 core-seconds, and one of `strikes` about 140. Running its
+frozen layers in oneDNN instead of MKL took five rounds from 38 to 28 core-seconds.
+
+A round of `wabash` through three local servers took 37 core-seconds on a loaded VM. A RAM disk gained
+nothing by itself. With each process also pinned to one core and 128 upload threads, it took 13 to 19.
