@@ -202,6 +202,7 @@ second.
 | Campaigns on 3, 5 and 9 servers | 60034-60037, 60038, 60039 | They started on 1afb98c. The four lines of fad51b2 were installed after eight minutes, and servers loaded them as faults restarted them. 363 faults, of every kind, began after all servers had. |
 | Five machines, 720 s | 601 | 1afb98c: 626 rounds and no violation. With a majority, at most 3.0 s without an acknowledgement and 10.1 s without a version. |
 | Five machines, 660 s, the same faults | 601 | a645a80, which has fad51b2. These are the published figures. |
+| 30 faults on 3 servers, with 16 members | 60040 | 4be741a, which changes members' fairness scores: no violation, and stalls of at most 6.0 s. In 574 anonymous reports, the score was within 0.00013 of the exact one. |
 
 The campaigns' VMs had idle CPU time, but load averages of 2 to 4 times their cores.
 
