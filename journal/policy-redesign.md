@@ -135,6 +135,12 @@ The largest fall of the mean on seeds 100-104, which were used only to trace and
 
 - **Falls above 3 points** remain, as the table shows. In `flights`, one of 15 members can lose all of
   its accuracy while absent, which is 6.7 points of the mean.
+- **The step size cycles in `large`.** It more than doubles in each of two rounds, overshoots at 4 to 10,
+  and drops to about 1. The recovery from that overshoot counts as progress, which raises the limit again.
+  Wrong guess: that an overshoot is taken for a shift of the data. No round on seeds 0-2 detected one.
+  Capping the limit's growth at e^0.2 a round changed the largest falls on those seeds from 7, 30 and 19
+  points to 4, 19 and 15, and the worst 10% from 25.7, 45.3 and 10.4 to 31.8, 45.0 and 23.7, with no
+  restore instead of one each. The reported results do not include that cap, and it is not in the code.
 - **Sign-like updates.** In `wabash-adamw` most members run one to three AdamW steps, so an update is
   nearly the sign of a gradient. On seed 0 the worst 10% reach 56.6 and the mean 86.2, against FedAvg's
   55.8 and 87.8. A constant step limit gives 56.7 and 87.5. With it, no loss discount and an exponent of 4
