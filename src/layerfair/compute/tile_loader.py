@@ -54,6 +54,9 @@ class TileLoader:
         self._reader: ObjectReader | None = None
 
     def __enter__(self) -> Self:
+        # Opening all shards first lets the disk read them concurrently.
+        for shard_index, row in itertools.product(self._record_indexes, self._records):
+            self._get_descriptor(row, shard_index)
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -63,9 +66,6 @@ class TileLoader:
 
     async def load_tile(self, tile_index: int) -> None:
         """Load and verify this tile of every row."""
-        shard_index = self._worker.layout.locate_chunk(tile_index)[0]
-        for row in self._records:  # Opening all shards first lets the disk read them concurrently.
-            self._get_descriptor(row, shard_index)
         if absent_rows := [r for r in self._records if not self._try_read_local(tile_index, r)]:
             await self._fetch_rows(tile_index, absent_rows)
 

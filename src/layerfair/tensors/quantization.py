@@ -90,12 +90,13 @@ def quantize_values(
     # Rounding the scale up keeps every code within its limit.
     scales = ((unrounded.view(np.uint32) + 0xFFFF) >> 16).astype(np.uint16)
     scales[scales < _MIN_NORMAL_SCALE] = 0
-    divisors = np.where(scales, expand_scales(scales), np.float32(np.inf))
+    float_scales = expand_scales(scales)
+    divisors = np.where(scales, float_scales, np.float32(np.inf))
     codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
     if rounding == "stochastic":
         codes += _draw_dither(magnitudes)
         # The largest code of a scale that was rounded up could take a legal update over the limit.
-        is_near_limit = expand_scales(scales) * max_code > MAX_DELTA_MAGNITUDE
+        is_near_limit = float_scales * max_code > MAX_DELTA_MAGNITUDE
         codes[is_near_limit] = codes[is_near_limit].clip(1 - max_code, max_code - 1)
     return np.rint(codes, out=codes).astype(get_code_dtype(bit_count)), scales
 
