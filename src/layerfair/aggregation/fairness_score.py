@@ -7,6 +7,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from layerfair.aggregation.records import EvaluationSummary
+from layerfair.protocol.evaluation import Evaluation
+
 _Z_95_PERCENT = statistics.NormalDist().inv_cdf(0.975)
 
 
@@ -63,3 +66,25 @@ def score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[float
         ratios = correct[totals > 0] / totals[totals > 0]
         scores.append(float(ratios.mean()) if len(ratios) else None)
     return scores
+
+
+def count_balanced_samples(counts: Sequence[Sequence[int]] | None) -> int | None:
+    """Return the number of classes with rows, times the harmonic mean of their row counts."""
+    totals = [total for total in map(sum, counts or ()) if total]
+    return round(len(totals) ** 2 / sum(1 / total for total in totals)) if totals else None
+
+
+def summarize_evaluation(evaluation: Evaluation) -> EvaluationSummary:
+    """Reduce a validated evaluation to the scores by which models are compared."""
+    named = {name: score for name, score in (evaluation.metrics or {}).items() if 0 <= score <= 1}
+    balanced_accuracy = score_confusion_matrix(evaluation.confusion_matrix)[0]
+    if balanced_accuracy is None:  # A report gives it by name, for replays.
+        balanced_accuracy = named.get("balanced_accuracy")
+    return EvaluationSummary(
+        evaluation.loss,
+        evaluation.accuracy,
+        evaluation.sample_count,
+        balanced_accuracy,
+        named.get("auc"),
+        count_balanced_samples(evaluation.confusion_matrix),
+    )

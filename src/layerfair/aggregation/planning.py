@@ -52,11 +52,12 @@ def plan_round(
     """Plan the round that produces `state.version + 1`. The order of the inputs has no effect."""
     _validate_inputs(state, inputs)
     removed_ids = set(inputs.removed_member_ids)
-    state = _remove_members(state, removed_ids)
+    dropped_ids = removed_ids.union(inputs.dropped_member_ids)
+    state = _remove_members(state, removed_ids, dropped_ids)
     updates = []
     rejections = {}
     for update in sorted(inputs.updates, key=lambda update: update.member_id):
-        if reason := _find_rejection(state, update, removed_ids):
+        if reason := _find_rejection(state, update, dropped_ids):
             rejections[update.member_id] = reason
         else:
             updates.append(update)
@@ -68,9 +69,16 @@ def plan_round(
     if regression and state.step:
         state = replace(state, step=shrink_step(state.step))
 
+    restored_release = None
     if inputs.restore_version is not None:
         base_version = inputs.restore_version
         restore_reason = f"an administrator restored the weights of version {base_version}"
+    elif release := inputs.restore_release:
+        base_version, restored_release = release.version, release.number
+        restore_reason = (
+            f"consecutive candidates were clearly worse than release {release.number} on the same "
+            "rows; the weights of that release were restored"
+        )
     elif regression:
         base_version, restore_reason = state.last_good_version, regression
     else:
@@ -81,7 +89,9 @@ def plan_round(
 
     rejections.update({update.member_id: restore_reason for update in updates})
     state = discard_versions(state, base_version)
-    return RoundPlan(settings, state, (), (), base_version, rejections, restore_reason)
+    return RoundPlan(
+        settings, state, (), (), base_version, rejections, restore_reason, restored_release
+    )
 
 
 def finish_round(
@@ -164,14 +174,16 @@ def _apply_losses(
     return replace(state, losses=losses, step=state.step and adapt_limit(state.step, trend))
 
 
-def _remove_members(state: AggregatorState, removed_ids: set[str]) -> AggregatorState:
+def _remove_members(
+    state: AggregatorState, removed_ids: set[str], dropped_ids: set[str]
+) -> AggregatorState:
     def filter_members(values: dict[str, T]) -> dict[str, T]:
         return {key: value for key, value in values.items() if key not in removed_ids}
 
     return replace(
         state,
         losses=filter_members(state.losses),
-        history=filter_members(state.history),
+        history={key: row for key, row in state.history.items() if key not in dropped_ids},
         guard_reports=filter_members(state.guard_reports),
         update_norms=filter_members(state.update_norms),
         suspects=filter_members(state.suspects),

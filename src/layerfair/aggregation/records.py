@@ -46,6 +46,17 @@ class EvaluationSummary:
     accuracy: float | None
     sample_count: int
     balanced_accuracy: float | None = None
+    auc: float | None = None
+    # The size of a sample with equal classes that gives `balanced_accuracy` the same variance.
+    balanced_sample_count: int | None = None
+
+
+@dataclass(frozen=True)
+class ReleaseReference:
+    """`version` is the latest version that contributed to the weights of release `number`."""
+
+    number: int
+    version: int
 
 
 @dataclass(frozen=True)
@@ -56,6 +67,12 @@ class RoundInputs:
     evaluations: dict[str, EvaluationSummary] = field(default_factory=dict)
     restore_version: int | None = None
     removed_member_ids: tuple[str, ...] = ()
+    # Set after a `ReleaseDecision` with `should_restore`. `restore_version` takes precedence.
+    restore_release: ReleaseReference | None = None
+    # True while there is a release and decisions have not stalled. They then detect slow declines.
+    has_paired_evaluations: bool = False
+    # Members whose live and stored updates are unusable. Unlike a removal, this keeps their losses.
+    dropped_member_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -200,6 +217,8 @@ class RoundPlan:
     rejections: dict[str, str]
     # Set when the round only republishes the weights of `base_version`.
     restore_reason: str | None = None
+    # If set, the round republishes this release instead. `base_version` is the release's version.
+    restored_release: int | None = None
 
 
 @dataclass(frozen=True)

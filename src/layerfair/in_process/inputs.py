@@ -1,12 +1,12 @@
 """Validation of the inputs of `FairAggregator`, as the server's admission does it."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from numbers import Integral
 from typing import Any
 
 from layerfair.aggregation import EvaluationSummary, UpdateSummary
-from layerfair.aggregation.fairness_score import score_confusion_matrix
+from layerfair.aggregation.fairness_score import summarize_evaluation
 from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.row_matrix import RowData
 from layerfair.in_process.threads import MapFunction
@@ -97,23 +97,24 @@ def summarize_evaluations(
     """Return (valid evaluations, reasons for the invalid ones), both by member ID."""
     summaries, rejections = {}, {}
     for member_id, evaluation in evaluations.items():
-        if isinstance(evaluation, EvaluationSummary):
-            fields = asdict(evaluation)
-            metrics = {"balanced_accuracy": fields.pop("balanced_accuracy")}
-            evaluation = Evaluation(**fields, metrics=metrics)
         try:
             _validate_member_id(member_id)
-            valid = validate_evaluation(evaluation)
+            summaries[member_id] = _summarize_valid_evaluation(evaluation)
         except InvalidUpdateError as error:
             rejections[member_id] = str(error)
-        else:
-            balanced_accuracy = score_confusion_matrix(valid.confusion_matrix)[0]
-            if balanced_accuracy is None:  # A report gives it by name, for replays.
-                balanced_accuracy = (valid.metrics or {}).get("balanced_accuracy")
-            summaries[member_id] = EvaluationSummary(
-                valid.loss, valid.accuracy, valid.sample_count, balanced_accuracy
-            )
     return summaries, rejections
+
+
+def _summarize_valid_evaluation(evaluation: Evaluation | EvaluationSummary) -> EvaluationSummary:
+    if not isinstance(evaluation, EvaluationSummary):
+        return summarize_evaluation(validate_evaluation(evaluation))
+    fields = asdict(evaluation)
+    count = fields.pop("balanced_sample_count")
+    metrics = {name: fields.pop(name) for name in ("balanced_accuracy", "auc")}
+    return replace(
+        _summarize_valid_evaluation(Evaluation(**fields, metrics=metrics)),
+        balanced_sample_count=count and validate_sample_count(count, "balanced_sample_count"),
+    )
 
 
 def _validate_member_id(member_id: object) -> None:

@@ -8,6 +8,7 @@ Strategy = Literal["projected", "min-norm", "average"]
 DEFAULT_STRATEGY: Strategy = "projected"
 DEFAULT_MAX_STALENESS = 6
 DEFAULT_RETAINED_VERSIONS = 144
+DEFAULT_RELEASE_INTERVAL = 10
 
 
 class NumericSetting(NamedTuple):
