@@ -2,6 +2,7 @@
 
 from layerfair.torch.evaluation import evaluate_classifier
 from layerfair.torch.member import iterate_rounds, load_best_model, load_latest_model, run_member
+from layerfair.torch.recorded_update import record_update
 from layerfair.torch.state_dict import save_initial_model
 
 __all__ = [
@@ -9,6 +10,7 @@ __all__ = [
     "iterate_rounds",
     "load_best_model",
     "load_latest_model",
+    "record_update",
     "run_member",
     "save_initial_model",
 ]

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from os import PathLike
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -83,7 +84,7 @@ def load_arrays(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
     module = unwrap_module(module)
     key_by_name = {normalize_name(key): key for key in module.state_dict()}
     copies = copy_weights(arrays)  # PyTorch ignores an array's read-only flag.
-    state = {key_by_name[name]: _convert_to_tensor(array) for name, array in copies.items()}
+    state = {key_by_name[name]: view_as_tensor(array) for name, array in copies.items()}
     module.load_state_dict(state, strict=False)
 
 
@@ -117,7 +118,12 @@ def convert_to_array(name: str, tensor: torch.Tensor) -> NDArray[Any]:
     return tensor.numpy(force=True)
 
 
-def _convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
+def view_as_tensor(array: NDArray[Any]) -> torch.Tensor:
+    """Return a tensor on the memory of `array`. Never write to it if `array` is read-only."""
     if array.dtype == DTYPE_BY_CODE["BF16"]:
-        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+        return view_as_tensor(array.view(np.int16)).view(torch.bfloat16)
+    array = np.asarray(array, array.dtype.newbyteorder("="), order="C")
+    if not array.flags.writeable:  # PyTorch would warn.
+        interface = array.__array_interface__ | {"data": (array.ctypes.data, False)}
+        array = np.asarray(SimpleNamespace(__array_interface__=interface, owner=array))
     return torch.from_numpy(array)

@@ -1,0 +1,49 @@
+"""The gradient update: the negated sum of gradients, at the norm of the change in the weights."""
+
+import math
+from collections.abc import Collection, Iterable, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.protocol.update_direction import UpdateDirection
+
+
+class Delta(dict[str, NDArray[Any]]):
+    """An update by tensor name, with the `direction` that reports give for it."""
+
+    def __init__(
+        self, arrays: Mapping[str, NDArray[Any]], direction: UpdateDirection = "weights"
+    ) -> None:
+        super().__init__(arrays)
+        self.direction = direction
+
+
+def scale_gradient_sums(
+    gradient_sums: Collection[NDArray[Any]], changes: Iterable[NDArray[Any]]
+) -> bool:
+    """Negate `gradient_sums` in place, and scale them by one factor to the norm of `changes`.
+
+    `changes` are trained minus base values of the same parameters, in any partition. If a norm is
+    zero or not finite, returns False and modifies nothing: the caller sends the change instead.
+    """
+    gradient_norm, change_norm = _compute_norm(gradient_sums), _compute_norm(changes)
+    if not (0 < gradient_norm < math.inf and 0 < change_norm < math.inf):
+        return False
+    for gradient_sum in gradient_sums:
+        gradient_sum *= -change_norm / gradient_norm
+    return True
+
+
+def _compute_norm(arrays: Iterable[NDArray[Any]]) -> float:
+    # A float32 dot product of a whole tensor would lose digits.
+    runs = (run for array in arrays for run in split_into_runs(array))
+    with np.errstate(over="ignore", invalid="ignore"):
+        return math.sqrt(sum(float(run @ run) for run in runs))
+
+
+def split_into_runs(array: NDArray[Any], run_length: int = 64 * 1024) -> list[NDArray[Any]]:
+    """Return consecutive vectors of `array` that fit in the CPU cache."""
+    values = array.reshape(-1)
+    return [values[start : start + run_length] for start in range(0, values.size, run_length)]
