@@ -1,10 +1,10 @@
 """Stream a response into a file, resuming on any server after a failure."""
 
 import hashlib
-import os
 import uuid
 from pathlib import Path
 
+from layerfair._support.files import sync_descriptor
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 
@@ -35,5 +35,5 @@ def download_file(session: AdminSession, target: str, size: int, path: Path) -> 
 
         session.transport.execute(f"GET {target}", attempt, timeout=None)
         file.flush()
-        os.fsync(file.fileno())
+        sync_descriptor(file.fileno())
     return digest.hexdigest()

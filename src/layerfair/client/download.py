@@ -27,6 +27,7 @@ from layerfair.client.errors import (
 from layerfair.client.held_model import HeldModel
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.state import StateFile
+from layerfair.client.subnormals import preserve_subnormals
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import get_frozen_names, view_weights
@@ -145,7 +146,8 @@ class Download:
         """Return the verified model, or None if it has to be downloaded whole."""
         try:
             content = self.held_model.read_content()
-            apply_step_files(partial.content.data, content)
+            with preserve_subnormals():
+                apply_step_files(partial.content.data, content)
             if hashlib.sha256(content.data).hexdigest() == partial.digest:
                 return content
             reason = "the SHA-256 differs"
