@@ -6,8 +6,8 @@ version from this loop, however often it restarts.
 
 import logging
 import math
-from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Generator, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -17,16 +17,21 @@ from layerfair.client.api import Client
 from layerfair.client.best_versions import keep_version
 from layerfair.client.delta_file import UploadDtype
 from layerfair.client.download import Model
-from layerfair.client.errors import EvaluationWindowClosedError, UpdateRefusedError
+from layerfair.client.errors import (
+    EvaluationWindowClosedError,
+    UpdateIdConflictError,
+    UpdateRefusedError,
+)
+from layerfair.client.loop_lock import iterate_exclusively
 from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
-from layerfair.client.state import lock_file
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.receipts import Receipt
+from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.tensors.deltas import DivergedUpdateError
 
 logger = logging.getLogger("layerfair.client")
@@ -38,7 +43,6 @@ _FINAL_REFUSAL_CODES: set[ErrorCode] = {
     "evaluation_window_closed",
     "invalid_update",
     "stale_update",
-    "update_id_conflict",
 }
 
 
@@ -76,6 +80,7 @@ class MemberOptions(TypedDict, total=False):
     """Default values. Before each version, the operator's settings are merged into this dict."""
     show_progress: bool
     state_directory: str | PathLike[str] | None
+    update_direction: UpdateDirection
     upload_dtype: UploadDtype
 
 
@@ -93,6 +98,7 @@ def iterate_versions(
     keep_best_of = options.get("keep_best_of")
     if keep_best_of is not None and (type(keep_best_of) is not int or keep_best_of < 1):
         raise ValueError(f"keep_best_of must be a positive integer, received {keep_best_of!r}")
+    parse_update_direction(options.get("update_direction", "gradient"))
     reporter = ConsoleReporter(options.get("show_progress", True))
     client = Client(
         kit_directory,
@@ -101,23 +107,15 @@ def iterate_versions(
         state_directory=options.get("state_directory"),
         upload_dtype=options.get("upload_dtype", DEFAULT_UPLOAD_ENCODING),
     )
-    with client, ExitStack() as stack:
+    with client:
         if client.transport.kit.member_id is None:
             raise ConfigurationError(
                 f"{kit_directory} is the administrator kit; training needs a member's kit"
             )
-        lock_path = client.transport.state_directory / "member.lock"
-        try:
-            stack.enter_context(lock_file(lock_path, blocking=False))
-        except BlockingIOError:
-            action = "exiting" if once else "waiting for it to exit"
-            logger.warning("another member loop is using %s; %s", kit_directory, action)
-            if once:
-                return
-            stack.enter_context(lock_file(lock_path))
         settings = options.get("settings", {})
         loop = _MemberLoop(client, local_model, reporter, keep_best_of, settings, dict(settings))
-        yield from loop.run(round_count, once)
+        versions = loop.run(round_count, once)
+        yield from iterate_exclusively(client.transport.state_directory, versions, once)
 
 
 def _get_update_id(version: int, digest: str) -> str:
@@ -145,14 +143,14 @@ class _MemberLoop:
     settings: dict[str, Any]
     default_settings: Mapping[str, Any]
 
-    def run(self, round_count: int | None, once: bool) -> Iterator[int]:
+    def run(self, round_count: int | None, once: bool) -> Generator[int, None, None]:
         self._send_saved_update()
         status = self.client.get_status()
         version = status["published_version"]
         if self.client.get_receipt(_get_update_id(version, status["digest"])) is None:
             version -= 1
         else:
-            self.reporter.print_message(f"version {version}: update already acknowledged")
+            self.reporter.print_message(f"version {version}: this member has already contributed")
             if once:
                 return
         update_count, last_round_number = 0, 0
@@ -252,8 +250,14 @@ class _MemberLoop:
         base, receipt = update.base, None
         update_id = _get_update_id(base.version, base.digest)
         try:
-            receipt = self.client.get_receipt(update_id) or self.client.submit_file(
-                base, update.file, update.evaluation, update_id
+            # Sent even if the ID has a receipt: only the servers can compare the content.
+            receipt = self.client.submit_file(base, update.file, update.evaluation, update_id)
+        except UpdateIdConflictError as error:
+            logger.warning(
+                "the update of version %d was refused, probably because another program uses a "
+                "copy of this kit; run one loop per member: %s",
+                base.version,
+                error,
             )
         except UpdateRefusedError as error:
             if error.code not in _FINAL_REFUSAL_CODES:
@@ -261,8 +265,9 @@ class _MemberLoop:
             # The content passed local validation, so the cause is specific to this version.
             logger.warning("the update of version %d was refused: %s", base.version, error)
         else:
-            self.reporter.print_message(
-                f"version {base.version}: update acknowledged for round {receipt.round_number}"
-            )
+            outcome = f"acknowledged for round {receipt.round_number}"
+            if receipt.state == "rejected":
+                outcome = f"rejected in round {receipt.round_number}: {receipt.reason}"
+            self.reporter.print_message(f"version {base.version}: update {outcome}")
         self._outbox_path.unlink()
         return receipt
