@@ -32,7 +32,7 @@ def test_a_job_fails_if_its_model_file_is_recycled_before_its_shards_are_stored(
     worker = Worker(None, schema, get_tile_layout(schema, 1), network, scratch)
 
     def create_request(job_id):
-        step = StepDescription({}, (1.0,))
+        step = StepDescription({}, (1.0,), 1)
         objects = RoundObjects(
             model=create_reference("model", reference.size),
             step=create_reference("step", assembly.plan_step_file(schema, step)[1]),

@@ -22,6 +22,7 @@ from layerfair.storage.model_cache import BLOCK_BYTES
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardWrite
 from layerfair.tensors import ModelSchema
+from layerfair.tensors.dither import DITHERED_CODES, compute_dither
 from layerfair.tensors.model_file import get_model_header
 from layerfair.tensors.quantization import (
     Encoding,
@@ -76,7 +77,8 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> tuple[dict[int
     locations, pieces = get_model_header(schema).locations, get_tiling(schema).pieces
     records: dict[int, StepRecord] = {}
     offset_by_digest: dict[str, int] = {}
-    file_size = get_table_size(len(step.payloads))
+    is_dithered = any(pieces[index].tensor.dtype_code in DITHERED_CODES for index in step.payloads)
+    file_size = get_table_size(len(step.payloads), is_dithered)
     for index, payload in sorted(step.payloads.items()):
         piece, tensor = pieces[index], pieces[index].tensor
         if payload.digest not in offset_by_digest:
@@ -91,6 +93,7 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> tuple[dict[int
             step_size=step.step_sizes[tensor.layer_index],
             payload_offset=offset_by_digest[payload.digest],
             payload_size=payload.size,
+            dither=compute_dither(step.version, piece.start) if is_dithered else None,
         )
     return records, file_size
 

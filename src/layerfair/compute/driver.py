@@ -176,7 +176,7 @@ class RoundJob:
                     rounding.retry_steps(decode_json(dict[int, LayerStep], response))
         outcome = finish_round(plan, assessment, rounding.solutions)
         changed = {index: payload for index, payload in payloads.items() if payload}
-        return outcome, messages.StepDescription(changed, outcome.steps)
+        return outcome, messages.StepDescription(changed, outcome.steps, outcome.state.version)
 
     async def _combine_rows(
         self, row_ids: Sequence[str], steps: dict[int, LayerStep]

@@ -170,6 +170,7 @@ class StepDescription:
     """By piece index."""
     step_sizes: tuple[float, ...]
     """By layer index."""
+    version: int
 
 
 @dataclass(frozen=True)

@@ -43,6 +43,7 @@ from layerfair.protocol.policy import (
 )
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.deltas import check_delta_values
+from layerfair.tensors.dither import compute_dither
 
 Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 
@@ -333,11 +334,13 @@ class FairAggregator:
     def _apply_direction(
         self, plan: RoundPlan, outcome: RoundOutcome, direction: Vector
     ) -> Weights:
-        weights = {}
+        weights, dither = {}, compute_dither(outcome.state.version)
         for name, base in self._versions[plan.base_version].items():
             tensor = self.schema.tensor_by_name[name]
             step = outcome.steps[tensor.layer_index]
-            values = apply_step(tensor, base.ravel(), direction[tensor.start : tensor.stop], step)
+            values = apply_step(
+                tensor, base.ravel(), direction[tensor.start : tensor.stop], step, dither
+            )
             weights[name] = values.reshape(tensor.shape)
         return weights
 

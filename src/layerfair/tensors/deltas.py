@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from layerfair._support.text import format_count
 from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
+from layerfair.tensors.dither import DITHERED_CODES, round_with_dither
 from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, TensorSpec
 
 
@@ -117,12 +118,17 @@ def compute_delta(
 
 
 def apply_step(
-    tensor: TensorSpec, base: NDArray[Any], direction: NDArray[np.float32], step: float
+    tensor: TensorSpec,
+    base: NDArray[Any],
+    direction: NDArray[np.float32],
+    step: float,
+    dither: int | None = None,
 ) -> NDArray[Any]:
     """Return `base + step * direction` in the tensor's dtype, for vectors of equal length.
 
     The result is finite, is bit-identical to `base` where the change is zero, and uses only
-    correctly rounded operations, so that every server computes the same bytes.
+    correctly rounded operations, so that every server computes the same bytes. With the first
+    value's `dither`, 16-bit floats are rounded without bias instead of to nearest.
     """
     if tensor.is_frozen:
         return base
@@ -133,6 +139,8 @@ def apply_step(
             change = np.multiply(direction, step, dtype=working_dtype)
             values = base.astype(working_dtype, copy=False) + change
         np.clip(values, -limit, limit, out=values)
+        if dither is not None and tensor.dtype_code in DITHERED_CODES:
+            values = round_with_dither(values, tensor.dtype, dither)
     else:
         change = np.rint(np.multiply(direction, step, dtype=np.float64))
         bounds = ml_dtypes.iinfo(np.uint8 if tensor.dtype_code == "BOOL" else tensor.dtype)

@@ -23,9 +23,12 @@ from layerfair.tensors.quantization import (
 )
 from layerfair.tensors.schema import DTYPE_BY_CODE, TensorSpec
 
-_MAGIC = b"LFSTEP02"
 _PREFIX = struct.Struct("<8sQQ")  # Magic, record count, file size.
-_RECORD = struct.Struct("<QI4s?BdQI")
+_PLAIN_MAGIC, _DITHERED_MAGIC = b"LFSTEP02", b"LFSTEP03"
+_RECORD_BY_MAGIC = {
+    _PLAIN_MAGIC: struct.Struct("<QI4s?BdQI"),
+    _DITHERED_MAGIC: struct.Struct("<QI4s?BdQII"),
+}
 # Codes have no repetitions but runs of zeros, so short matches would only cost time and bytes.
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
 _EXACT_BIT_COUNT = BIT_COUNTS["float32"]
@@ -57,6 +60,8 @@ class StepRecord(NamedTuple):
     step_size: float
     payload_offset: int
     payload_size: int
+    dither: int | None = None
+    """That of the first value. Either all records of a file have one, or none."""
 
     @property
     def model_stop(self) -> int:
@@ -114,27 +119,34 @@ def apply_record(
 ) -> NDArray[np.uint8]:
     """Return the next version's bytes of the record's range, given the previous version's."""
     tensor = TensorSpec("", record.dtype_code, (record.value_count,), 0, 0, record.is_variance)
-    return apply_step(tensor, base.view(tensor.dtype), direction, record.step_size).view(np.uint8)
+    values = apply_step(tensor, base.view(tensor.dtype), direction, record.step_size, record.dither)
+    return values.view(np.uint8)
 
 
-def get_table_size(record_count: int) -> int:
+def get_table_size(record_count: int, is_dithered: bool = False) -> int:
     """Return the offset of the first payload."""
-    return _PREFIX.size + record_count * _RECORD.size
+    layout = _RECORD_BY_MAGIC[_DITHERED_MAGIC if is_dithered else _PLAIN_MAGIC]
+    return _PREFIX.size + record_count * layout.size
 
 
 def encode_table(records: Sequence[StepRecord], file_size: int) -> bytes:
-    rows = (_RECORD.pack(*r[:2], r.dtype_code.encode().ljust(4), *r[3:]) for r in records)
-    return _PREFIX.pack(_MAGIC, len(records), file_size) + b"".join(rows)
+    is_dithered = any(record.dither is not None for record in records)
+    magic, stop = (_DITHERED_MAGIC, None) if is_dithered else (_PLAIN_MAGIC, -1)
+    pack = _RECORD_BY_MAGIC[magic].pack
+    rows = (pack(*r[:2], r.dtype_code.encode().ljust(4), *r[3:stop]) for r in records)
+    return _PREFIX.pack(magic, len(records), file_size) + b"".join(rows)
 
 
 def iterate_records(content: memoryview) -> Iterator[tuple[StepRecord, NDArray[np.float32]]]:
     """Yield the records of concatenated step files in order, each with its direction."""
     while len(content):
         magic, record_count, file_size = _PREFIX.unpack_from(content)
-        if magic != _MAGIC or not get_table_size(record_count) <= file_size <= len(content):
-            raise StepFileError(f"expected {_MAGIC!r}, received {bytes(content[: _PREFIX.size])!r}")
-        for row in _RECORD.iter_unpack(content[_PREFIX.size : get_table_size(record_count)]):
-            record = StepRecord._make((*row[:2], row[2].decode().rstrip(), *row[3:]))
+        table_size = get_table_size(record_count, magic == _DITHERED_MAGIC)
+        if magic not in _RECORD_BY_MAGIC or not table_size <= file_size <= len(content):
+            received = bytes(content[: _PREFIX.size])
+            raise StepFileError(f"expected one of {list(_RECORD_BY_MAGIC)}, received {received!r}")
+        for row in _RECORD_BY_MAGIC[magic].iter_unpack(content[_PREFIX.size : table_size]):
+            record = StepRecord(row[0], row[1], row[2].decode().rstrip(), *row[3:])
             payload = content[record.payload_offset :][: record.payload_size]
             yield record, decode_payload(record, payload)
         content = content[file_size:]
