@@ -6,15 +6,17 @@ schema would compute a wrong model.
 
 import hashlib
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Literal
+from typing import Final, Literal
 
 from layerfair._support.serialization import decode_stored_json
+from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 
-PROTOCOL_VERSION = 2
+FORMAT_VERSION: Final = 3
+PROTOCOL_VERSION = 3
 IDENTITY_FILE_NAME = "deployment.json"
 
 
@@ -28,15 +30,26 @@ class DeploymentIdentity:
     """The first model version with the current schema."""
     protocol_version: int = PROTOCOL_VERSION
     """Covers every message between servers."""
-    format_version: Literal[2] = 2
+    format_version: Literal[2, 3] = FORMAT_VERSION
     """Covers every metadata key and value."""
+    policy_version: int = 3
+    """Of the aggregation, in which every server takes part. The default is that of format 2."""
+
+    @property
+    def is_current(self) -> bool:
+        """Whether all versions are this release's."""
+        versions = (self.format_version, self.protocol_version, self.policy_version)
+        return versions == (FORMAT_VERSION, PROTOCOL_VERSION, POLICY_VERSION)
 
 
 def build_identity(config: ServerConfig) -> DeploymentIdentity:
     """Return the identity that this release and the files of the server directory describe."""
     schema = decode_stored_json(object, config.schema_path.read_bytes(), config.schema_path)
     digest = hashlib.sha256(json.dumps(schema, sort_keys=True).encode()).hexdigest()
-    return DeploymentIdentity(tuple(server.name for server in config.configured_servers), digest)
+    server_names = tuple(server.name for server in config.configured_servers)
+    return DeploymentIdentity(
+        server_names, digest, protocol_version=PROTOCOL_VERSION, policy_version=POLICY_VERSION
+    )
 
 
 def describe_differences(
@@ -49,6 +62,7 @@ def describe_differences(
             "the list of servers": f"[{', '.join(identity.server_names)}]",
             "the digest of schema.json": identity.initial_schema_digest[:16],
             "the protocol version": str(identity.protocol_version),
+            "the policy version": str(identity.policy_version),
         }
 
     second_values = format_values(second)
@@ -60,11 +74,19 @@ def describe_differences(
 
 
 def check_stored_identity(config: ServerConfig, encoded: bytes, source: str) -> DeploymentIdentity:
-    """Decode the identity that `source` stores. Raise ConfigurationError unless `config` has it."""
-    stored = decode_stored_json(DeploymentIdentity, encoded, source)
-    if differences := describe_differences(
-        build_identity(config), "this server", stored, f"the deployment (according to {source})"
-    ):
+    """Decode the identity that `source` stores. Its versions may be older than this release's.
+
+    Raise ConfigurationError if a version is newer, or if `config` describes another deployment.
+    """
+    stored, own = decode_stored_json(DeploymentIdentity, encoded, source), build_identity(config)
+    deployment = f"the deployment (according to {source})"
+    if stored.protocol_version > own.protocol_version or stored.policy_version > own.policy_version:
+        differences = describe_differences(own, "this server", stored, deployment)
+        raise ConfigurationError(f"{differences}. Run the deployment's release of layerfair")
+    migrated = replace(
+        stored, protocol_version=own.protocol_version, policy_version=own.policy_version
+    )
+    if differences := describe_differences(own, "this server", migrated, deployment):
         raise ConfigurationError(
             f"{config.directory} does not match its deployment: {differences}. Undo the change. "
             "`layerfair backup restore` changes the servers, `layerfair model replace` the model"

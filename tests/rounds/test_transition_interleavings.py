@@ -42,6 +42,7 @@ async def initialize_deployment(store):
     puts = transitions.list_version_records(published) | {
         keys.PUBLISHED: encode_json(published),
         keys.COMMITTED: b"0",
+        keys.CONFIGURED_SETTINGS: encode_json(SETTINGS),
         keys.OPEN_ROUND: encode_json(OpenRound(1, 0)),
     }
     for member_id in MEMBER_IDS:
@@ -61,14 +62,14 @@ async def act_as_member(store, generator):
         return
     # Few IDs, so that attempts at the same one overlap.
     update_id = f"u{published.version // 2}-{generator.randrange(3)}"
-    submission = Submission(update_id, bound, keys.build_key(keys.CREDENTIALS, member_id), SETTINGS)
+    submission = Submission(update_id, bound, keys.build_key(keys.CREDENTIALS, member_id))
     snapshot = await store.read(*submission.list_keys(), keys.build_range(keys.ADMISSIONS))
     if snapshot.get(keys.build_key(keys.UPDATES, member_id, update_id)) is None:
         yield plan_admission(snapshot, submission, "content", REFERENCE)
 
 
 async def act_as_coordinator(store, generator):
-    state, guard_snapshot = await read_round_state(store, SETTINGS)
+    state, guard_snapshot = await read_round_state(store)
     yield None
     match decide_action(state, 1e9, 1e9).action:
         case "close":
@@ -158,8 +159,8 @@ async def test_the_state_is_independent_of_the_previous_state_passed(store):
         ):
             if transaction:
                 await store.commit(transaction)
-        expected, _ = await read_round_state(store, SETTINGS)
+        expected, _ = await read_round_state(store)
         states[expected.open_round.number, expected.published.version] = expected
         for previous in states.values():
-            assert (await read_round_state(store, SETTINGS, previous))[0] == expected
+            assert (await read_round_state(store, previous))[0] == expected
     assert expected.published.version >= 3

@@ -34,7 +34,7 @@ def test_released_single_server_refuses_migrated_data(tmp_path, release_environm
         (server,) = cluster.servers
         server.stop()
         server.start(release_environment)
-        wait_until(lambda: "has format_version 2; expected 1" in server.log_path.read_text())
+        wait_until(lambda: "has format_version 3; expected 1" in server.log_path.read_text())
         assert not server.is_ready()
         assert RawApi(cluster.admin_kit).request("PUT", "/v1/admin/versions/42/pin").status >= 400
 
@@ -48,7 +48,7 @@ def test_servers_are_upgraded_one_at_a_time(tmp_path, release_environment):
         cluster.wait_until_ready()
         first.stop()
         first.start()
-        mismatch = "the protocol version is 1 for server-3, but 2 for server-1"
+        mismatch = "the protocol version is 1 for server-3, but 3 for server-1"
         wait_until(lambda: mismatch in first.log_path.read_text())
         assert not first.is_ready()
         released = RawApi(cluster.admin_kit, 2)

@@ -43,8 +43,8 @@ from layerfair.rounds.records import (
     Identity,
     Member,
     Published,
+    apply_overrides,
     get_record,
-    get_settings,
     list_records,
 )
 from layerfair.tls.certificates import load_authority
@@ -95,7 +95,7 @@ def _choose_first_version(
     By default, allow for twice the rounds that fit into the time since the backup.
     """
     manifest = backup.manifest
-    settings = get_settings(snapshot, RoundSettings(**manifest.configured_settings))
+    settings = apply_overrides(snapshot, RoundSettings(**manifest.configured_settings))
     if last_version is None:
         round_count = max(0, time.time() - manifest.created_at) / settings.round_seconds
         last_version = manifest.published_version + math.ceil(2 * round_count)

@@ -5,7 +5,7 @@ from typing import Any
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
-from layerfair.config import RoundSettings, parse_settings
+from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
@@ -17,6 +17,7 @@ from layerfair.rounds.records import (
     Replacement,
     RetainedVersion,
     find_record,
+    get_configured_settings,
     get_overrides,
     get_record,
     get_revisions,
@@ -24,7 +25,7 @@ from layerfair.rounds.records import (
 )
 
 
-def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
+def change_settings(patch: dict[str, Any]) -> Action:
     """Merge `patch` into the overrides. None drops one, so the configured value applies."""
     if unknown := patch.keys() - LiveSettings.model_fields.keys():
         raise RequestError(
@@ -34,20 +35,20 @@ def change_settings(configured: RoundSettings, patch: dict[str, Any]) -> Action:
         )
 
     def plan_change(snapshot: Snapshot) -> Change | None:
-        previous = get_overrides(snapshot)
+        configured, previous = get_configured_settings(snapshot), get_overrides(snapshot)
         values = {name: value for name, value in (previous | patch).items() if value is not None}
         settings = parse_settings(LiveSettings, configured.model_dump() | values, "invalid setting")
         overrides = settings.model_dump(include=set(values))
         if overrides == previous:
             return None
         details = {
-            "before": get_settings(snapshot, configured).model_dump(include=set(patch)),
+            "before": get_settings(snapshot).model_dump(include=set(patch)),
             "after": settings.model_dump(include=set(patch)),
         }
         puts = {keys.SETTINGS: encode_json(overrides)}
         return Change(Transaction(get_revisions(snapshot, keys.SETTINGS), puts), details)
 
-    return Action("settings.change", patch, [keys.SETTINGS], plan_change)
+    return Action("settings.change", patch, keys.SETTINGS_KEYS, plan_change)
 
 
 def list_version_keys(version: int) -> list[str]:

@@ -24,9 +24,9 @@ from layerfair.rounds.records import (
     Publication,
     Published,
     RoundRecord,
+    apply_overrides,
     get_archive,
     get_record,
-    get_settings,
 )
 from layerfair.rounds.transitions import list_version_records
 from layerfair.storage.layout import ObjectReference, create_reference
@@ -159,6 +159,6 @@ def _create_restore_round(
         timings={},
         policy_version=POLICY_VERSION,
     )
-    settings = get_settings(snapshot, configured)
+    settings = apply_overrides(snapshot, configured)
     record = RoundRecord(restored.version, now, now, settings.strategy, {}, None, (), publication)
     return replace(record, policy_settings=settings.get_policy_settings())

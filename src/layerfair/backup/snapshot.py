@@ -11,7 +11,7 @@ from layerfair.coordinator.term import read_checkpoint
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Range, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.records import Published, get_record, get_revisions
+from layerfair.rounds.records import Published, get_configured_settings, get_record, get_revisions
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
 from layerfair.storage.large_values import OWNER_PREFIX
 from layerfair.storage.network import ShardNetwork
@@ -61,7 +61,7 @@ async def start_backup(
         published_version=published.version,
         ca_certificate=config.ca_path.read_text(),
         model_schema=config.schema_path.read_text(encoding="utf-8"),
-        configured_settings=config.rounds.model_dump(),
+        configured_settings=get_configured_settings(snapshot).model_dump(),
         objects=tuple(list_reachable_objects(snapshot, checkpoint)),
         entries=tuple(
             (entry.key, entry.value.decode(), entry.revision)

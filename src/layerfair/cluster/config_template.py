@@ -34,8 +34,8 @@ _COMMENTS = {
     "scrub_interval_seconds": "How often the checksum of every stored fragment is verified.",
 }
 _ROUNDS_COMMENT = """\
-# Keep these the same on every server. `layerfair cluster set` overrides them for all servers,
-# with no restart.
+# A changed value applies once every server has started with it. `layerfair cluster set` overrides
+# these for all servers, with no restart.
 """
 _SERVERS_COMMENT = """\
 # Every server lists the same servers in the same order. Each listens on six ports from base_port.

@@ -36,11 +36,10 @@ _MAX_DELETES = 2000  # Per transaction. An update's key has up to 2.3 kB.
 
 async def archive_rounds(term: Term) -> None:
     """Archive the oldest batch of rounds that has left the evaluation and staleness windows."""
-    guard_snapshot = await term.metadata.read(keys.ARCHIVE, keys.COMMITTED, keys.SETTINGS)
-    archive, settings = (
-        get_archive(guard_snapshot),
-        get_settings(guard_snapshot, term.config.rounds),
-    )
+    guard_snapshot = await term.metadata.read(keys.ARCHIVE, keys.COMMITTED, *keys.SETTINGS_KEYS)
+    if not guard_snapshot.get(keys.CONFIGURED_SETTINGS):
+        return
+    archive, settings = get_archive(guard_snapshot), get_settings(guard_snapshot)
     numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
     window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
     if numbers[-1] + window > (find_record(guard_snapshot, keys.COMMITTED, int) or 0):

@@ -5,7 +5,13 @@ from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.coordinator.term import Term
-from layerfair.deployment_identity import build_identity
+from layerfair.deployment_identity import (
+    FORMAT_VERSION,
+    DeploymentIdentity,
+    build_identity,
+    check_stored_identity,
+)
+from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import OpenRound, get_record, get_revisions
@@ -18,32 +24,44 @@ _COMPARED_KEYS = (keys.DEPLOYMENT, keys.PUBLISHED, keys.OPEN_ROUND, keys.AUDIT_C
 
 
 async def migrate_metadata(term: Term) -> None:
-    """Commit the migration as one transaction, unless the identity is stored already."""
-    while not (await term.metadata.read(keys.DEPLOYMENT)).get(keys.DEPLOYMENT):
+    """Commit the migration as one transaction, unless the stored identity is this release's."""
+    while True:
         snapshot = await term.metadata.read(
             *_COMPARED_KEYS,
+            keys.CONFIGURED_SETTINGS,
             keys.build_range(FORMAT_1_CREDENTIALS),
             keys.build_range(keys.SCHEMAS, keys_only=True),
         )
-        if await term.commit(_plan_migration(term, snapshot)):
-            logger.info("stored the deployment's identity; the metadata has format version 2")
+        entry = snapshot.get(keys.DEPLOYMENT)
+        stored = check_stored_identity(term.config, entry.value, "the metadata") if entry else None
+        if stored and stored.is_current:
+            return
+        # Only servers of this release count as up, and the migration stops all the others.
+        if not term.network.table.has_majority():
+            raise UnavailableError("the migration needs a majority of servers of this release")
+        if not snapshot.get(keys.CONFIGURED_SETTINGS):
+            await term.metadata.wait_for_change(keys.CONFIGURED_SETTINGS, snapshot.revision, 1)
+        elif await term.commit(_plan_migration(term, snapshot, stored)):
+            logger.info("stored the deployment's identity, with format version %d", FORMAT_VERSION)
 
 
-def _plan_migration(term: Term, snapshot: Snapshot) -> Transaction:
-    # Rewriting the open round fails the admissions that a server of version 1 has in progress.
+def _plan_migration(
+    term: Term, snapshot: Snapshot, stored: DeploymentIdentity | None
+) -> Transaction:
+    # Rewriting the open round fails the admissions that an earlier release has in progress.
     puts = {keys.OPEN_ROUND: encode_json(get_record(snapshot, keys.OPEN_ROUND, OpenRound))}
     for entry in snapshot.list(""):
         key, value = upgrade_entry(entry.key, entry.value.decode())
         if (key, value.encode()) != (entry.key, entry.value):
             puts[key] = value.encode()
     identity = build_identity(term.config)
-    if schemas := snapshot.list(keys.SCHEMAS):  # They come from a backup.
+    if stored:
+        identity = replace(identity, schema_version=stored.schema_version)
+    elif schemas := snapshot.list(keys.SCHEMAS):  # They come from a backup.
         identity = replace(identity, schema_version=int(keys.parse_last_part(schemas[-1].key)))
     else:
         puts[keys.build_key(keys.SCHEMAS, 0)] = encode_json(term.schema)
     puts[keys.DEPLOYMENT] = encode_json(identity)
     return Transaction(
-        get_revisions(snapshot, *_COMPARED_KEYS) | {keys.DEPLOYMENT: 0},
-        puts,
-        delete_prefixes=[FORMAT_1_CREDENTIALS],
+        get_revisions(snapshot, *_COMPARED_KEYS), puts, delete_prefixes=[FORMAT_1_CREDENTIALS]
     )

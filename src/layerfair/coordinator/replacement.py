@@ -5,7 +5,7 @@ import time
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation import AggregatorState
+from layerfair.aggregation import POLICY_VERSION, AggregatorState
 from layerfair.coordinator.term import Term
 from layerfair.deployment_identity import DeploymentIdentity
 from layerfair.metadata import Snapshot
@@ -60,6 +60,7 @@ async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
             restore_reason=None,
             timings={},
             is_replacement=True,
+            policy_version=POLICY_VERSION,
         )
         record = get_record(snapshot, round_key, RoundRecord)
         transaction = publish_round(

@@ -38,10 +38,10 @@ _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
 
 async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
     """Drop old versions that are not pinned, not the best, and not needed for a restore."""
-    guards = (keys.OPEN_ROUND, keys.ROLLBACK, keys.SETTINGS)
+    guards = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
     snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
     published = find_record(snapshot, keys.PUBLISHED, Published)
-    if published is None:
+    if published is None or not snapshot.get(keys.CONFIGURED_SETTINGS):
         return
     required_versions = {
         (await term.load_checkpoint(published)).state.last_good_version,
@@ -49,7 +49,7 @@ async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
         get_record(snapshot, keys.OPEN_ROUND, OpenRound).restoring_version,
     }
     # Records are counted, not numbers, since restoring a backup skips version numbers.
-    retained_count = get_settings(snapshot, term.config.rounds).retained_versions
+    retained_count = get_settings(snapshot).retained_versions
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
     if len(records) <= retained_count:
         return

@@ -106,7 +106,7 @@ class Coordinator:
         state = None
         while True:
             self.exclusions.readmit_expired()
-            state, guard_snapshot = await read_round_state(term.metadata, term.config.rounds, state)
+            state, guard_snapshot = await read_round_state(term.metadata, state)
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
             open_seconds = self._open_age.measure_age(state.open_round.opened_at)

@@ -21,7 +21,7 @@ from layerfair.metadata.store import (
     normalize_ranges,
 )
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 POLL_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
 
@@ -47,10 +47,10 @@ def create_database(path: Path) -> None:
 
 
 def upgrade_database(path: Path) -> None:
-    """Raise format version 1, which has the same tables, so that its release refuses the file."""
+    """Raise the format version, so that earlier releases refuse the file. The tables stay."""
     try:
         with closing(sqlite3.connect(path)) as connection:
-            if connection.execute("PRAGMA user_version").fetchone() == (1,):
+            if 1 <= connection.execute("PRAGMA user_version").fetchone()[0] < FORMAT_VERSION:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     except sqlite3.DatabaseError as error:
         raise UnavailableError(f"metadata database {path}: {error}") from error

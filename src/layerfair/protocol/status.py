@@ -8,6 +8,7 @@ ProblemCode = Literal[
     "unreachable",
     "no_majority",
     "identity_mismatch",
+    "settings_mismatch",
     "control_unresponsive",
     "http_worker_unavailable",
     "compute_worker_unavailable",
@@ -25,7 +26,7 @@ class _Document(BaseModel):
 
 
 class ServerProblem(_Document):
-    """One reason why a server is degraded or down."""
+    """One reason why a server is degraded or down. Only `settings_mismatch` leaves it healthy."""
 
     code: ProblemCode
     detail: str

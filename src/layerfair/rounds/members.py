@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from layerfair._support.serialization import encode_json
 from layerfair.deployment_identity import DeploymentIdentity
-from layerfair.errors import RequestError
+from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
 from layerfair.rounds.records import Identity, Member, find_record, get_record
@@ -35,11 +35,10 @@ def create_authentication_error() -> RequestError:
 async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
     """Return the credential's owner. The read is linearizable, so a revocation applies at once."""
     key = keys.build_key(keys.CREDENTIALS, credential_hash)
-    identity = find_record(await metadata.read(key), key, Identity)
-    if identity is None:
-        # Until the first start or a migration has finished, every credential is absent.
-        snapshot = await metadata.read(key, keys.DEPLOYMENT)
-        get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
-        if (identity := find_record(snapshot, key, Identity)) is None:
-            raise create_authentication_error()
+    snapshot = await metadata.read(key, keys.DEPLOYMENT)
+    # Before the migration, a request could write records that the running majority cannot read.
+    if not get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity).is_current:
+        raise UnavailableError("this server runs another release than its deployment")
+    if (identity := find_record(snapshot, key, Identity)) is None:
+        raise create_authentication_error()
     return Caller(identity.member_id, key)

@@ -71,7 +71,7 @@ class Published:
     direction: ObjectReference | None = None
     steps: tuple[StoredStep, ...] = ()
     """The consecutive steps that lead to this version, oldest first."""
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
 
 
 @dataclass(frozen=True)
@@ -88,7 +88,7 @@ class Checkpoint:
 
     state: AggregatorState = field(default_factory=AggregatorState)
     history: dict[str, ObjectReference] = field(default_factory=dict)
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
 
 
 @dataclass(frozen=True)
@@ -272,5 +272,14 @@ def get_overrides(snapshot: Snapshot) -> dict[str, object]:
     return find_record(snapshot, keys.SETTINGS, dict[str, object]) or {}
 
 
-def get_settings(snapshot: Snapshot, configured: RoundSettings) -> LiveSettings:
+def get_configured_settings(snapshot: Snapshot) -> RoundSettings:
+    return get_record(snapshot, keys.CONFIGURED_SETTINGS, RoundSettings)
+
+
+def apply_overrides(snapshot: Snapshot, configured: RoundSettings) -> LiveSettings:
     return LiveSettings.model_validate(configured.model_dump() | get_overrides(snapshot))
+
+
+def get_settings(snapshot: Snapshot) -> LiveSettings:
+    """Return the settings in force, from a snapshot of `keys.SETTINGS_KEYS`."""
+    return apply_overrides(snapshot, get_configured_settings(snapshot))

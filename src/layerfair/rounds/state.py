@@ -1,6 +1,5 @@
 """Read the state of the rounds from metadata."""
 
-from layerfair.config import RoundSettings
 from layerfair.metadata import MetadataStore, Range, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
@@ -24,7 +23,7 @@ def _list_count_ranges(round_number: int, version: int) -> list[Range]:
 
 
 async def read_round_state(
-    metadata: MetadataStore, configured: RoundSettings, previous: RoundState | None = None
+    metadata: MetadataStore, previous: RoundState | None = None
 ) -> tuple[RoundState, Snapshot]:
     """Return the state, and the snapshot whose revisions a transition from it must compare.
 
@@ -51,7 +50,7 @@ async def read_round_state(
     )
     replacement = find_record(guard_snapshot, keys.REPLACEMENT, Replacement)
     state = RoundState(
-        settings=get_settings(guard_snapshot, configured),
+        settings=get_settings(guard_snapshot),
         open_round=open_round,
         published=published,
         committed_version=committed_version,

@@ -35,7 +35,7 @@ STATE_KEYS = (
     keys.OPEN_ROUND,
     keys.PUBLISHED,
     keys.COMMITTED,
-    keys.SETTINGS,
+    *keys.SETTINGS_KEYS,
     keys.ROLLBACK,
     keys.REPLACEMENT,
 )

@@ -6,7 +6,6 @@ from layerfair._support.serialization import encode_json
 from layerfair._support.text import format_count
 from layerfair.archive.lookup import RoundLookup, list_outcome_keys
 from layerfair.compute.row_objects import get_row_encoding
-from layerfair.config import RoundSettings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.receipts import Receipt
@@ -35,7 +34,6 @@ class Submission:
     update_id: str
     base: BoundEvaluation
     credential_key: str
-    configured_settings: RoundSettings
 
     def list_keys(self) -> list[str]:
         return [
@@ -43,7 +41,7 @@ class Submission:
             *self.base.list_keys(),
             self.credential_key,
             keys.OPEN_ROUND,
-            keys.SETTINGS,
+            *keys.SETTINGS_KEYS,
         ]
 
     def get_admission_key(self, snapshot: Snapshot) -> str:
@@ -60,7 +58,7 @@ def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
     if version < open_round.schema_version:
         raise RequestError("stale_update", describe_replacement(open_round.schema_version))
     staleness = open_round.number - 1 - version
-    max_staleness = get_settings(snapshot, submission.configured_settings).max_staleness
+    max_staleness = get_settings(snapshot).max_staleness
     if staleness > max_staleness:
         raise RequestError(
             "stale_update",

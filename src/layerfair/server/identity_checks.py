@@ -1,12 +1,13 @@
 """Refuse to run a server that does not match its deployment, or whose data has a newer format."""
 
 import asyncio
+import logging
 from contextlib import suppress
 from dataclasses import dataclass
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.files import replace_file
-from layerfair._support.serialization import decode_stored_json, encode_json
+from layerfair._support.serialization import decode_stored_json
 from layerfair.config import CONFIG_FILE_NAME, ServerConfig
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_identity import (
@@ -20,12 +21,19 @@ from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_revision
 from layerfair.rounds.schemas import read_schema
+from layerfair.rounds.settings_agreement import (
+    AGREEMENT_KEYS,
+    describe_differing_files,
+    plan_file_record,
+)
 from layerfair.rpc import PeerClient, PeerError, PeerTable
 from layerfair.rpc.handshake import IDENTITY_PATH
 from layerfair.server.node import Node
 from layerfair.supervisor.disk import list_recorded_servers
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.tensors import ModelSchema
+
+logger = logging.getLogger(__name__)
 
 _PEER_TIMEOUT_SECONDS = 2.0
 _RETRY_SECONDS = 0.1
@@ -87,7 +95,7 @@ async def wait_for_confirmation(config: ServerConfig, table: PeerTable) -> None:
 
 
 def _check_metadata(config: ServerConfig, snapshot: Snapshot) -> DeploymentIdentity | None:
-    """Return the stored identity, which is absent until the coordinator has migrated."""
+    """Return the stored identity, which a new deployment and format 1 lack."""
     if published := snapshot.get(keys.PUBLISHED):
         decode_stored_json(Published, published.value, _METADATA_SOURCE)
     entry = snapshot.get(keys.DEPLOYMENT)
@@ -103,12 +111,14 @@ class ModelReplacedError(Exception):
 
 
 class IdentityMonitor:
-    """Compares a running server with the identity in the metadata."""
+    """Compares a running server with the metadata, where it records its `[rounds]` settings."""
 
     def __init__(self, node: Node) -> None:
         self._node = node
         self.metadata_checked = asyncio.Event()
         self.stored_identity: DeploymentIdentity | None = None
+        """None until the coordinator has migrated the metadata to this release."""
+        self._settings_difference: str | None = None
         self._checked_revision: int | None = None
 
     async def run(self) -> None:
@@ -121,14 +131,24 @@ class IdentityMonitor:
 
     async def _check_next_change(self) -> None:
         config, metadata = self._node.config, self._node.metadata
-        snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED)
+        snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED, *AGREEMENT_KEYS)
+        identity = _check_metadata(config, snapshot)
+        server_names = [server.name for server in config.servers]
+        if record := plan_file_record(snapshot, server_names, config.address.name, config.rounds):
+            await metadata.commit(record)
+            return
+        difference = describe_differing_files(snapshot).get(config.address.name)
+        if difference and difference != self._settings_difference:
+            logger.warning("this server's settings differ: %s", difference)
+        self._settings_difference = difference
         if (revision := get_revision(snapshot, keys.DEPLOYMENT)) != self._checked_revision:
-            if identity := _check_metadata(config, snapshot):
+            if identity and (entry := snapshot.get(keys.DEPLOYMENT)):
                 if (version := identity.schema_version) != self._node.schema_version:
                     raise ModelReplacedError(await read_schema(metadata, version), version)
                 path = config.data_directory / IDENTITY_FILE_NAME
                 with suppress(OSError):  # A server with a full disk still answers reads.
-                    await asyncio.to_thread(replace_file, path, encode_json(identity))
-            self.stored_identity, self._checked_revision = identity, revision
+                    await asyncio.to_thread(replace_file, path, entry.value)
+            self.stored_identity = identity if identity and identity.is_current else None
+            self._checked_revision = revision
             self.metadata_checked.set()
         await metadata.wait_for_change(keys.DEPLOYMENT, snapshot.revision, _WATCH_SECONDS)

@@ -74,16 +74,14 @@ def _get_version(request: web.Request) -> int:
 
 @routes.get("/v1/admin/settings")
 async def get_live_settings(request: web.Request) -> web.Response:
-    node = request.app[NODE]
-    snapshot = await node.metadata.read(keys.SETTINGS)
-    settings = get_settings(snapshot, node.config.rounds).model_dump()
+    snapshot = await request.app[NODE].metadata.read(*keys.SETTINGS_KEYS)
+    settings = get_settings(snapshot).model_dump()
     return web.json_response({"settings": settings, "overrides": get_overrides(snapshot)})
 
 
 @routes.patch("/v1/admin/settings")
 async def patch_settings(request: web.Request) -> web.StreamResponse:
-    configured, patch = request.app[NODE].config.rounds, await read_json_object(request)
-    await _apply_action(request, round_control.change_settings(configured, patch))
+    await _apply_action(request, round_control.change_settings(await read_json_object(request)))
     return await get_live_settings(request)
 
 

@@ -94,7 +94,7 @@ async def _find_restricted_member_id(request: web.Request) -> str | None:
     node, member_id = request.app[NODE], request[CALLER].member_id
     if member_id is None:
         return None
-    settings = get_settings(await node.metadata.read(keys.SETTINGS), node.config.rounds)
+    settings = get_settings(await node.metadata.read(*keys.SETTINGS_KEYS))
     return None if settings.report_visibility == "named" else member_id
 
 

@@ -34,11 +34,16 @@ def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[Se
     return "healthy" if health.is_complete and not health.missing_shard_count else "repairing", ()
 
 
-def list_server_statuses(node: Node, is_administrator: bool) -> tuple[ServerStatus, ...]:
+def list_server_statuses(
+    node: Node, settings_differences: dict[str, str], is_administrator: bool
+) -> tuple[ServerStatus, ...]:
     """Return each server's status, with its disk figures only if `is_administrator`."""
     statuses = []
     for index, address in enumerate(node.config.servers):
         state, problems = _assess_server(node, index)
+        # The state stays, so that `cluster wait` lets edited files be applied one at a time.
+        if detail := settings_differences.get(address.name):
+            problems += (ServerProblem(code="settings_mismatch", detail=detail),)
         health = node.table.get_health(index)
         fields = {name: getattr(health, name) for name in _ADMINISTRATOR_FIELDS if is_administrator}
         statuses.append(

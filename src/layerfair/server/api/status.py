@@ -11,6 +11,7 @@ from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import find_record
 from layerfair.rounds.schedule import RoundState, decide_action
+from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
 from layerfair.rounds.state import read_round_state
 from layerfair.rpc import ServerHealth
 from layerfair.server.api.access import CALLER
@@ -96,13 +97,15 @@ def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
 
 
 async def read_status(node: Node, member_id: str | None) -> Status:
-    state, _ = await read_round_state(node.metadata, node.config.rounds)
+    state, _ = await read_round_state(node.metadata)
     credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
-    snapshot = await node.metadata.read(keys.TERM, credentials)
+    snapshot = await node.metadata.read(keys.TERM, credentials, *AGREEMENT_KEYS)
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
     open_seconds = now - state.open_round.opened_at
     decision = decide_action(state, open_seconds, now - state.published.published_at)
-    servers = list_server_statuses(node, is_administrator=member_id is None)
+    servers = list_server_statuses(
+        node, describe_differing_files(snapshot), is_administrator=member_id is None
+    )
     storage_reasons = list(_list_storage_reasons(servers))
     reasons, failed_attempt_count = [*storage_reasons, decision.reason], 0
     if decision.action == "publish" and coordinator_index is not None:

@@ -43,7 +43,6 @@ def _parse_submission(request: web.Request) -> Submission:
         update_id=parse_update_id(request.match_info["update_id"]),
         base=parse_evaluation(member_id, version, document),
         credential_key=request[CALLER].credential_key,
-        configured_settings=request.app[NODE].config.rounds,
     )
 
 
