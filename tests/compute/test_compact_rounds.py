@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -159,7 +160,7 @@ def test_malformed_compact_updates_are_refused_with_the_cause(tmp_path):
         assert member.raw.put_update("valid", model, b"".join(file.iterate_blocks())).status == 200
 
 
-def test_fetched_tiles_are_kept_in_memory_when_the_disk_has_no_room(tmp_path):
+def test_a_degraded_round_without_disk_space_leaves_no_copy_of_an_update(tmp_path):
     limits = Limits(reserved_disk_bytes=int(0.7 * shutil.disk_usage(tmp_path).free))
     weights = {"a.weight": np.zeros(90_001, np.float32)}
     with start_cluster(
@@ -173,13 +174,8 @@ def test_fetched_tiles_are_kept_in_memory_when_the_disk_has_no_room(tmp_path):
         cluster.servers[2].kill()
         wait_until(lambda: second.put_update("after", model).status == 200)
         assert first.fetch_model(after_version=0).weights["a.weight"].any()
-        on_disk, in_memory = (
-            [path for scratch in scratches for path in scratch.tile_directories[index].glob("*")]
-            for index in (0, 1)
-        )
-        assert any(path.stat().st_size for path in in_memory)
-        assert not any(path.stat().st_size for path in on_disk)
-        cluster.servers[2].start()
-        wait_until(lambda: not any(path.exists() for path in in_memory))
-    for scratch in scratches:
-        scratch.reset()
+        assert not any(path.stat().st_size for s in scratches for path in s.tiles.iterdir())
+        shards = cluster.servers[0].data_directory.glob("shards-v1/sealed/update-*")
+        object_ids = {path.name.partition(".")[0] for path in shards}
+    assert len(object_ids) == 2
+    assert not object_ids & {path.name for path in Path("/dev/shm").rglob("update-*")}

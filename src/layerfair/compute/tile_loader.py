@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -50,7 +51,7 @@ class TileLoader:
                 self._records[row] = records[index if self._tiles else row].data
             self._tiles[encoding] = records[:, RECORD_PREFIX_BYTES:]
         self._descriptors: dict[tuple[int, int | Path], int | None] = {}
-        self._directories = worker.scratch.list_tile_directories()
+        self._directory = worker.scratch.tiles
         self._reader: ObjectReader | None = None
 
     def __enter__(self) -> Self:
@@ -113,7 +114,7 @@ class TileLoader:
         """Return whether the row's record was read and verified. Mark a corrupt shard."""
         record, object_id = self._records[row], self._row_ids[row]
         shard_index, stripe_index, record_index = self._worker.layout.locate_chunk(tile_index)
-        sources: tuple[int | Path, ...] = (shard_index, *self._directories)
+        sources: tuple[int | Path, ...] = (shard_index, self._directory)
         for source in sources:
             if (descriptor := self._get_descriptor(row, source)) is None:
                 continue
@@ -135,10 +136,10 @@ class TileLoader:
         later_tiles = [index for index in self._tile_indexes if index > tile_index]
         tile_bytes = sum(len(self._records[row]) for row in rows)
         required_bytes = (len(later_tiles) + 1) * tile_bytes
-        directory = worker.scratch.select_tile_directory(required_bytes, worker.reserved_bytes)
-        self._directories = worker.scratch.list_tile_directories()
+        free_bytes = shutil.disk_usage(self._directory).free
+        has_room = free_bytes > 2 * worker.reserved_bytes + required_bytes
         stripes = itertools.groupby(
-            [tile_index, *(later_tiles if directory else ())],
+            [tile_index, *(later_tiles if has_room else ())],
             lambda index: index // worker.layout.data_count,
         )
         pending = list(itertools.product(rows, [list(indexes) for _, indexes in stripes]))
@@ -153,19 +154,17 @@ class TileLoader:
                 for (row, indexes), tiles in zip(batch, results, strict=True):
                     if indexes[0] == tile_index:
                         self._records[row][RECORD_PREFIX_BYTES:] = tiles[0]
-                    if directory:
+                    if has_room:
                         with suppress(OSError):
-                            self._save_tiles(directory, row, indexes, tiles)
+                            self._save_tiles(row, indexes, tiles)
 
         # Two batches at a time, so that one is transferred while the other is decoded.
         await gather_or_cancel(fetch_pending() for _ in range(2))
 
-    def _save_tiles(
-        self, directory: Path, row: int, indexes: Sequence[int], tiles: Sequence[Buffer]
-    ) -> None:
+    def _save_tiles(self, row: int, indexes: Sequence[int], tiles: Sequence[Buffer]) -> None:
         """Write records into a sparse file. A hole fails its checksum, and so reads as absent."""
         object_id = self._row_ids[row]
-        if (descriptor := self._get_descriptor(row, directory)) is None:
+        if (descriptor := self._get_descriptor(row, self._directory)) is None:
             return
         for index, tile in zip(indexes, tiles, strict=True):
             shard_index, stripe_index, _ = self._worker.layout.locate_chunk(index)

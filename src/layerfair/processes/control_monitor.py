@@ -25,6 +25,7 @@ _MAX_IDLE_SECONDS = 10.0
 _MAX_CPU_SECONDS = 600.0
 _STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 _SIGNAL_POLL_SECONDS = 0.1
+_REAP_INTERVAL_SECONDS = 2.0
 
 
 def fork_control_process() -> ctypes.c_int64:
@@ -39,7 +40,8 @@ def fork_control_process() -> ctypes.c_int64:
     while pid := os.fork():
         process = psutil.Process(pid)
         watchdog = Watchdog(process, lambda: ticks.value, _MAX_CPU_SECONDS, _MAX_IDLE_SECONDS)
-        failure = asyncio.run(get_first_result([watchdog.wait_for_failure(), _forward_stop(pid)]))
+        tasks = [watchdog.wait_for_failure(), _forward_stop(pid), _reap_orphans(pid)]
+        failure = asyncio.run(get_first_result(tasks))
         if is_hung := process.status() != psutil.STATUS_ZOMBIE:
             process.kill()
         status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
@@ -53,6 +55,16 @@ def fork_control_process() -> ctypes.c_int64:
 
 def _is_stop_requested() -> bool:
     return not _STOP_SIGNALS.isdisjoint(signal.sigpending())
+
+
+async def _reap_orphans(control_pid: int) -> NoReturn:
+    """As a container's PID 1, this process inherits the children of every process that dies."""
+    while True:
+        exited = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        if exited and exited.si_pid != control_pid:
+            os.waitpid(exited.si_pid, 0)
+        else:
+            await asyncio.sleep(_REAP_INTERVAL_SECONDS)
 
 
 async def _forward_stop(pid: int) -> NoReturn:

@@ -163,7 +163,8 @@ def evict_partial_uploads(directory: Path, reserved_bytes: int) -> None:
         return shutil.disk_usage(directory).free >= 2 * reserved_bytes
 
     for _, path in [] if has_space() else _list_uploads(directory):
-        with suppress(FileNotFoundError, BlockingIOError), path.open("rb") as file:
+        # On NFS, LOCK_EX needs write access.
+        with suppress(FileNotFoundError, BlockingIOError), path.open("r+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             path.unlink()
         if has_space():

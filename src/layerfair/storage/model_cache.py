@@ -98,7 +98,7 @@ class ModelCache:
         with suppress(FileNotFoundError, BlockingIOError):
             for path in self._list_files("model-*")[:-1]:
                 if path.name != required_id:
-                    with path.open("rb") as file:
+                    with path.open("r+b") as file:  # On NFS, LOCK_EX needs write access.
                         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                         path.rename(destination)
                     return
