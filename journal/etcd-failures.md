@@ -31,3 +31,19 @@ until its leader has asked every member. That value now means "unknown".
 
 The first rule defragmented only if etcd reported enough free pages. After a compaction it reported
 10.4 MB in use, of which defragmentation left 7.6 MB. So each alarm on a full file gets one attempt.
+
+## Upgrades to 3.6 and 3.7
+
+Comparing minor versions was not enough. In early 3.5 releases a promoted learner stays a learner in
+the database from which 3.6 reads the membership (etcd issue 19557), and every rejoin promotes a
+learner. After two rejoins on 3.5.16, a server that was reinstalled with 3.6 removed its voter and
+could not start. etcd's upgrade guides require 3.5.26 before 3.6, and 3.6.11 before 3.7.
+
+The peers' `/version` alone misses the server's own disk, and says nothing when all servers are
+upgraded together. Refusing whenever a peer is down would also stop an upgraded server from
+restarting during a failure. So each disk records the version that last started on it.
+
+etcd 3.7 truncates a log whose first records are damaged, and then dereferences the metadata of a
+snapshot that does not exist, in `etcdserver.bootstrap` (read in the source of 3.7.4). A crash there, or
+in the `wal` and `snap` packages, now counts like one in bbolt. No build of 3.6 or 3.7 was available, so
+the tests run real 3.5.16 and 3.5.30 members beside a script that prints the version or the trace.

@@ -2,12 +2,15 @@
 
 import asyncio
 import shutil
+from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
-from support.etcd_versions import NEWER_ETCD, requires_newer_etcd
+from support.etcd_versions import LATEST_ETCD, NEWER_ETCD, requires_newer_etcd
 from support.metadata_cluster import (
     create_metadata_cluster,
+    read_member_id,
     read_membership,
     read_value,
     retry_until,
@@ -18,6 +21,7 @@ from typer.testing import CliRunner
 from layerfair.cli.main import app
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor import etcd_process
+from layerfair.supervisor.etcd_versions import PeerVersions, check_cluster_version, parse_version
 from layerfair.supervisor.peers import Peers
 
 RUN_ETCD = f'exec "{shutil.which("etcd")}" "$@"'
@@ -93,11 +97,20 @@ async def test_failure_to_start_keeps_the_disk_and_the_voter(start_metadata_clus
 
 async def wait_for_cluster_version(server, version):
     async def has_version():
-        return await peers.fetch_cluster_version() == version
+        return version in [peer.cluster for peer in (await peers.fetch_etcd_versions()).values()]
 
     peers = Peers(server.config)
     await retry_until(has_version)
     await peers.close()
+
+
+async def assert_refused(server, commands, message):
+    write_script(Path(server.config.etcd_executable), commands)
+    with pytest.raises(ConfigurationError, match=message):
+        await asyncio.to_thread(run_check, server)
+    server.start()
+    await asyncio.to_thread(wait_until, lambda: not server.is_running())
+    assert message in server.log_path.read_text().splitlines()[-1]
 
 
 @requires_newer_etcd
@@ -110,17 +123,9 @@ async def test_rolling_upgrade_works_and_an_older_version_is_then_refused(
         pytest.skip("etcd on PATH is not 3.4")
     members = (await read_membership(a)).members
 
-    def assert_refused(commands, message):
-        write_script(script_path, commands)
-        with pytest.raises(ConfigurationError, match=message):
-            run_check(c)
-        c.start()
-        wait_until(lambda: not c.is_running())
-        assert message in c.log_path.read_text().splitlines()[-1]
-
     await wait_for_cluster_version(c, (3, 4, 0))
     c.kill()
-    await asyncio.to_thread(assert_refused, "echo etcd Version: 3.6.9", "cluster runs etcd 3.4")
+    await assert_refused(c, "echo etcd Version: 3.6.9", "cluster runs etcd 3.4")
     write_script(script_path, RUN_NEWER_ETCD)
     for server in reversed(servers):
         server.stop()
@@ -128,6 +133,81 @@ async def test_rolling_upgrade_works_and_an_older_version_is_then_refused(
     await wait_for_cluster_version(c, (3, 5, 0))
     for stop_server in (c.kill, c.wipe):
         stop_server()
-        await asyncio.to_thread(assert_refused, RUN_ETCD, "cluster runs etcd 3.5")
+        await assert_refused(c, RUN_ETCD, "cluster runs etcd 3.5")
     assert (await read_membership(a)).members == members
     assert await read_value(a) == b"1"
+
+
+@requires_newer_etcd
+@pytest.mark.skipif(not shutil.which(LATEST_ETCD), reason=f"{LATEST_ETCD} is not on PATH")
+async def test_etcd_3_6_is_refused_until_every_server_runs_3_5_26(
+    start_metadata_cluster, script_path
+):
+    """The 3.5 releases are real. Debian has no 3.6, so a script reports that version."""
+    write_script(script_path, RUN_NEWER_ETCD)
+    a, b, c = (await start_metadata_cluster(3, etcd_executable=str(script_path))).servers
+    report_3_6, run_latest = "echo etcd Version: 3.6.18", f'exec {LATEST_ETCD} "$@"'
+    members = (await read_membership(a)).members
+    await wait_for_cluster_version(c, (3, 5, 0))
+    c.kill()
+    await assert_refused(c, report_3_6, "this server last ran 3.5.16")
+    c.wipe()
+    await assert_refused(c, report_3_6, "later: server-1 runs 3.5.16, server-2 runs 3.5.16")
+    assert (await read_membership(a)).members == members
+
+    write_script(script_path, run_latest)
+    if etcd_process.check_etcd(c.config) >= (3, 6):
+        pytest.skip(f"{LATEST_ETCD} is no longer a 3.5 release")
+    for server in (c, b, a):
+        server.stop()
+        await start_servers([server])
+    write_script(script_path, report_3_6)
+    assert "valid" in await asyncio.to_thread(run_check, c)
+
+
+@pytest.mark.parametrize(
+    ("version", "disk_version", "cluster_version", "peer_versions", "message"),
+    [
+        ("3.6.18", "3.5.30", "3.5.0", ["3.5.26", "3.5.30"], None),
+        ("3.6.18", "3.5.30", "3.5.0", ["3.5.25", "3.6.18"], "a runs 3.5.25"),
+        ("3.6.18", "3.5.30", "3.5.0", ["3.5.30", ""], "b does not answer"),
+        ("3.6.18", "3.5.30", "3.5.0", ["3.6.18", ""], None),
+        ("3.6.18", "3.6.17", "3.5.0", ["3.5.30", ""], None),
+        ("3.6.18", "3.5.16", "", ["", ""], "this server last ran 3.5.16"),
+        ("3.6.18", "", "", ["", ""], None),
+        ("3.6.18", "", "3.0.0", ["3.6.18", ""], None),
+        ("3.7.4", "3.6.18", "3.6.0", ["3.6.18", "3.6.10"], "b runs 3.6.10"),
+    ],
+)
+def test_upgrade_prerequisites(version, disk_version, cluster_version, peer_versions, message):
+    peers = {
+        name: PeerVersions(parse_version(text), parse_version(text and cluster_version))
+        for name, text in zip("ab", peer_versions, strict=True)
+    }
+    with pytest.raises(ConfigurationError, match=message) if message else nullcontext():
+        check_cluster_version(parse_version(version), parse_version(disk_version), peers)
+
+
+@pytest.mark.parametrize(
+    ("function_name", "is_damage"), [("etcdserver.bootstrap", True), ("embed.StartEtcd", False)]
+)
+async def test_crash_while_loading_the_raft_log_rejoins(
+    start_metadata_cluster, script_path, function_name, is_damage
+):
+    """A script prints the trace that etcd 3.7's source implies for a log with no snapshot."""
+    a, _, c = (await start_metadata_cluster(3, etcd_executable=str(script_path))).servers
+    member_id = await read_member_id(c)
+    c.kill()
+    trace_path = c.config.metadata_directory / "trace"  # A rejoin discards it with the disk.
+    trace_path.write_text(
+        "panic: runtime error: invalid memory address or nil pointer dereference\n\n"
+        f"goroutine 1 [running]:\ngo.etcd.io/etcd/server/v3/{function_name}({{0xc0, 0x8}})\n"
+    )
+    crash = f'cat "{trace_path}" 2>/dev/null && exit 2'
+    write_script(script_path, f'case "$*" in *--version) ;; *) {crash};; esac; {RUN_ETCD}')
+    c.start()
+    if is_damage:
+        assert await read_value(c) == b"1"
+    else:
+        await asyncio.to_thread(wait_until, lambda: c.log_path.read_text().count("etcd exited") > 3)
+    assert (await read_member_id(c, through=a) != member_id) == is_damage

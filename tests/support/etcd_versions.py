@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 NEWER_ETCD = "etcd-3.5"
+LATEST_ETCD = "etcd-latest"
 
 requires_newer_etcd = pytest.mark.skipif(
     not shutil.which(NEWER_ETCD), reason=f"{NEWER_ETCD} is not on PATH"

@@ -62,11 +62,13 @@ _DAMAGE_PATTERN = re.compile(
     rb"|failed to open database.*(invalid database|version mismatch|checksum error|size too small)"
     rb"|^panic: freepages: "
 )
-# bbolt has no page checksums, so damage usually appears as a crash in its code.
+# bbolt has no page checksums, so damage usually appears as a crash in the code that loads a file.
 _CRASH_PATTERN = re.compile(
     rb"panic: (runtime error|assertion failed|invalid page|page \d)|unexpected fault address"
 )
-_DATABASE_FRAME_PREFIX = b"go.etcd.io/bbolt"
+_STORAGE_FRAME_PATTERN = re.compile(
+    rb"go\.etcd\.io/(bbolt|etcd/\S*/(wal\.|snap\.|etcdserver\.bootstrap))"
+)
 
 
 @dataclass
@@ -176,9 +178,7 @@ def _forward_output(output: IO[bytes], etcd: EtcdProcess) -> None:
             is_in_crash_trace |= bool(_CRASH_PATTERN.match(line))
             goroutine_count += line.startswith(b"goroutine ")  # The first is the one that crashed.
             if _DAMAGE_PATTERN.search(line) or (
-                is_in_crash_trace
-                and goroutine_count == 1
-                and line.startswith(_DATABASE_FRAME_PREFIX)
+                is_in_crash_trace and goroutine_count == 1 and _STORAGE_FRAME_PATTERN.match(line)
             ):
                 etcd.has_reported_damage = True
             # gRPC ignores etcd's log level, and warns of closed connections at every shutdown.

@@ -1,8 +1,12 @@
 """The etcd versions that a server accepts."""
 
 import re
+from collections.abc import Mapping
+from pathlib import Path
 from typing import NamedTuple
 
+from layerfair._support.files import replace_file
+from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 
 
@@ -13,6 +17,16 @@ class EtcdVersion(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.major}.{self.minor}.{self.patch}"
+
+
+class PeerVersions(NamedTuple):
+    server: EtcdVersion | None
+    cluster: EtcdVersion | None
+
+
+# By minor version, the patch release from which etcd supports an upgrade to it. Before 3.5.26,
+# promoted learners can remain learners in the database from which 3.6 reads the membership.
+_UPGRADE_PREREQUISITES = {(3, 6): EtcdVersion(3, 5, 26), (3, 7): EtcdVersion(3, 6, 11)}
 
 
 def parse_version(text: str) -> EtcdVersion | None:
@@ -30,14 +44,53 @@ def check_supported_version(executable: str, version: EtcdVersion) -> None:
         )
 
 
-def check_cluster_version(version: EtcdVersion, cluster_version: EtcdVersion | None) -> None:
-    """Refuse a `version` that is neither the cluster's minor version nor the next one."""
+def _get_version_path(config: ServerConfig) -> Path:
+    return config.metadata_directory / "etcd-version-v1"
+
+
+def read_disk_version(config: ServerConfig) -> EtcdVersion | None:
+    """Return the version that was last started on this disk, if that is recorded."""
+    path = _get_version_path(config)
+    return parse_version(path.read_text(errors="replace")) if path.exists() else None
+
+
+def save_disk_version(config: ServerConfig, version: EtcdVersion) -> None:
+    if version != read_disk_version(config):
+        replace_file(_get_version_path(config), f"{version}\n".encode())
+
+
+def check_cluster_version(
+    version: EtcdVersion, disk_version: EtcdVersion | None, peers: Mapping[str, PeerVersions]
+) -> None:
+    """Refuse a `version` to which the cluster, or the disk that it resumes, cannot be upgraded."""
     # A new cluster reports 3.0 until its leader has learned the version of every member.
-    if cluster_version is None or cluster_version[:2] == (3, 0):
-        return
+    cluster_version = max(
+        (peer.cluster for peer in peers.values() if peer.cluster and peer.cluster[:2] != (3, 0)),
+        default=version,
+    )
     major, minor, _ = cluster_version
     if version[:2] not in ((major, minor), (major, minor + 1)):
         raise ConfigurationError(
             f"etcd {version} cannot join, because the cluster runs etcd {major}.{minor}; "
             f"set etcd_executable to version {major}.{minor} or {major}.{minor + 1}"
+        )
+    required = _UPGRADE_PREREQUISITES.get(version[:2])
+    if required is None or (disk_version and disk_version[:2] >= version[:2]):
+        return
+    causes = []
+    if disk_version and disk_version < required:
+        causes.append(f"this server last ran {disk_version}")
+    if cluster_version[:2] < version[:2]:
+        # A peer that runs the new version has passed this check, with every server reachable.
+        has_begun = any(peer.server and peer.server[:2] >= version[:2] for peer in peers.values())
+        for name, peer in peers.items():
+            if peer.server and peer.server < required:
+                causes.append(f"{name} runs {peer.server}")
+            elif peer.server is None and not has_begun:
+                causes.append(f"{name} does not answer")
+    if causes:
+        raise ConfigurationError(
+            f"etcd {version} cannot start until every server has run etcd {required} or later: "
+            f"{', '.join(causes)}. Run the latest {required.major}.{required.minor} release on "
+            "every server first, this one included"
         )

@@ -24,7 +24,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.disk import DiskRecord
-from layerfair.supervisor.etcd_versions import EtcdVersion, parse_version
+from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
 from layerfair.tls.acceptor import Acceptor
 from layerfair.tls.contexts import (
     create_peer_client_context,
@@ -150,18 +150,19 @@ class Peers:
         await asyncio.gather(*map(fetch_listed_id, self.list_others()))
         return listed_ids
 
-    async def fetch_cluster_version(self) -> EtcdVersion | None:
-        """Return the highest cluster version that a reachable etcd member reports."""
+    async def fetch_etcd_versions(self) -> dict[str, PeerVersions]:
+        """Return what each peer's etcd member reports, by name. Both are None if it is down."""
 
-        async def fetch_version(server: ServerAddress) -> EtcdVersion | None:
+        async def fetch_versions(server: ServerAddress) -> tuple[str, PeerVersions]:
             try:
                 async with self._session.get(f"{server.etcd_peer_url}/version") as response:
-                    return parse_version((await response.json())["etcdcluster"])
+                    reply = await response.json()
             except (aiohttp.ClientError, OSError, ValueError):
-                return None
+                return server.name, PeerVersions(None, None)
+            versions = (parse_version(reply[field]) for field in ("etcdserver", "etcdcluster"))
+            return server.name, PeerVersions(*versions)
 
-        versions = await asyncio.gather(*map(fetch_version, self.list_others()))
-        return max(filter(None, versions), default=None)
+        return dict(await asyncio.gather(*map(fetch_versions, self.list_others())))
 
     async def fetch_database_hash(
         self, server: ServerAddress, revision: int

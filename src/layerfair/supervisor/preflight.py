@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor.etcd_process import check_etcd
-from layerfair.supervisor.etcd_versions import check_cluster_version
+from layerfair.supervisor.etcd_versions import check_cluster_version, read_disk_version
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.standalone import check_database
 from layerfair.tls.certificates import read_expiry_time
@@ -40,6 +40,7 @@ async def check_etcd_compatibility(config: ServerConfig) -> None:
         return
     peers = Peers(config)
     try:
-        check_cluster_version(check_etcd(config), await peers.fetch_cluster_version())
+        peer_versions = await peers.fetch_etcd_versions()
+        check_cluster_version(check_etcd(config), read_disk_version(config), peer_versions)
     finally:
         await peers.close()

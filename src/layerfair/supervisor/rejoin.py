@@ -10,6 +10,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.disk import DiskRecord, Position
+from layerfair.supervisor.etcd_versions import EtcdVersion, check_cluster_version
 from layerfair.supervisor.membership import (
     AddLearner,
     AddPlaceholder,
@@ -115,7 +116,7 @@ async def _wait_until_listed(config: ServerConfig, peers: Peers, member_id: int 
         await asyncio.sleep(RETRY_DELAY_SECONDS)
 
 
-async def add_learner(config: ServerConfig, peers: Peers) -> Learner:
+async def add_learner(config: ServerConfig, peers: Peers, version: EtcdVersion) -> Learner:
     """Remove this server's old member and add a learner. Waits for a quorum of other servers."""
     wait_log = WaitLog("rejoin, which needs a majority of servers with intact disks")
     stall_detector = _StallDetector()
@@ -123,6 +124,8 @@ async def add_learner(config: ServerConfig, peers: Peers) -> Learner:
         reports = await peers.fetch_reports()
         try:
             async with peers.connect_to_voter(reports) as store:
+                # The peers may have been down when the caller checked the version.
+                check_cluster_version(version, None, await peers.fetch_etcd_versions())
                 learner = await _advance_rejoin(config, peers, store, reports, stall_detector)
             await _wait_until_listed(config, peers, learner.record.member_id)
             return learner

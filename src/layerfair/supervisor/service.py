@@ -23,7 +23,11 @@ from layerfair.supervisor.etcd_process import (
     has_raft_log,
     run_etcd,
 )
-from layerfair.supervisor.etcd_versions import check_cluster_version
+from layerfair.supervisor.etcd_versions import (
+    check_cluster_version,
+    read_disk_version,
+    save_disk_version,
+)
 from layerfair.supervisor.peers import PeerReport, Peers, serve_report
 from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
@@ -96,10 +100,10 @@ class _Supervisor:
         self._record = disk.load_record(config)
         # A package upgrade can replace the executable while the server runs.
         version = await asyncio.to_thread(check_etcd, config)
-        fault, cluster_version = await asyncio.gather(
-            self._find_fault(), self._peers.fetch_cluster_version()
+        fault, peer_versions = await asyncio.gather(
+            self._find_fault(), self._peers.fetch_etcd_versions()
         )
-        check_cluster_version(version, cluster_version)
+        check_cluster_version(version, None if fault else read_disk_version(config), peer_versions)
         self._has_promotion_timed_out = False
 
         if self._record is None or fault is not None:
@@ -107,7 +111,7 @@ class _Supervisor:
             self._record = None
             disk.discard_disk(config)
             self._damage_report_count, self._is_corrupt = 0, False
-            learner = await add_learner(config, self._peers)
+            learner = await add_learner(config, self._peers, version)
             record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
             await self._save_record(record)
         elif has_raft_log(config) or not self._record.is_founding:
@@ -118,6 +122,7 @@ class _Supervisor:
             record, is_new_cluster = self._record, True
             peer_urls = {server.name: server.etcd_peer_url for server in config.configured_servers}
 
+        await asyncio.to_thread(save_disk_version, config, version)
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
             await self._monitor_process(etcd.child, record)
         is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
