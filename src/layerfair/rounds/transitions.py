@@ -149,7 +149,7 @@ def _inherit_scores(
     if restored and restored.record.commitment:
         last_known = restored.record.commitment.last_known
         return record.number, last_known | _index_scores(restored.evaluations)
-    if publication and (publication.is_replacement or publication.restored_version == 0):
+    if publication and (publication.is_replacement or publication.restored_version is not None):
         return record.number, {}
     if previous and previous.commitment:
         return previous.commitment.lineage_version, previous.commitment.last_known
