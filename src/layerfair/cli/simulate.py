@@ -108,6 +108,7 @@ def simulate(
         )
     seed_text = f"seed {seed}" if seeds == 1 else f"mean of seeds {seed}-{seed_list[-1]}"
     title = f"{scenario_name}, {scenario.round_count} rounds, {seed_text}"
+    rows = [row for runs in comparison for row in (runs, runs.select_releases()) if row]
     if as_json:
         document = {
             "format_version": 1,
@@ -118,11 +119,11 @@ def simulate(
         }
         typer.echo(json.dumps(document))
     else:
-        _print_table(comparison, title)
+        _print_table(rows, title)
     if plot is not None:
         from layerfair.simulation.plot import write_plot
 
-        write_plot(comparison, title, plot)
+        write_plot(rows, title, plot)
 
 
 def _add_fair_options(label: str, **options: str | None) -> str:

@@ -11,6 +11,7 @@ from layerfair.aggregation import AggregationSettings, AggregatorState
 from layerfair.aggregation.migration import migrate_settings
 from layerfair.errors import InvalidModelError
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
+from layerfair.in_process.releases import ReleaseRecord
 from layerfair.tensors import ModelSchema, Weights
 from layerfair.tensors.model_file import map_weights, write_model
 
@@ -26,7 +27,9 @@ class CheckpointHeader:
     retained_version_count: int
     retained_versions: tuple[int, ...]
     encodings: Encodings = EXACT_ENCODINGS
-    format_version: Literal[1, 2] = 2
+    # Formats 1 and 2 have no releases.
+    releases: ReleaseRecord | None = None
+    format_version: Literal[1, 2, 3] = 3
 
 
 def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:

@@ -14,7 +14,6 @@ from layerfair._support.cpus import count_usable_cpus
 from layerfair.aggregation import (
     AggregationSettings,
     AggregatorState,
-    EvaluationSummary,
     LayerReport,
     LayerShape,
     RoundInputs,
@@ -22,11 +21,18 @@ from layerfair.aggregation import (
     RoundPlan,
     UpdateSummary,
 )
+from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
-from layerfair.errors import ConfigurationError
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
-from layerfair.in_process.inputs import MemberUpdate, admit_updates, summarize_evaluations
+from layerfair.in_process.inputs import (
+    Evaluations,
+    MemberUpdate,
+    admit_updates,
+    summarize_evaluations,
+    validate_count,
+)
+from layerfair.in_process.releases import Release, ReleaseRecord, ReleaseTracker, copy_weights
 from layerfair.in_process.row_matrix import (
     DeltaView,
     RowData,
@@ -36,16 +42,14 @@ from layerfair.in_process.row_matrix import (
 )
 from layerfair.in_process.threads import MapFunction, open_thread_pool
 from layerfair.protocol.encodings import MAX_DELTA_MAGNITUDE
-from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.policy import (
     DEFAULT_MAX_STALENESS,
+    DEFAULT_RELEASE_INTERVAL,
     DEFAULT_RETAINED_VERSIONS,
 )
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.deltas import check_delta_values
 from layerfair.tensors.dither import compute_dither
-
-Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 
 _RETAINED_BYTES = 2**29
 # Below this model size, contention for the GIL costs more than threads gain.
@@ -80,7 +84,9 @@ class FairAggregator:
     `layers` maps a layer name to glob patterns of tensor names. `buffers` and `frozen` list
     patterns of statistics and of constant tensors; see `build_schema`. The last
     `retained_version_count` versions can be restored (default: 144, or as many as fit in 512 MiB).
-    Memory holds one float32 copy of each member's last update. An instance is not thread-safe.
+    `releases` has a candidate every `release_interval` rounds, and the model to deploy. Memory
+    holds one float32 copy of each member's last update, and three for releases. An instance is not
+    thread-safe.
     """
 
     def __init__(
@@ -99,6 +105,7 @@ class FairAggregator:
         initial_version: int = 0,
         max_staleness: int = DEFAULT_MAX_STALENESS,
         retained_version_count: int | None = None,
+        release_interval: int = DEFAULT_RELEASE_INTERVAL,
         thread_count: int | None = None,
         # False keeps references to the deltas as history, which saves their size in memory and
         # the time to allocate it (journal/in-process-aggregator.md). Copying is the default
@@ -118,16 +125,19 @@ class FairAggregator:
         if thread_count is None:
             is_large = self.schema.coordinate_count >= _MIN_THREADED_COORDINATES
             thread_count = count_usable_cpus() if is_large else 1
-        self._max_staleness = _validate_count("max_staleness", max_staleness, 0)
-        self._retained_count = _validate_count("retained_version_count", retained_version_count, 1)
-        self._thread_count = _validate_count("thread_count", thread_count, 1)
+        self._max_staleness = validate_count("max_staleness", max_staleness, 0)
+        self._retained_count = validate_count("retained_version_count", retained_version_count, 1)
+        self._thread_count = validate_count("thread_count", thread_count, 1)
         self.encodings = encodings
-        initial_version = _validate_count("initial_version", initial_version, 0)
+        initial_version = validate_count("initial_version", initial_version, 0)
         self.state = AggregatorState(version=initial_version, last_good_version=initial_version)
-        self._versions = {initial_version: _copy_weights(initial_weights)}
+        self._versions = {initial_version: copy_weights(initial_weights)}
         self._copy_updates = copy_updates
         # Each member's stored update, and the previous direction under the key None.
         self._stored_rows: dict[str | None, RowData] = {}
+        interval = validate_count("release_interval", release_interval, 1)
+        record = ReleaseRecord(interval, initial_version, initial_version, initial_version)
+        self.releases = ReleaseTracker(self.schema, record)
 
     @property
     def version(self) -> int:
@@ -136,7 +146,7 @@ class FairAggregator:
     @property
     def weights(self) -> Weights:
         """A copy of the latest version."""
-        return _copy_weights(self._versions[self.version])
+        return copy_weights(self._versions[self.version])
 
     def aggregate(
         self,
@@ -145,11 +155,15 @@ class FairAggregator:
         *,
         restore_version: int | None = None,
         removed_member_ids: Iterable[str] = (),
+        dropped_member_ids: Sequence[str] = (),
+        restore_release: Release | None = None,
+        has_paired_evaluations: bool = False,
     ) -> AggregationResult:
         """Run one round. Members without an update are absent; invalid updates are rejected.
 
         A member's later update supersedes its earlier one. `evaluations` are of the latest
-        version. `restore_version` republishes those weights and rejects every update.
+        version. `restore_version` republishes those weights and rejects every update. The last
+        three arguments are for replays of a deployment's rounds (docs/reports.md).
         """
         update_list = list(updates)
 
@@ -157,9 +171,21 @@ class FairAggregator:
             row = DeltaView(self.schema, update_list[index].delta)
             return self.encodings.round_update(self.schema, row, update_list[index].encoding)
 
-        return self._run_round(
-            update_list, read_delta, evaluations, restore_version, removed_member_ids
+        if restore_version is not None and restore_version not in self._versions:
+            raise ValueError(
+                f"restore_version={restore_version!r} is not retained; versions "
+                f"{max(0, self.version - self._retained_count + 1)} to {self.version} are "
+                "(see retained_version_count)"
+            )
+        if isinstance(removed_member_ids, str):
+            removed_member_ids = [removed_member_ids]
+        inputs = RoundInputs(
+            restore_version=None if restore_version is None else int(restore_version),
+            removed_member_ids=tuple(removed_member_ids),
+            dropped_member_ids=tuple(dropped_member_ids),
+            has_paired_evaluations=has_paired_evaluations,
         )
+        return self._run_round(update_list, read_delta, evaluations, inputs, restore_release)
 
     def aggregate_matrix(
         self,
@@ -189,7 +215,7 @@ class FairAggregator:
                     check_delta_values(tensor.name, values, tensor.is_frozen)
             return self.encodings.round_update(self.schema, row)
 
-        return self._run_round(updates, read_delta, evaluations, None, ())
+        return self._run_round(updates, read_delta, evaluations, RoundInputs(), None)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the settings, retained versions, optimizer state and history to one file."""
@@ -208,8 +234,9 @@ class FairAggregator:
             self._retained_count,
             tuple(self._versions),
             encodings=self.encodings,
+            releases=self.releases.record,
         )
-        write_checkpoint(Path(path), header, arrays)
+        write_checkpoint(Path(path), header, arrays | self.releases.export_arrays())
 
     @classmethod
     def load(cls, path: str | os.PathLike[str], *, thread_count: int | None = None) -> Self:
@@ -226,12 +253,15 @@ class FairAggregator:
             settings=header.settings,
             frozen=[tensor.name for tensor in header.schema.tensors if tensor.is_frozen],
             encodings=header.encodings,
+            initial_version=header.state.version,
             max_staleness=header.max_staleness,
             retained_version_count=header.retained_version_count,
             thread_count=thread_count,
         )
         aggregator.schema, aggregator.state = header.schema, header.state
         aggregator._versions = versions
+        record = header.releases or aggregator.releases.record
+        aggregator.releases = ReleaseTracker(header.schema, record, arrays)
         keys = [*header.state.stored_member_ids, *[None] * header.state.has_direction]
         aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
         return aggregator
@@ -241,35 +271,33 @@ class FairAggregator:
         updates: Sequence[MemberUpdate | UpdateSummary],
         read_delta: Callable[[int], RowData],
         evaluations: Evaluations | None,
-        restore_version: int | None,
-        removed_member_ids: Iterable[str],
+        inputs: RoundInputs,
+        restore_release: Release | None,
     ) -> AggregationResult:
-        if restore_version is not None and restore_version not in self._versions:
-            raise ValueError(
-                f"restore_version={restore_version!r} is not retained; versions "
-                f"{max(0, self.version - self._retained_count + 1)} to {self.version} are "
-                "(see retained_version_count)"
-            )
-        if isinstance(removed_member_ids, str):
-            removed_member_ids = [removed_member_ids]
+        if self.releases.record.should_restore:
+            restore_release = self.releases.current
+        if restore_release:
+            reference = ReleaseReference(restore_release.number, restore_release.version)
+            inputs = replace(inputs, restore_release=reference)
+        if self.releases.record.release and not self.releases.has_stalled:
+            inputs = replace(inputs, has_paired_evaluations=True)
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:
             summaries, live_rows, ignored_updates = admit_updates(
                 updates, read_delta, self.version, self._max_staleness, map_tasks
             )
-            inputs = RoundInputs(
-                summaries,
-                evaluation_summaries,
-                None if restore_version is None else int(restore_version),
-                tuple(removed_member_ids),
-            )
+            inputs = replace(inputs, updates=summaries, evaluations=evaluation_summaries)
             plan = aggregation.plan_round(self.settings, self.state, inputs)
             rows = [
                 (live_rows if row.kind == "live" else self._stored_rows)[row.member_id]
                 for row in plan.rows
             ]
             outcome, direction = self._solve_round(plan, rows, map_tasks)
-            weights = self._apply_direction(plan, outcome, direction)
+            if restore_release and plan.restored_release is not None:
+                base = copy_weights(restore_release.weights)
+            else:
+                base = self._versions[plan.base_version]
+            weights = self._apply_direction(base, outcome, direction)
             self._store_history(plan, outcome.state, live_rows, map_tasks)
 
         self.encodings.round_momentum(self.schema, direction, outcome.layers)
@@ -282,6 +310,7 @@ class FairAggregator:
             or version == self.state.last_good_version
         }
         self._versions[self.version] = weights
+        self.releases.add_version(plan, weights, self.encodings)
         rejections = {
             member_id: reason
             for index, reason in ignored_updates.items()
@@ -332,10 +361,10 @@ class FairAggregator:
         return aggregation.finish_round(plan, assessment, solutions), direction
 
     def _apply_direction(
-        self, plan: RoundPlan, outcome: RoundOutcome, direction: Vector
+        self, base_weights: Weights, outcome: RoundOutcome, direction: Vector
     ) -> Weights:
         weights, dither = {}, compute_dither(outcome.state.version)
-        for name, base in self._versions[plan.base_version].items():
+        for name, base in base_weights.items():
             tensor = self.schema.tensor_by_name[name]
             step = outcome.steps[tensor.layer_index]
             values = apply_step(
@@ -350,15 +379,5 @@ class FairAggregator:
         return LayerResult(**vars(report), tensor_names=tensor_names)
 
 
-def _copy_weights(weights: Mapping[str, NDArray[Any]]) -> Weights:
-    return {name: np.array(array, order="C") for name, array in weights.items()}
-
-
 def _get_row_key(member_id: str | None) -> str:
     return "direction" if member_id is None else f"history/{member_id}"
-
-
-def _validate_count(name: str, value: int, minimum: int) -> int:
-    if not isinstance(value, int) or value < minimum:
-        raise ConfigurationError(f"{name} must be an integer >= {minimum}, received {value!r}")
-    return value

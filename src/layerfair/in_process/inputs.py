@@ -1,13 +1,13 @@
 """Validation of the inputs of `FairAggregator`, as the server's admission does it."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import asdict, dataclass, replace
+from dataclasses import dataclass, replace
 from numbers import Integral
 from typing import Any
 
 from layerfair.aggregation import EvaluationSummary, UpdateSummary
 from layerfair.aggregation.fairness_score import summarize_evaluation
-from layerfair.errors import InvalidUpdateError
+from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.in_process.row_matrix import RowData
 from layerfair.in_process.threads import MapFunction
 from layerfair.protocol.encodings import Encoding
@@ -17,6 +17,8 @@ from layerfair.protocol.evaluation import (
     validate_sample_count,
     validate_score,
 )
+
+Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 
 
 @dataclass(frozen=True)
@@ -108,7 +110,7 @@ def summarize_evaluations(
 def _summarize_valid_evaluation(evaluation: Evaluation | EvaluationSummary) -> EvaluationSummary:
     if not isinstance(evaluation, EvaluationSummary):
         return summarize_evaluation(validate_evaluation(evaluation))
-    fields = asdict(evaluation)
+    fields = dict(vars(evaluation))
     count = fields.pop("balanced_sample_count")
     metrics = {name: fields.pop(name) for name in ("balanced_accuracy", "auc")}
     return replace(
@@ -120,3 +122,9 @@ def _summarize_valid_evaluation(evaluation: Evaluation | EvaluationSummary) -> E
 def _validate_member_id(member_id: object) -> None:
     if not isinstance(member_id, str) or not member_id:
         raise InvalidUpdateError(f"member_id must be a non-empty str, received {member_id!r:.80}")
+
+
+def validate_count(name: str, value: int, minimum: int) -> int:
+    if not isinstance(value, int) or value < minimum:
+        raise ConfigurationError(f"{name} must be an integer >= {minimum}, received {value!r}")
+    return value

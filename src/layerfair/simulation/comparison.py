@@ -38,9 +38,21 @@ class StrategyRuns:
             "largest_mean": fmean(final.largest_mean for final in finals),
         }
 
+    def select_releases(self) -> "StrategyRuns | None":
+        """Return runs whose checkpoints are those of the releases, or None for a baseline."""
+        if not any(result.release_count for result in self.results):
+            return None
+        results = [SimulationResult(result.release_checkpoints) for result in self.results]
+        return StrategyRuns(f"{self.label} (release)", results)
+
     def to_json(self) -> dict[str, Any]:
-        runs = [asdict(result) for result in self.results]
-        return {"strategy": self.label, **self.summarize_seeds(), "runs": runs}
+        releases = self.select_releases()
+        return {
+            "strategy": self.label,
+            **self.summarize_seeds(),
+            "release": releases.summarize_seeds() if releases else None,
+            "runs": [asdict(result) for result in self.results],
+        }
 
 
 def parse_label(label: str) -> tuple[str, dict[str, Any]]:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError
+from layerfair.in_process.releases import copy_weights
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray
@@ -43,11 +44,12 @@ class CustomFederation:
                 raise ConfigurationError(
                     f"attendance of {member_id!r} must be in [0, 1], received {member.attendance!r}"
                 )
-        self.initial_weights: Weights = _copy_weights(initial_weights)
+        self.initial_weights: Weights = copy_weights(initial_weights)
         self.member_ids = list(members)
         self._members, self._seed = list(members.values()), seed
         self.row_counts: IndexArray = np.array([member.row_count for member in self._members])
         self.validation_row_counts: IndexArray = np.zeros_like(self.row_counts)
+        self.validation_results: dict[int, Evaluation] = {}
         self.is_minority = np.array([member.is_minority for member in self._members])
         self.is_attacker = np.zeros(len(members), np.bool_)
 
@@ -68,7 +70,7 @@ class CustomFederation:
         expected = {name: tensor.shape for name, tensor in weights.items()}
         deltas = np.empty((len(member_indices), len(base)), np.float32)
         for delta, index in zip(deltas, member_indices, strict=True):
-            trained = self._members[index].train(_copy_weights(weights))
+            trained = self._members[index].train(copy_weights(weights))
             received = (
                 {name: np.shape(tensor) for name, tensor in trained.items()}
                 if isinstance(trained, Mapping)
@@ -87,18 +89,19 @@ class CustomFederation:
     ) -> tuple[FloatArray, FloatArray]:
         members = [self._members[index] for index in member_indices]
         results = [
-            (member.test if split == "test" and member.test else member.evaluate)(
-                _copy_weights(weights)
+            (member.test if split != "validation" and member.test else member.evaluate)(
+                copy_weights(weights)
             )
             for member in members
         ]
         if split == "validation":
             self.validation_row_counts[member_indices] = [item.sample_count for item in results]
+            self.validation_results.update(zip(member_indices.tolist(), results, strict=True))
         return (
-            np.array([float(result.loss) for result in results]),
-            np.array([float(result.accuracy) for result in results]),
+            _convert_scores([result.loss for result in results]),
+            _convert_scores([result.accuracy for result in results]),
         )
 
 
-def _copy_weights(weights: Weights) -> _MutableWeights:
-    return {name: np.array(tensor) for name, tensor in weights.items()}
+def _convert_scores(scores: list[float | None]) -> FloatArray:
+    return np.array([np.nan if score is None else float(score) for score in scores])

@@ -6,16 +6,26 @@ from typing import Any
 
 import numpy as np
 
-from layerfair.aggregation import AggregationSettings, EvaluationSummary, UpdateSummary
+from layerfair.aggregation import AggregationSettings, UpdateSummary
 from layerfair.in_process import FairAggregator
 from layerfair.in_process.encodings import EXACT_ENCODINGS, Encodings
-from layerfair.simulation.interfaces import Federation, RoundUpdates
+from layerfair.in_process.inputs import Evaluations, validate_count
+from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.policy import DEFAULT_RELEASE_INTERVAL
+from layerfair.simulation.interfaces import Federation, FloatArray, RoundUpdates
+from layerfair.simulation.network import IndexArray
 from layerfair.simulation.weights import Weights, get_tensor_slices
 
 Options = Mapping[str, Any]
 _SETTING_NAMES = [field.name for field in fields(AggregationSettings)]
 _ENCODING_NAMES = [field.name for field in fields(Encodings)]
-OPTION_NAMES = [*_SETTING_NAMES, *_ENCODING_NAMES, "whole_model", "send_evaluations"]
+OPTION_NAMES = [
+    *_SETTING_NAMES,
+    *_ENCODING_NAMES,
+    "whole_model",
+    "send_evaluations",
+    "release_interval",
+]
 
 
 def build_aggregator_arguments(options: Options) -> dict[str, Any]:
@@ -31,6 +41,9 @@ def build_aggregator_arguments(options: Options) -> dict[str, Any]:
         "settings": AggregationSettings(**settings),
         "encodings": replace(EXACT_ENCODINGS, **encodings),
         "layers": {"model": ["*"]} if options.get("whole_model") else None,
+        "release_interval": validate_count(
+            "release_interval", options.get("release_interval", DEFAULT_RELEASE_INTERVAL), 1
+        ),
     }
 
 
@@ -38,7 +51,7 @@ class AggregatorStrategy:
     """Records the step sizes, outliers and restores of a run. `options` has `OPTION_NAMES`.
 
     Unless `send_evaluations` is false, a round's participants also evaluate the version that it
-    produced, as they do on a server.
+    produced, and compare the open candidate with the release, as they do on a server.
     """
 
     def __init__(self, federation: Federation, options: Options | None = None) -> None:
@@ -53,35 +66,78 @@ class AggregatorStrategy:
         self.outlier_member_ids: set[str] = set()
         self.restore_count = 0
 
+    @property
+    def deployed_weights(self) -> Weights:
+        """The current release, or the latest version before the first release."""
+        release = self.aggregator.releases.current
+        return release.weights if release else self.aggregator.weights
+
     def aggregate(self, updates: RoundUpdates) -> Weights:
         member_ids, row_counts = self._federation.member_ids, self._federation.validation_row_counts
+        indices, round_number = updates.member_indices, updates.round_number
         summaries = [
             UpdateSummary(member_ids[index], loss, int(row_counts[index]), self.aggregator.version)
-            for index, loss in zip(updates.member_indices, updates.losses.tolist(), strict=True)
+            for index, loss in zip(indices, updates.losses.tolist(), strict=True)
         ]
+        evaluations = self._build_evaluations(indices, updates.losses, updates.accuracies)
+        if self._send_evaluations:
+            absent_indices = np.setdiff1d(self._previous_indices, indices)
+            evaluations |= self.evaluate_weights(
+                self.aggregator.weights, absent_indices, round_number
+            )
+            self._compare_candidate(indices, round_number)
         result = self.aggregator.aggregate_matrix(
             summaries,
             np.concatenate([updates.deltas[:, columns] for columns in self._columns], axis=1),
-            self._collect_evaluations(updates),
+            evaluations,
         )
-        self._previous_indices = updates.member_indices
+        self._previous_indices = indices
         self.step_sizes.append(result.step_size)
         self.outlier_member_ids.update(result.outlier_member_ids)
         self.restore_count += result.restore_reason is not None
         return result.weights
 
-    def _collect_evaluations(self, updates: RoundUpdates) -> dict[str, EvaluationSummary]:
-        """Return the evaluations of the previous participants that sent no update this round."""
-        indices = np.setdiff1d(self._previous_indices, updates.member_indices)
-        if not self._send_evaluations or not len(indices):
+    def evaluate_weights(
+        self, weights: Weights, indices: IndexArray, round_number: int
+    ) -> dict[str, Evaluation]:
+        """Return what the members at `indices` report about `weights`, by member ID."""
+        if not len(indices):
             return {}
         with np.errstate(all="ignore"):
-            losses, accuracies = self._federation.evaluate_members(
-                self.aggregator.weights, indices, updates.round_number, "validation"
-            )
+            scores = self._federation.evaluate_members(weights, indices, round_number, "validation")
+        return self._build_evaluations(indices, *scores)
+
+    def submit_pairs(self, candidate: Evaluations, release: Evaluations | None) -> None:
+        """Submit paired evaluations. A subclass can alter them, to simulate dishonest members."""
+        self.aggregator.releases.submit_evaluations(candidate, release)
+
+    def _compare_candidate(self, indices: IndexArray, round_number: int) -> None:
+        releases, member_ids = self.aggregator.releases, self._federation.member_ids
+        if (candidate := releases.candidate) is None:
+            return
+        indices = indices[[member_ids[i] not in releases.record.evaluations for i in indices]]
+        release = releases.current
+        self.submit_pairs(
+            self.evaluate_weights(candidate.weights, indices, round_number),
+            self.evaluate_weights(release.weights, indices, round_number) if release else None,
+        )
+
+    def _build_evaluations(
+        self, indices: IndexArray, losses: FloatArray, scores: FloatArray
+    ) -> dict[str, Evaluation]:
+        federation = self._federation
+        name = getattr(federation, "score_name", "accuracy")
+        row_counts = federation.validation_row_counts.tolist()
+        whole_results = getattr(federation, "validation_results", {})
         return {
-            self._federation.member_ids[index]: EvaluationSummary(loss, accuracy, sample_count=1)
-            for index, loss, accuracy in zip(
-                indices, losses.tolist(), accuracies.tolist(), strict=True
+            federation.member_ids[index]: whole_results.get(index)
+            or Evaluation(
+                loss,
+                score if name == "accuracy" else None,
+                row_counts[index],
+                metrics=None if name == "accuracy" else {name: score},
+            )
+            for index, loss, score in zip(
+                indices.tolist(), losses.tolist(), scores.tolist(), strict=True
             )
         }

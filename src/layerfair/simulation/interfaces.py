@@ -9,12 +9,18 @@ from numpy.typing import NDArray
 from layerfair.simulation.network import Float32Array, IndexArray
 from layerfair.simulation.weights import Weights
 
-Split = Literal["validation", "test"]
+# The last two are the test rows with even and with odd indices.
+Split = Literal["validation", "test", "test-even", "test-odd"]
 FloatArray = NDArray[np.float64]
 
 
 class Federation(Protocol):
-    """Members, addressed by index. Round r trains on version r - 1, starting from round 1."""
+    """Members, addressed by index. Round r trains on version r - 1, starting from round 1.
+
+    Two attributes are optional. `score_name` is "auc" or "balanced_accuracy" if `evaluate_members`
+    returns that as the accuracy. `validation_results` has, by index, each member's latest whole
+    `Evaluation` of its validation rows.
+    """
 
     member_ids: list[str]
     initial_weights: Weights

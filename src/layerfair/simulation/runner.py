@@ -2,12 +2,13 @@
 
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
 from itertools import count
+from typing import Any
 
 import numpy as np
 
-from layerfair.simulation.interfaces import Federation, FloatArray, RoundUpdates, Strategy
+from layerfair.simulation.interfaces import Federation, FloatArray, RoundUpdates, Split, Strategy
 from layerfair.simulation.weights import Weights
 
 _LARGEST_MEMBER_COUNT = 5
@@ -25,6 +26,9 @@ class AccuracyCheckpoint:
     mean: float
     minority_mean: float | None
     largest_mean: float
+    # The mean test loss, and the mean of its highest tenth. None if a loss is not finite.
+    mean_loss: float | None = None
+    worst_decile_loss: float | None = None
 
 
 def summarize_accuracies(
@@ -51,13 +55,28 @@ def get_checkpoint_interval(round_count: int) -> int:
 def average_final_checkpoints(checkpoints: list[AccuracyCheckpoint]) -> AccuracyCheckpoint:
     """Return the mean of the last four checkpoints."""
     final = checkpoints[-_FINAL_CHECKPOINT_COUNT:]
-    minority = [point.minority_mean for point in final if point.minority_mean is not None]
-    return AccuracyCheckpoint(
-        round_number=final[-1].round_number,
-        worst_decile=float(np.mean([point.worst_decile for point in final])),
-        mean=float(np.mean([point.mean for point in final])),
-        minority_mean=float(np.mean(minority)) if minority else None,
-        largest_mean=float(np.mean([point.largest_mean for point in final])),
+
+    def average_field(name: str) -> Any:
+        values = [value for point in final if (value := getattr(point, name)) is not None]
+        return float(np.mean(values)) if values else None
+
+    scores = [average_field(field.name) for field in fields(AccuracyCheckpoint)[1:]]
+    return AccuracyCheckpoint(final[-1].round_number, *scores)
+
+
+def measure_checkpoint(
+    federation: Federation, weights: Weights, round_number: int, split: Split = "test"
+) -> AccuracyCheckpoint:
+    all_indices = np.arange(len(federation.member_ids))
+    with np.errstate(all="ignore"):
+        losses, accuracies = federation.evaluate_members(weights, all_indices, round_number, split)
+    checkpoint = summarize_accuracies(federation, accuracies, round_number)
+    losses = np.sort(losses[~federation.is_attacker])
+    if not np.isfinite(losses).all():
+        return checkpoint
+    highest = losses[-math.ceil(len(losses) / 10) :]
+    return replace(
+        checkpoint, mean_loss=float(losses.mean()), worst_decile_loss=float(highest.mean())
     )
 
 
@@ -88,16 +107,18 @@ def record_checkpoints(
     round_count: int,
     checkpoint_interval: int,
     on_round: Callable[[], object] | None = None,
+    on_checkpoint: Callable[[int], object] | None = None,
 ) -> list[AccuracyCheckpoint]:
-    """Consume `round_count` versions. The last one is always a checkpoint."""
-    checkpoints, all_indices = [], np.arange(len(federation.member_ids))
+    """Consume `round_count` versions. The last one is always a checkpoint.
+
+    `on_checkpoint` receives the round number of each checkpoint.
+    """
+    checkpoints = []
     for round_number, weights in zip(range(1, round_count + 1), versions, strict=False):
         if (round_count - round_number) % checkpoint_interval == 0:
-            with np.errstate(all="ignore"):
-                _, accuracies = federation.evaluate_members(
-                    weights, all_indices, round_number, "test"
-                )
-            checkpoints.append(summarize_accuracies(federation, accuracies, round_number))
+            checkpoints.append(measure_checkpoint(federation, weights, round_number))
+            if on_checkpoint is not None:
+                on_checkpoint(round_number)
         if on_round is not None:
             on_round()
     return checkpoints

@@ -1,7 +1,7 @@
 """The Python entry point: run one named strategy on one federation."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import count
 
 from layerfair.errors import ConfigurationError
@@ -20,6 +20,7 @@ from layerfair.simulation.runner import (
     average_final_checkpoints,
     generate_versions,
     get_checkpoint_interval,
+    measure_checkpoint,
     record_checkpoints,
 )
 
@@ -28,12 +29,20 @@ STRATEGY_NAMES = ("fair", *BASELINES, "pooled")
 
 @dataclass(frozen=True)
 class SimulationResult:
-    """The last three fields are filled only by the `fair` strategy."""
+    """`checkpoints` score the latest version. Only the `fair` strategy fills the other fields."""
 
     checkpoints: tuple[AccuracyCheckpoint, ...]
     step_sizes: tuple[float, ...] = ()
     outlier_member_ids: tuple[str, ...] = ()
     restore_count: int = 0
+    # Scores of the current release, or of the latest version before the first release.
+    release_checkpoints: tuple[AccuracyCheckpoint, ...] = ()
+    release_count: int = 0
+
+    @property
+    def final_release(self) -> AccuracyCheckpoint:
+        """The mean of the last four release checkpoints. Baselines deploy the latest version."""
+        return average_final_checkpoints(list(self.release_checkpoints or self.checkpoints))
 
     @property
     def final(self) -> AccuracyCheckpoint:
@@ -77,8 +86,9 @@ def run_simulation(
 ) -> SimulationResult:
     """Train from the initial weights. `round_count` defaults to that of a built-in scenario.
 
-    `options` holds fields of `AggregationSettings` and `Encodings`, `whole_model` and
-    `send_evaluations` for the `fair` strategy, and `step_size` and `momentum` for the others.
+    `options` holds fields of `AggregationSettings` and `Encodings`, `whole_model`,
+    `send_evaluations` and `release_interval` for the `fair` strategy, and `step_size` and
+    `momentum` for the others.
     """
     options = options or {}
     validate_strategy(strategy, options)
@@ -97,14 +107,26 @@ def run_simulation(
     else:
         raise ConfigurationError("strategy 'pooled' requires a built-in scenario's rows")
     interval = checkpoint_interval or get_checkpoint_interval(round_count)
-    result = SimulationResult(
-        tuple(record_checkpoints(federation, versions, round_count, interval, on_round))
-    )
     if fair is None:
-        return result
-    return replace(
-        result,
+        return SimulationResult(
+            tuple(record_checkpoints(federation, versions, round_count, interval, on_round))
+        )
+    release_checkpoints = []
+
+    def measure_release(round_number: int) -> None:
+        release_checkpoints.append(
+            measure_checkpoint(federation, fair.deployed_weights, round_number)
+        )
+
+    checkpoints = record_checkpoints(
+        federation, versions, round_count, interval, on_round, measure_release
+    )
+    release = fair.aggregator.releases.current
+    return SimulationResult(
+        tuple(checkpoints),
         step_sizes=tuple(fair.step_sizes),
         outlier_member_ids=tuple(sorted(fair.outlier_member_ids)),
         restore_count=fair.restore_count,
+        release_checkpoints=tuple(release_checkpoints),
+        release_count=release.number if release else 0,
     )

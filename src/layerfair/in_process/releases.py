@@ -1,0 +1,206 @@
+"""The candidates and releases of a `FairAggregator`, built and decided as on the servers."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfair.aggregation import RoundPlan
+from layerfair.aggregation.records import ReleaseReference
+from layerfair.aggregation.releases import (
+    PairedEvaluation,
+    ReleaseDecision,
+    ReleaseState,
+    compute_average_weight,
+    decide_candidate,
+    have_releases_stalled,
+    is_candidate_due,
+)
+from layerfair.in_process.encodings import Encodings
+from layerfair.in_process.inputs import Evaluations, summarize_evaluations
+from layerfair.tensors import ModelSchema, Weights, apply_step
+from layerfair.tensors.candidates import (
+    compute_candidate_change,
+    get_candidate_bit_count,
+    update_average,
+)
+from layerfair.tensors.quantization import round_values
+
+_ARRAY_PREFIX = "releases/"
+
+
+@dataclass(frozen=True)
+class Candidate:
+    """`version` is the latest version that contributed to `weights`."""
+
+    version: int
+    weights: Weights
+
+
+@dataclass(frozen=True)
+class Release:
+    """`version` is the latest version that contributed to `weights`."""
+
+    number: int
+    version: int
+    weights: Weights
+
+
+@dataclass
+class ReleaseRecord:
+    """Everything that a `ReleaseTracker` holds, except for weights."""
+
+    interval: int
+    latest_version: int
+    # The versions of the newest candidate, and of the newest one that won or lost.
+    candidate_version: int
+    decided_version: int
+    averaged_count: int = 0
+    member_ids: tuple[str, ...] = ()
+    active_count: int = 0
+    release: ReleaseReference | None = None
+    evaluations: dict[str, PairedEvaluation] = field(default_factory=dict)
+    state: ReleaseState = field(default_factory=ReleaseState)
+    last_decision: ReleaseDecision | None = None
+    should_restore: bool = False
+
+
+class ReleaseTracker:
+    """`FairAggregator.releases`. The weights that it returns are copies."""
+
+    def __init__(
+        self, schema: ModelSchema, record: ReleaseRecord, arrays: Weights | None = None
+    ) -> None:
+        """`arrays` includes the result of `export_arrays`, if `record` was saved."""
+        self._schema, self.record = schema, record
+        # The keys are "average", "candidate" and "release".
+        self._models: dict[str, Weights] = {}
+        for key, array in (arrays or {}).items():
+            if key.startswith(_ARRAY_PREFIX):
+                kind, name = key.removeprefix(_ARRAY_PREFIX).split("/", 1)
+                self._models.setdefault(kind, {})[name] = array.copy()
+
+    @property
+    def current(self) -> Release | None:
+        """The model to deploy, or None before the first release."""
+        if (release := self.record.release) is None:
+            return None
+        return Release(release.number, release.version, copy_weights(self._models["release"]))
+
+    @property
+    def candidate(self) -> Candidate | None:
+        """The model that awaits evaluations, if there is one."""
+        if "candidate" not in self._models:
+            return None
+        return Candidate(self.record.candidate_version, copy_weights(self._models["candidate"]))
+
+    @property
+    def last_decision(self) -> ReleaseDecision | None:
+        return self.record.last_decision
+
+    @property
+    def has_stalled(self) -> bool:
+        """Whether no candidate has been decided for several intervals."""
+        record = self.record
+        return have_releases_stalled(record.latest_version, record.decided_version, record.interval)
+
+    def submit_evaluations(
+        self, candidate: Evaluations, release: Evaluations | None = None
+    ) -> dict[str, str]:
+        """Record members' evaluations of the open candidate and of the release, on the same rows.
+
+        A member's first pair counts. Return, by member ID, why a pair was invalid.
+        """
+        if "candidate" not in self._models:
+            raise ValueError("no candidate is open: `releases.candidate` is None")
+        release = release or {}
+        if self.record.release and (unpaired_ids := candidate.keys() ^ release.keys()):
+            raise ValueError(
+                "candidate and release must have the same member IDs, but only one has "
+                f"{min(unpaired_ids, key=str)!r}"
+            )
+        candidate_summaries, candidate_rejections = summarize_evaluations(candidate)
+        release_summaries, release_rejections = summarize_evaluations(release)
+        for member_id, summary in candidate_summaries.items():
+            if member_id not in release_rejections:
+                pair = PairedEvaluation(summary, release_summaries.get(member_id))
+                self.record.evaluations.setdefault(member_id, pair)
+        self._decide_candidate()
+        return release_rejections | candidate_rejections
+
+    def add_version(self, plan: RoundPlan, weights: Weights, encodings: Encodings) -> None:
+        """Account for the version that `plan` produced. `weights` must never be modified."""
+        record = self.record
+        record.latest_version = plan.state.version + 1
+        record.member_ids = tuple(plan.state.losses)
+        record.active_count = len(plan.updates) or record.active_count
+        if plan.restore_reason:
+            record.averaged_count, record.should_restore = 0, False
+            self._models.pop("candidate", None)
+        weight = compute_average_weight(record.averaged_count, record.interval)
+        average = self._models.get("average", {})
+        self._models["average"] = {
+            tensor.name: update_average(
+                average.get(tensor.name), weights[tensor.name].ravel(), weight
+            )
+            for tensor in self._schema.tensors
+            if not tensor.is_frozen
+        }
+        record.averaged_count += 1
+        if "candidate" in self._models:
+            self._decide_candidate()
+        if "candidate" not in self._models and is_candidate_due(
+            record.latest_version, record.candidate_version, record.interval
+        ):
+            record.candidate_version, record.evaluations = record.latest_version, {}
+            self._models["candidate"] = (
+                self._build_candidate(encodings) if record.release else weights
+            )
+
+    def export_arrays(self) -> Weights:
+        return {
+            f"{_ARRAY_PREFIX}{kind}/{name}": array
+            for kind, weights in self._models.items()
+            for name, array in weights.items()
+        }
+
+    def _build_candidate(self, encodings: Encodings) -> Weights:
+        weights = dict(self._models["release"])
+        for name, average in self._models["average"].items():
+            tensor, base = self._schema.tensor_by_name[name], weights[name].ravel()
+            change = compute_candidate_change(average, base)
+            bit_count = get_candidate_bit_count(
+                self._schema, tensor, encodings.step_encoding, encodings.min_quantized_size
+            )
+            change = round_values(change, bit_count, rounding="nearest")
+            weights[name] = apply_step(tensor, base, change, 1.0).reshape(tensor.shape)
+        return weights
+
+    def _decide_candidate(self) -> None:
+        record = self.record
+        result = decide_candidate(
+            record.state,
+            record.evaluations,
+            {*record.member_ids, *record.evaluations},
+            age=record.latest_version - record.candidate_version,
+            interval=record.interval,
+            has_release=record.release is not None,
+            active_count=record.active_count,
+        )
+        if result is None:
+            return
+        decision, record.state = result
+        record.last_decision, record.should_restore = decision, decision.should_restore
+        record.evaluations, weights = {}, self._models.pop("candidate")
+        if decision.outcome != "undecided":
+            record.decided_version = record.candidate_version
+        if decision.outcome == "won":
+            number = record.release.number + 1 if record.release else 1
+            record.release = ReleaseReference(number, record.candidate_version)
+            self._models["release"] = weights
+
+
+def copy_weights(weights: Mapping[str, NDArray[Any]]) -> Weights:
+    return {name: np.array(array, order="C") for name, array in weights.items()}
