@@ -27,5 +27,5 @@ def test_an_absent_member_gets_its_score_of_the_restored_version(tmp_path, monke
         trainer.put_evaluation(trainer.fetch_model(latest.version))
         report = administrator.wait_for_report(latest.version + 1)
     assert injector.count_repeated_faults("before_index")
-    (entry,) = (m for m in report["members"] if m["member_id"] == absent.member_id)
+    entry = report["members"][absent.member_id]
     assert (entry["last_known_version"], entry["last_known_accuracy"]) == (1, 0.9)
