@@ -202,6 +202,7 @@ def run_message_strategy(clients, arrays, **options):
         InProcessGrid(clients),
         flwr.app.ArrayRecord(arrays),
         num_rounds=3,
+        timeout=77,
         evaluate_config=flwr.app.ConfigRecord({"batch-size": 8}),
     )
 
@@ -348,3 +349,46 @@ def test_the_strategy_restores_a_version_on_which_every_client_diverges():
 def test_default_accuracy_keys_match_in_any_case():
     evaluation = adapter.metrics.create_evaluation((0.5, 10, {"Accuracy": 0.9, "F1": 0.8}), None)
     assert (evaluation.accuracy, evaluation.metrics) == (0.9, {"F1": 0.8})
+
+
+def test_bfloat16_reaches_the_clients_of_a_strategy_as_float32():
+    arrays = [array.astype(ml_dtypes.bfloat16) for array in create_arrays()]
+    run_message_strategy(clients := [QuadraticClient(8), QuadraticClient(8)], arrays)
+    assert clients[0].losses[0] == 64
+    assert clients[0].losses[-1] < 60
+
+
+def test_the_message_strategy_evaluates_with_the_timeout_of_start(monkeypatch):
+    timeouts, send_and_receive = set(), InProcessGrid.send_and_receive
+
+    def record_timeout(grid, messages, *, timeout):
+        timeouts.add(timeout)
+        return send_and_receive(grid, messages)
+
+    monkeypatch.setattr(InProcessGrid, "send_and_receive", record_timeout)
+    run_message_strategy(map(QuadraticClient, OFFSETS), create_arrays())
+    assert timeouts == {77}
+
+
+def serialize_tree(threshold):
+    return np.frombuffer(b'{"split_conditions":[%.2f]}' % threshold, np.uint8)
+
+
+def test_a_serialized_model_is_refused(tmp_path):
+    with pytest.raises(InvalidModelError, match="serialized model"):
+        adapter.save_initial_model([serialize_tree(0.25)], tmp_path / "model")
+    with pytest.raises(InvalidModelError, match="serialized model"):
+        run_message_strategy([LowPrecisionClient()] * 2, [serialize_tree(0.25)])
+    parameters = flwr.common.Parameters([serialize_tree(0.25).tobytes()], "")
+    with pytest.raises(InvalidUpdateError, match="serialized model"):
+        adapter.FairStrategy().configure_fit(1, parameters, flwr.server.SimpleClientManager())
+
+
+def test_a_serialized_model_beside_float_arrays_is_refused(tmp_path):
+    client, initial = LowPrecisionClient(), [np.ones((2, 2), np.float32), serialize_tree(0.25)]
+    client.get_parameters = lambda config: initial
+    client.fit = lambda arrays, config: ([arrays[0], serialize_tree(0.91)], 10, {})
+    with pytest.raises(InvalidUpdateError, match=r"array1' holds bytes"):
+        train_one_version(tmp_path, client)
+    result = run_message_strategy([client, client], initial)
+    assert result.train_metrics_clientapp[1]["rejected_count"] == 2

@@ -35,7 +35,9 @@ from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING, ENCODING_METADATA_KEY
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.protocol.receipts import Receipt
+from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.protocol.update_ids import UPDATE_ID_RULE, is_valid_update_id
+from layerfair.tensors.gradients import Delta
 
 _URL_REFRESH_SECONDS = 600.0
 _URL_REFRESH_AFTER_FAILURE_SECONDS = 10.0
@@ -186,6 +188,29 @@ class Client:
         if timeout:
             timeout = max(math.ulp(0), started_at + timeout - time.monotonic())
         return self.submit_file(model, file, evaluation, update_id, timeout)
+
+    def submit_delta(
+        self,
+        model: Model,
+        delta: Mapping[str, Any],
+        evaluation: Evaluation,
+        update_id: str | None = None,
+        timeout: float | None = None,
+        *,
+        update_direction: UpdateDirection | None = None,
+    ) -> Receipt:
+        """Like `submit_update`, for a `delta` that is sent as it is, such as `record_update`'s.
+
+        Reports show `update_direction`. It defaults to that of a recorded delta, else "weights".
+        """
+        if not isinstance(delta, Mapping):
+            raise InvalidUpdateError(
+                f"delta must map names to arrays, received {type(delta).__name__}"
+            )
+        if update_direction is None:
+            update_direction = delta.direction if isinstance(delta, Delta) else "weights"
+        delta = Delta(delta, parse_update_direction(update_direction))
+        return self.submit_update(model, delta, evaluation, update_id, timeout)
 
     def submit_file(
         self,

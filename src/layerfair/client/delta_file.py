@@ -13,8 +13,10 @@ from layerfair.client.connection import Buffer
 from layerfair.client.download import Model
 from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.encodings import ALIASES_METADATA_KEY, ENCODING_METADATA_KEY, Encoding
+from layerfair.protocol.update_direction import DIRECTION_METADATA_KEY
 from layerfair.tensors import check_delta_layout, compute_delta
 from layerfair.tensors.deltas import convert_to_array
+from layerfair.tensors.gradients import Delta
 from layerfair.tensors.header import encode_header
 from layerfair.tensors.quantization import count_blocks, encode_values, get_encoded_size
 
@@ -94,12 +96,19 @@ def create_delta_file(
     upload_dtype: UploadDtype,
     metadata: Mapping[str, str] | None = None,
 ) -> DeltaFile:
-    """Return the update of `model` without its frozen tensors, or raise InvalidUpdateError."""
+    """Return the update of `model` without its frozen tensors, or raise InvalidUpdateError.
+
+    A `Delta` is sent as it is, and other `trained_weights` minus the published weights.
+    """
     if not isinstance(trained_weights, Mapping):
         raise InvalidUpdateError(
             f"trained_weights must map names to arrays, received {type(trained_weights).__name__}"
         )
     base, metadata = model.published_weights, dict(metadata or {})
+    if isinstance(trained_weights, Delta):
+        base = {name: np.broadcast_to(np.float32(0), array.shape) for name, array in base.items()}
+        if trained_weights.direction != "weights":
+            metadata[DIRECTION_METADATA_KEY] = trained_weights.direction
     trained = {name: convert_to_array(name, value) for name, value in trained_weights.items()}
     trained = {name: base[name] for name in model.frozen_names} | trained
     check_delta_layout(

@@ -26,13 +26,17 @@ from flwr.common import (
     FitRes,
     Status,
     ndarrays_to_parameters,
-    parameters_to_ndarrays,
 )
 from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
 from layerfair.errors import InvalidModelError, InvalidUpdateError
-from layerfair.flower.conversion import name_arrays, sort_positional_names
+from layerfair.flower.conversion import (
+    decode_parameters,
+    decode_records,
+    name_arrays,
+    sort_positional_names,
+)
 from layerfair.flower.metrics import EvaluateResult, read_evaluate_reply
 from layerfair.tensors import Weights
 
@@ -83,7 +87,7 @@ class _ClientTrainer:
     def fit(self, weights: Arrays, config: dict[str, Any]) -> Weights:
         result = self.client.fit(FitIns(ndarrays_to_parameters(list(weights.values())), config))
         _check_status("fit", result.status)
-        return name_arrays(parameters_to_ndarrays(result.parameters), list(weights))
+        return name_arrays(decode_parameters(result.parameters), list(weights))
 
     def evaluate(self, weights: Arrays, config: dict[str, Any]) -> EvaluateResult:
         parameters = ndarrays_to_parameters(list(weights.values()))
@@ -127,7 +131,7 @@ class MessageTrainer:
 
     def fit(self, weights: Arrays, config: dict[str, Any]) -> Weights:
         records = self._send(MessageType.TRAIN, weights, config).array_records.values()
-        trained = {key: array.numpy() for record in records for key, array in record.items()}
+        trained = decode_records(records)
         if not has_positional_keys(trained):
             return trained
         if not (self.has_order or sort_positional_names(weights)):

@@ -1,4 +1,4 @@
-"""Map Flower's positional arrays to named weights."""
+"""Decode Flower's arrays, and map them to named weights."""
 
 import re
 from collections.abc import Iterable, Sequence
@@ -6,6 +6,8 @@ from itertools import groupby
 from typing import Any
 
 import numpy as np
+from flwr.app import ArrayRecord
+from flwr.common import Parameters, parameters_to_ndarrays
 from numpy.typing import NDArray
 
 from layerfair.errors import InvalidModelError, InvalidUpdateError
@@ -14,6 +16,8 @@ from layerfair.tensors.schema import CODE_BY_DTYPE, DTYPE_BY_CODE, FLOAT_CODES
 
 MEAN_SUFFIX, VARIANCE_SUFFIX = "_running_mean", "_running_var"
 
+_BFLOAT16 = DTYPE_BY_CODE["BF16"]
+_SERIALIZED_MODEL_HINT = "a serialized model, such as XGBoost's, cannot be aggregated"
 _POSITIONAL_NAME = re.compile(rf"layer\d+\.array(\d+)({MEAN_SUFFIX}|{VARIANCE_SUFFIX})?")
 # A run of equally long vectors, where P is non-negative and x is any other, has no variance if it
 # is an optional bias and (scale, shift) pairs, or if only its first vector is non-negative.
@@ -86,22 +90,39 @@ def name_arrays(arrays: Sequence[Any], tensor_names: Sequence[str]) -> Weights:
     return weights
 
 
-def remove_load_rounding(trained: NDArray[Any], base: NDArray[Any]) -> NDArray[Any]:
-    """Return `trained`, with the value of `base` wherever a lower precision only rounded it.
+def decode_parameters(parameters: Parameters) -> list[NDArray[Any]]:
+    try:
+        return list(map(_restore_bfloat16, parameters_to_ndarrays(parameters)))
+    except (ValueError, EOFError) as error:
+        raise InvalidUpdateError(
+            f"parameters of tensor_type {parameters.tensor_type!r:.80} are not NumPy arrays; "
+            + _SERIALIZED_MODEL_HINT
+        ) from error
 
-    The precision is taken from the values, because a client may convert them back to float32.
-    """
-    codes = {CODE_BY_DTYPE.get(trained.dtype), CODE_BY_DTYPE.get(base.dtype)}
-    if trained.shape != base.shape or not codes <= FLOAT_CODES:
-        return trained
-    result = trained
-    for dtype in (DTYPE_BY_CODE[code] for code in FLOAT_CODES):
-        with np.errstate(over="ignore"):
-            # The first values almost always rule a precision out, without a pass over the array.
-            if (
-                dtype.itemsize <= base.itemsize
-                and dtype != base.dtype
-                and all((part.astype(dtype) == part).all() for part in (trained.flat[:64], trained))
-            ):
-                result = np.where(trained == base.astype(dtype).astype(trained.dtype), base, result)
-    return result
+
+def decode_records(records: Iterable[ArrayRecord]) -> Weights:
+    return {name: _restore_bfloat16(a.numpy()) for record in records for name, a in record.items()}
+
+
+def _restore_bfloat16(array: NDArray[Any]) -> NDArray[Any]:
+    """Flower serializes with numpy.save, which stores bfloat16 as untyped pairs of bytes."""
+    return array.view(_BFLOAT16) if array.dtype == "V2" else array
+
+
+def widen_bfloat16(weights: Weights) -> Weights:
+    """Convert bfloat16, which Flower cannot pass to a client, to float32. That is lossless."""
+    return {n: a.astype(np.float32) if a.dtype == _BFLOAT16 else a for n, a in weights.items()}
+
+
+def check_numeric_model(weights: Weights) -> None:
+    """Raise InvalidModelError if no array is floating-point, as for XGBoost's bytes."""
+    if not any(CODE_BY_DTYPE.get(a.dtype) in FLOAT_CODES and a.size for a in weights.values()):
+        raise InvalidModelError(f"the model has no floating-point array; {_SERIALIZED_MODEL_HINT}")
+
+
+def check_numeric_update(trained: Weights, base: Weights) -> None:
+    """Raise InvalidUpdateError if a vector of bytes, other than a mask, has changed."""
+    for name, array in trained.items():
+        is_bytes = array.ndim == 1 and array.itemsize == 1 and (array.view(np.uint8) > 1).any()
+        if is_bytes and not np.array_equal(array, base.get(name, array)):
+            raise InvalidUpdateError(f"array {name!r} holds bytes; {_SERIALIZED_MODEL_HINT}")

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from layerfair.flower.conversion import (
     MEAN_SUFFIX,
     VARIANCE_SUFFIX,
+    check_numeric_model,
     generate_positional_names,
     generate_tensor_names,
     name_arrays,
@@ -37,7 +38,9 @@ def save_initial_model(
     if hasattr(arrays, "get_weights"):
         _save_keras_model(arrays, Path(path), tensor_names)
     else:
-        write_model(name_arrays(arrays, tensor_names or generate_tensor_names(arrays)), Path(path))
+        weights = name_arrays(arrays, tensor_names or generate_tensor_names(arrays))
+        check_numeric_model(weights)
+        write_model(weights, Path(path))
 
 
 def _save_keras_model(model: Any, path: Path, tensor_names: Sequence[str] | None) -> None:

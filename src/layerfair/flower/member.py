@@ -11,10 +11,17 @@ from flwr.clientapp import ClientApp
 
 from layerfair.client import Model
 from layerfair.client.member import LocalModel, MemberOptions, iterate_versions
+from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError
 from layerfair.flower.clients import MessageTrainer, Trainer, create_trainer
-from layerfair.flower.conversion import remove_load_rounding, sort_positional_names
+from layerfair.flower.conversion import (
+    check_numeric_model,
+    check_numeric_update,
+    sort_positional_names,
+    widen_bfloat16,
+)
 from layerfair.flower.metrics import create_evaluation
+from layerfair.flower.recording import record_fit
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
 
@@ -57,7 +64,8 @@ def run_member(
         lambda names: tensor_names or _infer_tensor_names(client, trainer, names), evaluate
     )
     for version in iterate_versions(kit_directory, model, **options):
-        model.trained = trainer.fit(model.published, create_config(on_fit_config_fn, version + 1))
+        config = create_config(on_fit_config_fn, version + 1)
+        model.train_weights(trainer, config, options.get("update_direction") != "weights")
 
 
 def _infer_tensor_names(
@@ -90,7 +98,9 @@ class _FlowerModel(LocalModel):
     evaluate: Callable[[Weights, int], Evaluation]
     version: int = field(init=False)
     published: Weights = field(init=False)
-    trained: Weights = field(init=False)
+    model: Model = field(init=False)
+    result: tuple[Weights, Callable[[], Weights] | None] = field(init=False)
+    builder: UpdateBuilder = field(default_factory=UpdateBuilder)
 
     def load_weights(self, model: Model) -> Model:
         published = model.published_weights
@@ -101,14 +111,27 @@ class _FlowerModel(LocalModel):
                 f"{sorted(published.keys() ^ tensor_names)!s:.300}"
             )
         self.version = model.version
-        self.published = {name: published[name] for name in tensor_names}
+        self.model = model
+        self.published = widen_bfloat16({name: published[name] for name in tensor_names})
+        check_numeric_model(self.published)
         return model
 
     def evaluate_weights(self) -> Evaluation:
         return self.evaluate(self.published, self.version)
 
-    def get_weights(self) -> Weights:
-        return {
-            name: remove_load_rounding(array, self.published.get(name, array))
-            for name, array in self.trained.items()
-        }
+    def train_weights(self, trainer: Trainer, config: dict[str, Any], should_record: bool) -> None:
+        def call_fit() -> Weights:
+            frozen = {name: self.published[name] for name in self.model.frozen_names}
+            trained = frozen | trainer.fit(self.published, config)
+            check_numeric_update(trained, self.published)
+            return trained
+
+        if should_record:  # The servers quantize only trainable tensors.
+            self.result = record_fit(call_fit, self.published, self.model.quantized_names)
+        else:
+            self.result = call_fit(), None
+
+    def get_weights(self) -> Arrays:
+        update = self.builder.build_update(self.published, *self.result)
+        del self.result
+        return update

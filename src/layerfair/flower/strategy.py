@@ -27,7 +27,6 @@ from flwr.common import (
     Parameters,
     Scalar,
     ndarrays_to_parameters,
-    parameters_to_ndarrays,
 )
 from flwr.server import ClientManager
 from flwr.server.client_proxy import ClientProxy
@@ -39,11 +38,20 @@ from flwr.serverapp.strategy import Result
 
 from layerfair.errors import InvalidUpdateError
 from layerfair.flower.clients import has_positional_keys
-from layerfair.flower.conversion import generate_tensor_names, name_arrays, remove_load_rounding
+from layerfair.flower.conversion import (
+    check_numeric_model,
+    check_numeric_update,
+    decode_parameters,
+    decode_records,
+    generate_tensor_names,
+    name_arrays,
+    widen_bfloat16,
+)
 from layerfair.flower.metrics import EvaluateResult, create_evaluation, read_evaluate_reply
 from layerfair.in_process import FairAggregator, MemberUpdate
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights, check_delta_layout, compute_delta
+from layerfair.tensors.load_rounding import remove_load_rounding
 
 logger = logging.getLogger("layerfair.flower")
 
@@ -56,6 +64,7 @@ class _FairRounds:
     """The aggregator, and the clients' evaluations of its latest version."""
 
     def __init__(self, weights: Weights, aggregator_options: Mapping[str, Any] | None) -> None:
+        check_numeric_model(weights)
         self.aggregator = FairAggregator(weights, **(aggregator_options or {}))
         self.tensor_names = list(weights)
         self.evaluations: dict[str, Evaluation] = {}
@@ -78,7 +87,7 @@ class _FairRounds:
             raise errors[0]
 
     def aggregate(
-        self, server_round: int, results: Iterable[tuple[str, Weights | list[Any]]]
+        self, server_round: int, results: Iterable[tuple[str, Weights | Parameters]]
     ) -> tuple[Weights | None, dict[str, int]]:
         """Return the next weights, or None if no result is usable, and the round's metrics."""
         base = self.aggregator.weights
@@ -92,7 +101,7 @@ class _FairRounds:
         # A version on which all training diverges leaves only the evaluations that restore it.
         if updates or (self.evaluations and self.aggregator.version > 0):
             result = self.aggregator.aggregate(updates, self.evaluations)
-            weights = {name: result.weights[name] for name in self.tensor_names}
+            weights = widen_bfloat16({name: result.weights[name] for name in self.tensor_names})
             rejections |= result.rejections
             self.evaluations = {}
         for client_id, reason in rejections.items():
@@ -100,10 +109,11 @@ class _FairRounds:
         return weights, {"rejected_count": len(rejections)}
 
     def _create_update(
-        self, client_id: str, trained: Weights | list[Any], base: Weights
+        self, client_id: str, trained: Weights | Parameters, base: Weights
     ) -> MemberUpdate:
-        if isinstance(trained, list):
-            trained = name_arrays(trained, self.tensor_names)
+        if isinstance(trained, Parameters):
+            trained = name_arrays(decode_parameters(trained), self.tensor_names)
+        check_numeric_update(trained, base)
         check_delta_layout(self.aggregator.schema, {n: a.shape for n, a in trained.items()})
         evaluation = self.evaluations.get(client_id)
         if evaluation is None:
@@ -142,9 +152,10 @@ class FairStrategy(FedAvg):
         self, server_round: int, parameters: Parameters, client_manager: ClientManager
     ) -> list[tuple[ClientProxy, FitIns]]:
         if server_round == 1:
-            arrays = parameters_to_ndarrays(parameters)
+            arrays = decode_parameters(parameters)
             weights = name_arrays(arrays, self._tensor_names or generate_tensor_names(arrays))
             self._rounds = _FairRounds(weights, self._aggregator_options)
+            parameters = ndarrays_to_parameters(list(widen_bfloat16(weights).values()))
         instructions = super().configure_fit(server_round, parameters, client_manager)
         create_config = self.on_evaluate_config_fn
         request = EvaluateIns(parameters, create_config(server_round) if create_config else {})
@@ -162,7 +173,7 @@ class FairStrategy(FedAvg):
         if not results or (failures and not self.accept_failures):
             return None, {}
         weights, counts = self._rounds.aggregate(
-            server_round, ((c.cid, parameters_to_ndarrays(r.parameters)) for c, r in results)
+            server_round, ((c.cid, r.parameters) for c, r in results)
         )
         metrics: dict[str, Scalar] = dict(counts)
         if self.fit_metrics_aggregation_fn:
@@ -207,20 +218,24 @@ class FairMessageStrategy(MessageFedAvg):
         self._accuracy_key = accuracy_key
         self._aggregator_options = aggregator_options
         self._evaluate_config: dict[str, Any] = {}
+        self._timeout = _EVALUATION_TIMEOUT_SECONDS
         self._record_keys: list[str] = []
         self._rounds: _FairRounds
 
     def start(self, *arguments: Any, **options: Any) -> Result:
         bound = inspect.signature(super().start).bind(*arguments, **options)
         self._evaluate_config = dict(bound.arguments.get("evaluate_config") or {})
+        bound.apply_defaults()
+        self._timeout = bound.arguments["timeout"]
         return super().start(*arguments, **options)
 
     def configure_train(
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
         if server_round == 1:
-            weights = _convert_to_weights([arrays])
+            weights = decode_records([arrays])
             self._record_keys = list(weights)
+            arrays = ArrayRecord({key: Array(a) for key, a in widen_bfloat16(weights).items()})
             if has_positional_keys(weights):
                 values = list(weights.values())
                 weights = name_arrays(values, self._tensor_names or generate_tensor_names(values))
@@ -234,7 +249,7 @@ class FairMessageStrategy(MessageFedAvg):
             if str(node_id) not in self._rounds.evaluations
         ]
         if requests:
-            replies = grid.send_and_receive(requests, timeout=_EVALUATION_TIMEOUT_SECONDS)
+            replies = grid.send_and_receive(requests, timeout=self._timeout)
             self._record_evaluations(replies)
         return messages
 
@@ -254,7 +269,7 @@ class FairMessageStrategy(MessageFedAvg):
 
     def _read_weights(self, content: RecordDict) -> Weights:
         name_by_key = dict(zip(self._record_keys, self._rounds.tensor_names, strict=True))
-        weights = _convert_to_weights(content.array_records.values())
+        weights = decode_records(content.array_records.values())
         return {name_by_key.get(key, key): array for key, array in weights.items()}
 
     def aggregate_evaluate(
@@ -279,7 +294,3 @@ class FairMessageStrategy(MessageFedAvg):
 
 def _get_contents(replies: Iterable[Message]) -> dict[str, RecordDict]:
     return {str(r.metadata.src_node_id): r.content for r in replies if not r.has_error()}
-
-
-def _convert_to_weights(records: Iterable[ArrayRecord]) -> Weights:
-    return {name: array.numpy() for record in records for name, array in record.items()}

@@ -21,7 +21,9 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
         raise ValueError(
             f"a generative model's logits may be shifted against its labels; {_PREDICT_HINT}"
         )
-    device = next(model.parameters()).device
+    first_parameter = next(model.parameters())
+    device = first_parameter.device
+    input_dtype: torch.dtype | None = None
     signature = _get_signature(unwrap_module(model).forward)
     arguments, keywords, labels = _split_batch(batch, signature)
     if not isinstance(model, nn.DataParallel):
@@ -31,6 +33,8 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
     def move_to_device(value: Any) -> Any:
         if isinstance(value, Mapping):
             return {key: move_to_device(item) for key, item in value.items()}
+        if input_dtype and torch.is_tensor(value) and value.is_floating_point():
+            return value.to(device, input_dtype)
         return value.to(device) if hasattr(value, "to") else value
 
     def compute_output() -> torch.Tensor:
@@ -43,6 +47,14 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
             )
         return logits
 
+    try:
+        return _compute_logits(compute_output), labels
+    except RuntimeError:
+        if first_parameter.dtype not in (torch.bfloat16, torch.float16, torch.float64):
+            raise
+    # Lightning's "bf16-true" leaves the module converted, and converts only its own batches. Inputs
+    # are not converted at first, because a module may normalize them in their own precision.
+    input_dtype = first_parameter.dtype
     return _compute_logits(compute_output), labels
 
 

@@ -7,11 +7,12 @@ from typing import Any, Literal
 from torch import distributed
 
 from layerfair.client.member import LocalModel
+from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.state_dict import convert_to_array, get_tensors, load_arrays
 
-_Command = Literal["evaluate", "train", "discard", "stop"]
+_Command = Literal["evaluate", "train", "discard", "fail", "stop"]
 # The other ranks wait through rounds and outages, which exceed the default group's timeout.
 _COMMAND_TIMEOUT = timedelta(days=365)
 
@@ -22,16 +23,26 @@ class DistributedModel(TorchModel):
     def __init__(
         self, state: ModuleState, evaluate: Callable[[], Evaluation], settings: dict[str, Any]
     ) -> None:
+        if not (distributed.is_available() and distributed.is_initialized()):
+            raise ConfigurationError(
+                "distributed=True needs a process group; call torch.distributed."
+                "init_process_group first on every rank, or omit distributed in a single process"
+            )
         super().__init__(state, evaluate)
         self._settings = settings
+        self.is_sender = distributed.get_rank() == 0
         self._group = distributed.new_group(backend="gloo", timeout=_COMMAND_TIMEOUT)
 
     def iterate_versions(self, run_loop: Callable[[LocalModel], Iterator[int]]) -> Iterator[int]:
         """Yield on every rank the versions of `run_loop`, which is called on rank 0."""
-        if distributed.get_rank() == 0:
-            for version in run_loop(self):
-                self._send_command("train", version)
-                yield version
+        if self.is_sender:
+            try:
+                for version in run_loop(self):
+                    self._send_command("train", version)
+                    yield version
+            except LayerfairError as error:
+                self._send_command("fail", str(error))
+                raise
             self._send_command("stop")
         else:
             yield from self._receive_commands()
@@ -62,5 +73,7 @@ class DistributedModel(TorchModel):
                     yield version
                 case ("discard",):
                     super().discard_training()
+                case ("fail", message):
+                    raise LayerfairError(f"the member loop failed on rank 0: {message}")
                 case ("stop",):
                     return

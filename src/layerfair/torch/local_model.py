@@ -1,8 +1,9 @@
 """A PyTorch module as the member loop's `LocalModel`."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 from weakref import WeakSet
@@ -10,24 +11,28 @@ from weakref import WeakSet
 import numpy as np
 from numpy.typing import NDArray
 from torch import nn
-from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
+from torch.optim import Adagrad, Optimizer
 
 from layerfair._support.files import stage_file
 from layerfair.client import Model
+from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.model_file import map_weights, write_model
 from layerfair.torch.evaluation import use_evaluation_mode
+from layerfair.torch.recorder import OVERWRITE_TEMPLATE, GradientRecorder, has_any_parameter
 from layerfair.torch.state_dict import (
     convert_to_array,
     find_tied_names,
     get_tensors,
+    has_values,
     load_arrays,
     match_local_names,
     normalize_name,
 )
+from layerfair.torch.step_hooks import watch_optimizers
 
 
 class ModuleState:
@@ -112,10 +117,14 @@ class TorchModel:
         self._published_weights: Weights = {}
         self._local_weights: Weights = {}
         self._optimizers: WeakSet[Optimizer] = WeakSet()
+        self._builder = UpdateBuilder()
+        self._recorder: GradientRecorder | None = None
+        self.is_sender = True
+        self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
     def load_weights(self, model: Model) -> Model:
-        if not self._published_weights:
-            self.state.restore_local_weights()
+        if not self._published_weights and (names := self.state.restore_local_weights()):
+            self.on_unsaved_tensors(names)
         self._published_weights = self.state.load_shared_weights(model.published_weights)
         self._local_weights = self.state.get_local_weights()
         return replace(model, published_weights=self._published_weights)
@@ -128,12 +137,16 @@ class TorchModel:
         with use_evaluation_mode(self.state.module):
             return self._evaluate()
 
-    def get_weights(self) -> Weights:
-        """Return the shared tensors, or raise DivergedUpdateError if a local one has diverged."""
+    def get_weights(self) -> Arrays:
+        """Return the update, or raise DivergedUpdateError if a local tensor has diverged."""
+        recorder, self._recorder = self._recorder, None
         for name, array in self.state.get_local_weights().items():
             if not np.isfinite(array).all() and np.isfinite(self._local_weights[name]).all():
                 raise DivergedUpdateError(f"local tensor {name!r} has become NaN or infinite")
-        return self.state.get_shared_weights(self._published_weights)
+        base = self._published_weights
+        trained, names = self.state.get_shared_weights(base), self._get_shared_parameters()
+        compute = partial(recorder.compute_gradients, base, trained, names) if recorder else None
+        return self._builder.build_update(base, trained, compute)
 
     def get_local_weights(self) -> Weights:
         return self._local_weights
@@ -146,16 +159,46 @@ class TorchModel:
         load_arrays(self.state.module, self._local_weights)
         self.state.module.zero_grad()
         for optimizer in self._optimizers:
-            optimizer.state.clear()
+            _reset_optimizer(optimizer)
+
+    def _get_shared_parameters(self) -> dict[str, nn.Parameter]:
+        """Return the parameters that are not local, by published name."""
+        tensors = get_tensors(self.state.module)
+        return {
+            name: tensor
+            for name in self._published_weights
+            if normalize_name(name) not in self.state.local_names
+            and isinstance(tensor := tensors[normalize_name(name)], nn.Parameter)
+        }
 
     @contextmanager
-    def track_optimizers(self) -> Iterator[None]:
-        """Record the optimizers that update the module's parameters inside the block."""
-        parameters = set(self.state.module.parameters())
+    def observe_training(self, should_record: bool) -> Iterator[None]:
+        """Track the module's optimizers inside the block, and record gradients if requested."""
+        shared = self._get_shared_parameters()
+        parameter_ids = set(map(id, self.state.module.parameters()))
+        self._recorder = GradientRecorder(shared) if should_record and self.is_sender else None
+        is_base_checked = should_record  # The recorder checks it.
 
-        def record_optimizer(optimizer: Optimizer, *_: object) -> None:
-            if any(not parameters.isdisjoint(group["params"]) for group in optimizer.param_groups):
-                self._optimizers.add(optimizer)
+        def track_optimizer(optimizer: Optimizer) -> None:
+            nonlocal is_base_checked
+            if not has_any_parameter(optimizer, parameter_ids):
+                return
+            self._optimizers.add(optimizer)
+            for name, parameter in () if is_base_checked else shared.items():
+                if not has_values(parameter, self._published_weights[name]):
+                    self._builder.warn_once(OVERWRITE_TEMPLATE.format(name), OVERWRITE_TEMPLATE)
+            is_base_checked = True
 
-        with register_optimizer_step_post_hook(record_optimizer):
+        with (
+            watch_optimizers(track_optimizer),
+            self._recorder.record_steps() if self._recorder else nullcontext(),
+        ):
             yield
+
+
+def _reset_optimizer(optimizer: Optimizer) -> None:
+    optimizer.state.clear()
+    if isinstance(optimizer, Adagrad):  # Before PyTorch 2.12, only its constructor creates state.
+        groups = [dict(group) for group in optimizer.param_groups]
+        initial_value = optimizer.defaults["initial_accumulator_value"]
+        optimizer.state.update(Adagrad(groups, initial_accumulator_value=initial_value).state)

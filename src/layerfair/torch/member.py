@@ -14,6 +14,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
+from layerfair.torch.lost_tensors import warn_of_lost_tensors
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -68,8 +69,12 @@ def iterate_rounds(
     else:
         local_model = TorchModel(state, partial(evaluate, model))
         versions = run_loop(local_model)
-    with local_model.track_optimizers():
-        yield from versions
+    local_model.on_unsaved_tensors = partial(
+        warn_of_lost_tensors, kit_directory, options.get("state_directory")
+    )
+    for version in versions:
+        with local_model.observe_training(options.get("update_direction") != "weights"):
+            yield version
 
 
 def load_latest_model(

@@ -1,27 +1,25 @@
 """`record_update`: the gradient recorder for a training loop outside the member loops."""
 
-import logging
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
 from torch import nn
 
+from layerfair.client.update_builder import NoGradientError, UpdateBuilder
 from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import Delta
 from layerfair.torch.checksums import compute_checksum
-from layerfair.torch.recorder import GradientRecorder, NoGradientError
+from layerfair.torch.recorder import GradientRecorder
 from layerfair.torch.state_dict import convert_to_array, get_tensors, match_local_names
 from layerfair.torch.step_hooks import watch_optimizers
 
-logger = logging.getLogger("layerfair.client")
-
 _HOST = torch.device("cpu")
-_warned_modules: WeakSet[nn.Module] = WeakSet()
+_builders: WeakKeyDictionary[nn.Module, UpdateBuilder] = WeakKeyDictionary()
 
 
 class RecordedUpdate:
@@ -116,9 +114,7 @@ def record_update(
         try:
             gradients = recorder.compute_gradients(base.arrays, trained, parameters)
         except NoGradientError as error:
-            if model not in _warned_modules:
-                _warned_modules.add(model)
-                logger.warning("the update is the weight change, not the gradient: %s", error)
+            _builders.setdefault(model, UpdateBuilder()).report_fallback(error)
     update._delta = Delta(
         {n: gradients[n] if n in gradients else base.pop_change(n, t) for n, t in tensors.items()},
         "gradient" if gradients else "weights",

@@ -14,19 +14,15 @@ import torch
 from numpy.typing import NDArray
 from torch.optim.optimizer import Optimizer
 
+from layerfair.client.update_builder import CHECKPOINT_HINT, Arrays, NoGradientError
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import scale_gradient_sums, split_into_runs
 from layerfair.torch.checksums import Checksum, bind_checksum, compute_checksum
 from layerfair.torch.state_dict import convert_to_array, find_tied_names, view_as_tensor
 from layerfair.torch.step_hooks import StepHooks, watch_optimizers
 
-Arrays = Mapping[str, NDArray[Any]]
-
+OVERWRITE_TEMPLATE = "{!r} was changed before the first optimizer step. " + CHECKPOINT_HINT
 _DECOUPLED_DECAY_CLASS_NAMES = {"Adafactor", "AdamW", "Muon"}
-
-
-class NoGradientError(Exception):
-    """The recorded gradients must not or cannot be sent. The message is the reason."""
 
 
 class _ParameterRecord:
@@ -185,16 +181,20 @@ class GradientRecorder:
                 if all(tensor.match_record(record)) and not record.is_modified
             ]
             if any(not torch.equal(r.gradient_sum, records[0].gradient_sum) for r in records[1:]):
-                raise NoGradientError(f"several parameters have the values of {tensor.name!r}")
+                raise NoGradientError("several parameters have the values of {!r}", tensor.name)
             if records:
                 matches[tensor] = records[0]
         matched_records = set(matches.values())
+        if self._parameters is None and not matches:
+            parameter_names = {tensor.name for tensor in tensors}
         for tensor in tensors:
-            if tensor not in matches:
+            # Initial statistics equal initial parameters, so their values would match a record.
+            is_statistic = tensor.name.endswith(("running_mean", "running_var"))
+            if tensor not in matches and (tensor.name in parameter_names or not is_statistic):
                 self._check_unmatched_tensor(tensor, matched_records, parameter_names)
         for names in find_tied_names(parameters := self._parameters or {}):
             if len({self._records.get(id(parameters[name])) for name in names}) > 1:
-                raise NoGradientError(f"{names} are separate parameters that share memory")
+                raise NoGradientError("{} are separate parameters that share memory", names)
         return matches
 
     def _list_candidates(self, name: str) -> Collection[_ParameterRecord]:
@@ -216,22 +216,23 @@ class GradientRecorder:
             starts_at_base, ends_at_trained = tensor.match_record(record)
             if starts_at_base:
                 raise NoGradientError(
-                    f"{tensor.name!r} was changed outside an optimizer step, as by noise, "
-                    "clipping, a mask or a restored checkpoint"
+                    "{!r} was changed outside an optimizer step, as by noise, clipping, a mask or "
+                    "a restored checkpoint",
+                    tensor.name,
                 )
             if ends_at_trained:
-                raise NoGradientError(
-                    f"{tensor.name!r} did not hold the published values at the first optimizer "
-                    "step. If the training restores a checkpoint, as resume_from_checkpoint and "
-                    "ckpt_path do, it overwrites each version"
-                )
-        if tensor.name in parameter_names and tensor.is_changed():
+                raise NoGradientError(OVERWRITE_TEMPLATE, tensor.name)
+        if tensor.name not in parameter_names or not tensor.is_changed():
+            return
+        if self._unknown_optimizer_name:
             raise NoGradientError(
-                f"{self._unknown_optimizer_name}.step is not part of torch.optim, and may withhold "
-                "the gradients that it reads"
-                if self._unknown_optimizer_name
-                else f"{tensor.name!r} was changed without a step of a PyTorch optimizer"
+                "{}.step is not part of torch.optim, and may withhold the gradients that it reads",
+                self._unknown_optimizer_name,
             )
+        raise NoGradientError(
+            "{!r} was changed without a step of a PyTorch optimizer. " + CHECKPOINT_HINT,
+            tensor.name,
+        )
 
 
 def has_any_parameter(optimizer: Optimizer, parameter_ids: set[int]) -> bool:

@@ -4,6 +4,7 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import chain
 from os import PathLike
 from pathlib import Path
 from types import SimpleNamespace
@@ -28,6 +29,7 @@ from layerfair.tensors.schema import DTYPE_BY_CODE
 # torch.compile and Opacus insert these components into the names of the module that they wrap.
 _WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
 _WRAPPED_MODULE_NAMES = ("module", "_module", "_orig_mod")
+_SHARDED_CLASS_NAMES = {"DTensor", "FSDPModule", "FlatParameter", "FullyShardedDataParallel"}
 _SUPPORTED_DTYPES = {getattr(torch, dtype.name) for dtype in DTYPE_BY_CODE.values()}
 
 
@@ -75,17 +77,48 @@ def normalize_name(name: str) -> str:
 
 def get_tensors(module: nn.Module) -> dict[str, torch.Tensor]:
     """Return the module's parameters and persistent buffers by normalized name."""
+    _check_unsharded(module)
     state = unwrap_module(module).state_dict(keep_vars=True)
     return {normalize_name(n): value for n, value in state.items() if torch.is_tensor(value)}
+
+
+def _check_unsharded(module: nn.Module) -> None:
+    """A sharded module's state_dict is a collective operation, or holds only this rank's part."""
+    classes = {type(part) for part in chain(module.modules(), module.parameters())}
+    if names := _SHARDED_CLASS_NAMES.intersection(b.__name__ for c in classes for b in c.__mro__):
+        raise InvalidModelError(
+            f"sharded modules (FSDP, tensor parallelism) are unsupported, received {min(names)}; "
+            "use DistributedDataParallel with distributed=True, or send the full state_dict "
+            "with Client.submit_update"
+        )
 
 
 def load_arrays(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
     """Copy `arrays` into the tensors with those normalized names, and keep the other tensors."""
     module = unwrap_module(module)
-    key_by_name = {normalize_name(key): key for key in module.state_dict()}
-    copies = copy_weights(arrays)  # PyTorch ignores an array's read-only flag.
-    state = {key_by_name[name]: view_as_tensor(array) for name, array in copies.items()}
+    # Modules read its `_metadata`, and some replace a missing entry with a default.
+    state = module.state_dict()
+    key_by_name = {normalize_name(key): key for key in state}
+    for name, array in copy_weights(arrays).items():  # A module may keep or modify its entries.
+        state[key_by_name[name]] = view_as_tensor(array)
     module.load_state_dict(state, strict=False)
+    tensors = get_tensors(module)
+    loaded_names = {name for name, array in arrays.items() if has_values(tensors[name], array)}
+    loaded_names.update(*(g for g in find_tied_names(tensors) if loaded_names.intersection(g)))
+    if ignored_names := sorted(arrays.keys() - loaded_names):
+        raise InvalidModelError(
+            f"the module's load_state_dict ignores or alters {ignored_names!s:.300}, so it would "
+            "not hold the published model. Create the module from the operator's checkpoint, or "
+            "list the tensors that are this member's own in local_tensors"
+        )
+
+
+def has_values(tensor: torch.Tensor, array: NDArray[Any]) -> bool:
+    """Return whether `tensor` equals `array` after rounding to its dtype. NaN equals NaN."""
+    expected = view_as_tensor(array).to(tensor.device, tensor.dtype)
+    return torch.equal(tensor, expected) or (
+        tensor.shape == expected.shape and torch.allclose(tensor, expected, 0, 0, equal_nan=True)
+    )
 
 
 def find_tied_names(tensors: Mapping[str, torch.Tensor]) -> list[list[str]]:

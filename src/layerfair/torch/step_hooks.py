@@ -32,7 +32,7 @@ class _GlobalHook:
     """One hook for all threads: PyTorch raises if its hooks change while a thread iterates them."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # Garbage collection can close a block at any point.
         self._callbacks: list[Callable[[Optimizer], None]] = []
 
     def _dispatch_step(self, optimizer: Optimizer, *_: object) -> None:
