@@ -1,4 +1,5 @@
-# Scrape every server. Copy `ca.pem` and `credential` here from the administrator kit.
+# Scrape every server. Run `layerfair credential add prometheus --role metrics`, and copy `ca.pem`
+# and `credential` here from the kit that it writes.
 rule_files:
   - alerts.yml
 

@@ -158,6 +158,10 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.send_json("POST", "/v1/admin/members", {"members": [credential]})
     credential["credential_hash"] = hash_credential("second")
     admin.send_json("POST", "/v1/admin/members/rotate", credential)
+    named = {"name": "audit", "role": "auditor", "credential_hash": hash_credential("third")}
+    admin.send_json("POST", "/v1/admin/credentials", named)
+    admin.request("GET", "/v1/admin/credentials")
+    admin.request("DELETE", "/v1/admin/credentials/audit")
     admin.request("PUT", "/v1/admin/versions/1/pin")
     admin.request("DELETE", "/v1/admin/versions/1/pin")
     object_id = admin.request("PUT", "/v1/admin/backups/b").json["objects"][0]["object_id"]

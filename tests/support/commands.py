@@ -21,3 +21,9 @@ def run_command(kit, *arguments, expected_code=0, cwd=None):
 
 def read_json(kit, *arguments):
     return json.loads(run_command(kit, *arguments, "--json"))
+
+
+def add_credential(admin_kit, name, role):
+    """Return the directory of the new credential's kit."""
+    run_command(admin_kit, "credential", "add", name, "--role", role)
+    return admin_kit.parent / "credentials" / name

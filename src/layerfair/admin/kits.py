@@ -1,4 +1,4 @@
-"""Issue members' kits. Credentials are generated here, and servers see only their hashes.
+"""Issue kits. Credentials are generated here, and servers see only their hashes.
 
 A new credential is saved in a pending file before any server learns of it, and moves into the kit
 once the change is confirmed. An interrupted command therefore loses nothing, and the same command
@@ -28,7 +28,8 @@ from layerfair.protocol.kit import (
     write_kit,
 )
 
-MEMBER_LIST_FILE_NAME = "roster.json"
+ACCESS_LIST_FILE_NAME = "roster.json"
+_CREDENTIALS_PATH = "/v1/admin/credentials"
 # The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
 _BATCH_SIZE = 250
 
@@ -56,12 +57,51 @@ def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
     )
 
 
-def save_member_list(session: AdminSession) -> None:
-    """Keep the members beside the kit, so that restoring an older backup undoes no revocation."""
+def save_access_list(session: AdminSession) -> None:
+    """List who has access in the kit, so that restoring an older backup undoes no revocation."""
     directory = session.transport.kit.directory
     if os.access(directory, os.W_OK):
-        member_list = {"format_version": 1} | session.get("/v1/admin/members")
-        replace_file(directory / MEMBER_LIST_FILE_NAME, json.dumps(member_list).encode())
+        # The first response dates the list, so the credentials are at least that recent.
+        members, credentials = session.get("/v1/admin/members"), session.get(_CREDENTIALS_PATH)
+        content = json.dumps({"format_version": 2} | members | credentials)
+        replace_file(directory / ACCESS_LIST_FILE_NAME, content.encode())
+
+
+def _read_replaced_hash(
+    session: AdminSession, directory: Path, member_id: str | None
+) -> str | None:
+    """Return the hash in the kit to be overwritten. Raise if that kit is somebody else's."""
+    if not (directory / "kit.json").exists():
+        return None
+    kit, authority = load_kit(directory), session.transport.kit.ca_path.read_bytes()
+    if kit.member_id != member_id or not is_same_certificate(kit.ca_path.read_bytes(), authority):
+        raise ConfigurationError(
+            f"{directory} holds the kit of another member or deployment; "
+            "choose another --output directory"
+        )
+    return hash_credential(kit.credential)
+
+
+def issue_named_kit(session: AdminSession, name: str, role: str, directory: Path) -> None:
+    """Write a new kit, then register its credential, unless an earlier attempt did both."""
+    replaced_hash = _read_replaced_hash(session, directory, None)
+    existing = session.get(_CREDENTIALS_PATH)["credentials"]
+    if {"name": name, "role": role, "credential_hash": replaced_hash} not in existing:
+        for other in existing:
+            if name == other["name"] or replaced_hash == other["credential_hash"]:
+                raise ConfigurationError(
+                    f"the name {name!r} or the kit in {directory} belongs to the credential "
+                    f"{other['name']!r}; choose another name, or revoke that credential first"
+                )
+        transport, credential = session.transport, generate_credential()
+        transport.get_status()  # Learns the addresses of replaced machines.
+        authority = transport.kit.ca_path.read_bytes()
+        write_kit(directory, None, sorted(transport.pool.urls), authority, credential)
+        for path in (*directory.iterdir(), directory, directory.parent):
+            sync_path(path)
+        body = {"name": name, "role": role, "credential_hash": hash_credential(credential)}
+        session.apply("POST", _CREDENTIALS_PATH, body)
+    save_access_list(session)
 
 
 def rotate_administrator_credential(session: AdminSession) -> None:
@@ -84,6 +124,7 @@ def rotate_administrator_credential(session: AdminSession) -> None:
         raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
     pending_path.replace(directory / "credential")
     sync_path(directory)
+    save_access_list(session)  # The transport reloads the kit once the old credential is refused.
 
 
 @dataclass(frozen=True)
@@ -138,19 +179,8 @@ class KitIssuer:
         return path.read_text().strip() if path.exists() else None
 
     def _prepare_credential(self, member_id: str, revoked_hash: str | None = None) -> str:
-        directory, authority = self.get_kit_directory(member_id), self.session.transport.kit.ca_path
-        spent_hashes = {revoked_hash}
-        if (directory / "kit.json").exists():
-            kit = load_kit(directory)
-            spent_hashes.add(hash_credential(kit.credential))
-            is_same_deployment = is_same_certificate(
-                kit.ca_path.read_bytes(), authority.read_bytes()
-            )
-            if kit.member_id != member_id or not is_same_deployment:
-                raise ConfigurationError(
-                    f"{directory} holds the kit of another member or deployment; "
-                    "choose another --output directory"
-                )
+        directory = self.get_kit_directory(member_id)
+        spent_hashes = {revoked_hash, _read_replaced_hash(self.session, directory, member_id)}
         credential = self._read_pending(member_id)
         if credential is None or hash_credential(credential) in spent_hashes:
             credential = generate_credential()
@@ -159,7 +189,7 @@ class KitIssuer:
 
     def _write_kits(self, credentials: dict[str, str], first_index: int) -> None:
         transport = self.session.transport
-        save_member_list(self.session)
+        save_access_list(self.session)
         transport.get_status()  # Learns the addresses of replaced machines.
         urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
         for index, (member_id, credential) in enumerate(credentials.items(), first_index):

@@ -7,12 +7,19 @@ import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin.kits import MEMBER_LIST_FILE_NAME
-from layerfair.admin_actions.audit import Change, Origin, add_audit_entry, get_entry_count
+from layerfair.admin.kits import ACCESS_LIST_FILE_NAME
+from layerfair.admin.restored_access import (
+    AccessList,
+    RestoredAccess,
+    choose_access,
+    find_latest_servers,
+    list_old_serials,
+)
+from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.backup.manifest import (
     Backup,
     complete_backup,
@@ -21,7 +28,6 @@ from layerfair.backup.manifest import (
 )
 from layerfair.backup.renumbering import renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
-from layerfair.cluster.maintenance import list_serials
 from layerfair.cluster.provisioning import (
     Deployment,
     DeploymentPlan,
@@ -35,17 +41,13 @@ from layerfair.config import RoundSettings, ServerAddress, ServerConfig
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot, Transaction
-from layerfair.protocol.kit import hash_credential, is_same_certificate, load_kit, write_kit
+from layerfair.protocol.kit import is_same_certificate, write_kit
 from layerfair.rounds import keys
-from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import (
     Checkpoint,
-    Identity,
-    Member,
     Published,
     apply_overrides,
     get_record,
-    list_records,
 )
 from layerfair.tls.certificates import load_authority
 
@@ -58,14 +60,6 @@ _COPIED_SETTINGS = (
     "http_worker_count",
     "compute_worker_count",
 )
-
-
-@dataclass(frozen=True)
-class _MemberList:
-    format_version: Literal[1]
-    published_version: int
-    audit_entry_count: int
-    members: tuple[Member, ...]
 
 
 @dataclass(frozen=True)
@@ -82,13 +76,13 @@ class RestorePlan:
 class RestoreResult:
     deployment: Deployment
     first_version: int
-    has_later_members: bool
+    access: RestoredAccess
     has_new_addresses: bool
     """Members' kits list no server of the new deployment."""
 
 
 def _choose_first_version(
-    backup: Backup, snapshot: Snapshot, last_version: int | None, member_list: _MemberList | None
+    backup: Backup, snapshot: Snapshot, last_version: int | None, access_list: AccessList
 ) -> int:
     """Return the version number under which the backup's weights are published.
 
@@ -104,34 +98,8 @@ def _choose_first_version(
             f"--last-version is {last_version}, but the backup has version "
             f"{manifest.published_version}"
         )
-    # The member list proves that its version was published, whatever `last_version` is.
-    return max(last_version, member_list.published_version if member_list else 0) + _VERSION_MARGIN
-
-
-def _find_later_member_list(
-    source: Deployment, backup: Backup, snapshot: Snapshot
-) -> _MemberList | None:
-    if not (path := source.admin_kit / MEMBER_LIST_FILE_NAME).exists():
-        return None
-    try:
-        member_list = decode_json(_MemberList, path.read_bytes(), is_partial=True)
-    except ValueError as error:
-        raise ConfigurationError(f"cannot read {path}: {error}") from None
-    # Versions increase across restores, and audit entries order the changes within a version.
-    backup_order = (backup.manifest.published_version, get_entry_count(snapshot))
-    list_order = (member_list.published_version, member_list.audit_entry_count)
-    return member_list if list_order > backup_order else None
-
-
-def _list_identities(source: Deployment, members: Sequence[Member]) -> dict[str, bytes]:
-    """Return all member and credential records. The administrator's is the source kit's."""
-    credential_hash = hash_credential(load_kit(source.admin_kit).credential)
-    values = {keys.build_key(keys.CREDENTIALS, credential_hash): encode_json(Identity(None))}
-    for member in members:
-        values[keys.build_key(keys.MEMBERS, member.member_id)] = encode_json(member)
-        if member.revoked_at is None:
-            values |= list_member_records(member)
-    return values
+    # The access list proves that its version was published, whatever `last_version` is.
+    return max(last_version, access_list.published_version) + _VERSION_MARGIN
 
 
 def _write_renumbered_backup(
@@ -169,7 +137,9 @@ def _write_renumbered_backup(
     complete_backup(directory, encode_json(renumbered), digests)
 
 
-def _adopt_identity(deployment: Deployment, source: Deployment, backup: Backup) -> None:
+def _adopt_identity(
+    deployment: Deployment, source: Deployment, backup: Backup, access: RestoredAccess
+) -> None:
     """Replace the new authority, kits and initial members by the source's."""
     shutil.copytree(source.authority_directory, deployment.authority_directory, dirs_exist_ok=True)
     authority = load_authority(deployment.authority_directory)
@@ -181,9 +151,8 @@ def _adopt_identity(deployment: Deployment, source: Deployment, backup: Backup) 
         write_schema(config, backup.manifest.model_schema.encode())
         config.bootstrap_path.write_bytes(encode_json(bootstrap))
     urls = [config.address.url for config in configs]
-    write_kit(deployment.admin_kit, None, urls, certificate, load_kit(source.admin_kit).credential)
-    if (source.admin_kit / MEMBER_LIST_FILE_NAME).exists():
-        shutil.copy(source.admin_kit / MEMBER_LIST_FILE_NAME, deployment.admin_kit)
+    write_kit(deployment.admin_kit, None, urls, certificate, access.kit_credential)
+    replace_file(deployment.admin_kit / ACCESS_LIST_FILE_NAME, encode_json(access.access_list))
     for kit in source.load_member_kits():
         directory = deployment.members_directory / kit.directory.name
         write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
@@ -198,11 +167,10 @@ def _check_source(source: Deployment, backup: Backup) -> None:
 
 
 def _revoke_old_machines(
-    source: Deployment, servers: Sequence[ServerAddress]
+    source: Deployment, backup: Backup, servers: Sequence[ServerAddress]
 ) -> list[ServerAddress]:
-    """Return `servers` as a first generation, of which the first revokes the source's machines."""
-    configs = source.load_server_configs()
-    serials = tuple(sorted({serial for c in configs for serial in list_serials(source, c)}))
+    """Return `servers` as a first generation, of which the first revokes all earlier machines."""
+    serials = tuple(sorted(list_old_serials(source, backup.manifest)))
     return [
         server.model_copy(update={"generation": 0, "revoked_serials": () if index else serials})
         for index, server in enumerate(servers)
@@ -220,27 +188,27 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
     deployment, snapshot = Deployment(directory.absolute()), backup.manifest.build_snapshot()
     config = plan.source.load_server_configs()[0]
     _check_source(plan.source, backup)
-    servers = plan.servers or config.servers
+    old_servers = find_latest_servers(plan.source, backup.manifest)
+    servers = plan.servers or old_servers
     has_same_hosts = {server.host for server in servers} == {
         server.host for server in config.servers
     }
-    member_list = _find_later_member_list(plan.source, backup, snapshot)
-    first_version = _choose_first_version(backup, snapshot, plan.last_version, member_list)
-    members = member_list.members if member_list else list_records(snapshot, keys.MEMBERS, Member)
-    identities = _list_identities(plan.source, members)
+    access = choose_access(plan.source, snapshot, backup.manifest.published_version)
+    first_version = _choose_first_version(backup, snapshot, plan.last_version, access.access_list)
+    identities = access.access_list.encode_records()
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     deployment_plan = DeploymentPlan(
         model_path=backup.directory / get_object_name(model.reference),
-        servers=_revoke_old_machines(plan.source, servers),
+        servers=_revoke_old_machines(plan.source, backup, servers),
         member_ids=(),
         settings=_copy_settings(config, backup, has_same_hosts),
     )
     with stage_deployment(deployment) as staged:
         write_deployment(staged, deployment_plan)
-        _adopt_identity(staged, plan.source, backup)
+        _adopt_identity(staged, plan.source, backup, access)
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, identities)
     has_new_addresses = not {server.url for server in servers} & {
-        server.url for server in config.servers
+        server.url for server in old_servers
     }
-    return RestoreResult(deployment, first_version, member_list is not None, has_new_addresses)
+    return RestoreResult(deployment, first_version, access, has_new_addresses)

@@ -11,6 +11,8 @@ from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.credentials import NamedCredential
+from layerfair.rounds.members import create_authentication_error
 from layerfair.rounds.records import find_record, get_record, get_revisions
 
 _PAGE_DIGITS = 2
@@ -22,6 +24,8 @@ class Origin:
 
     request_id: str
     address: str | None
+    credential: NamedCredential | None = None
+    """The caller's. An action is refused once it has been revoked."""
 
 
 @dataclass(frozen=True)
@@ -32,6 +36,8 @@ class AuditEntry:
     details: dict[str, Any]
     request_id: str
     address: str | None
+    credential_name: str | None = None
+    """None for a restore, and before format version 3, which had only one administrator."""
 
 
 @dataclass(frozen=True)
@@ -68,7 +74,16 @@ def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origi
     Comparing the entry count also serializes all administrative actions.
     """
     number, transaction = get_entry_count(snapshot) + 1, change.transaction
-    entry = AuditEntry(number, time.time(), name, change.details, origin.request_id, origin.address)
+    credential_name = origin.credential.name if origin.credential else None
+    entry = AuditEntry(
+        number,
+        time.time(),
+        name,
+        change.details,
+        origin.request_id,
+        origin.address,
+        credential_name,
+    )
     guards = get_revisions(snapshot, keys.AUDIT_COUNT)
     puts = {
         keys.AUDIT_COUNT: encode_json(number),
@@ -89,8 +104,11 @@ async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) 
     request_key = keys.build_key(keys.AUDIT_REQUESTS, origin.request_id)
     request_text = json.dumps([action.name, action.arguments], sort_keys=True)
     digest = hashlib.sha256(request_text.encode()).hexdigest()
+    credential_keys = [origin.credential.key] if origin.credential else []
     while True:
-        snapshot = await metadata.read(keys.AUDIT_COUNT, request_key, *action.ranges)
+        snapshot = await metadata.read(
+            keys.AUDIT_COUNT, request_key, *credential_keys, *action.ranges
+        )
         if applied := find_record(snapshot, request_key, _AppliedRequest):
             if applied.request_digest != digest:
                 raise RequestError(
@@ -99,6 +117,8 @@ async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) 
                     f"audit entry {applied.entry_number}",
                 )
             return
+        if not all(map(snapshot.get, credential_keys)):
+            raise create_authentication_error()
         if (change := action.plan(snapshot)) is None:
             return
         transaction = add_audit_entry(snapshot, action.name, change, origin)

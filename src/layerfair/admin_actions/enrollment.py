@@ -1,17 +1,18 @@
 """The administrator's actions on members. Servers receive only the hashes of credentials."""
 
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
+from layerfair.admin_actions.credentials import check_hashes_unused
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
-from layerfair.rounds.members import create_authentication_error, list_member_records
-from layerfair.rounds.records import Identity, Member, find_record
+from layerfair.rounds.members import list_member_records
+from layerfair.rounds.records import Member, find_record
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
 _RANGES = (keys.build_range(keys.MEMBERS), keys.build_range(keys.CREDENTIALS, keys_only=True))
@@ -25,14 +26,6 @@ def _get_member(snapshot: Snapshot, member_id: str) -> Member:
     if (member := _find_member(snapshot, member_id)) is None:
         raise RequestError("not_found", f"there is no member {member_id!r}")
     return member
-
-
-def _check_unused(snapshot: Snapshot, credential_hashes: Iterable[str]) -> None:
-    used_keys = {entry.key for entry in snapshot.list(keys.CREDENTIALS)}
-    for credential_hash in credential_hashes:
-        if (key := keys.build_key(keys.CREDENTIALS, credential_hash)) in used_keys:
-            raise RequestError("conflict", f"credential_hash {credential_hash} is already in use")
-        used_keys.add(key)
 
 
 def add_members(credential_hashes: Mapping[str, str]) -> Action:
@@ -52,7 +45,7 @@ def add_members(credential_hashes: Mapping[str, str]) -> Action:
                 added.append(Member(member_id, credential_hash, time.time()))
         if not added:
             return None
-        _check_unused(snapshot, (member.credential_hash for member in added))
+        check_hashes_unused(snapshot, (member.credential_hash for member in added))
         new_count = sum(_find_member(snapshot, member.member_id) is None for member in added)
         if (member_count := snapshot.count(keys.MEMBERS) + new_count) > MAX_MEMBER_COUNT:
             raise RequestError(
@@ -77,7 +70,7 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
             raise RequestError("conflict", f"member {member_id!r} is revoked; add it again")
         if member.credential_hash == credential_hash:
             return None
-        _check_unused(snapshot, [credential_hash])
+        check_hashes_unused(snapshot, [credential_hash])
         transaction = Transaction(
             puts=list_member_records(replace(member, credential_hash=credential_hash)),
             deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
@@ -85,22 +78,6 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
         return Change(transaction, {"member_ids": [member_id]})
 
     return Action("member.rotate", [member_id, credential_hash], _RANGES, plan_change)
-
-
-def rotate_administrator_credential(credential_key: str, credential_hash: str) -> Action:
-    """Replace the administrator's credential, which is stored under `credential_key`."""
-    new_key = keys.build_key(keys.CREDENTIALS, credential_hash)
-
-    def plan_change(snapshot: Snapshot) -> Change | None:
-        if snapshot.get(credential_key) is None:
-            raise create_authentication_error()
-        if new_key == credential_key:
-            return None
-        _check_unused(snapshot, [credential_hash])
-        puts = {new_key: encode_json(Identity(None))}
-        return Change(Transaction(puts=puts, deletes=[credential_key]), {})
-
-    return Action("administrator.rotate", credential_hash, _RANGES, plan_change)
 
 
 def revoke_member(member_id: str) -> Action:

@@ -9,6 +9,7 @@ from typing import Any, Literal
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
+from layerfair.config import ServerAddress
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Entry, Range, Snapshot
 from layerfair.rounds.upgrade import upgrade_entry
@@ -33,6 +34,8 @@ class Manifest:
     objects: tuple[ObjectReference, ...]
     entries: tuple[tuple[str, str, int], ...]
     """(key, value, revision). Revisions give the order in which evaluations arrived."""
+    servers: tuple[ServerAddress, ...] = ()
+    """The addresses and revoked certificates. Empty before format version 3."""
 
     def build_snapshot(self) -> Snapshot:
         entries = [Entry(key, value.encode(), revision) for key, value, revision in self.entries]

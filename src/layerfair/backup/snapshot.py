@@ -68,6 +68,7 @@ async def start_backup(
             for entry in snapshot.list("")
             if not entry.key.startswith(_EXCLUDED_PREFIXES)
         ),
+        servers=config.servers,
     )
 
 

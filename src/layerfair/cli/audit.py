@@ -38,10 +38,11 @@ def show_audit_log(
         [
             entry["number"],
             format_time(entry["time"]),
+            entry["credential_name"],
             entry["address"],
             entry["action"],
             json.dumps(entry["details"], ensure_ascii=False),
         ]
         for entry in entries
     )
-    print_table([">Entry", "Time", "From", "Action", "Details"], rows)
+    print_table([">Entry", "Time", "Credential", "From", "Action", "Details"], rows)

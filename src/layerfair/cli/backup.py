@@ -102,8 +102,14 @@ def restore_backup(
     )
     for config in result.deployment.load_server_configs():
         typer.echo(f"  {config.directory}  ->  {config.address.url}")
-    if result.has_later_members:
-        typer.echo("Members that were added, rotated or revoked after the backup stay so.")
+    if result.access.is_later_than_backup:
+        typer.echo("Credentials that were added, rotated or revoked after the backup stay so.")
+    if name := result.access.new_credential_name:
+        typer.echo(
+            f"The credential in {plan.source.admin_kit} is not the backup's, and is refused. "
+            f"{result.deployment.admin_kit} has a new one, named {name}; "
+            "`layerfair credential list` shows the others that are valid."
+        )
     if result.has_new_addresses:
         typer.echo(
             "Every address is new, so each member needs its updated kit.json from\n"

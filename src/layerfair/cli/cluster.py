@@ -24,7 +24,9 @@ _SETTINGS_PATH = "/v1/admin/settings"
 
 def _patch_settings(kit: Path | None, timeout: float, patch: dict[str, Any]) -> Any:
     with connect(kit, timeout) as session:
-        return session.apply("PATCH", _SETTINGS_PATH, patch)
+        return (
+            session.apply("PATCH", _SETTINGS_PATH, patch) if patch else session.get(_SETTINGS_PATH)
+        )
 
 
 @app.command("pause")
@@ -105,13 +107,13 @@ def wait_for_health(
 def rotate_administrator(
     kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
-    """Replace the administrator's credential in the kit. If it is interrupted, run it again."""
+    """Replace the credential in this administrator kit. If it is interrupted, run it again."""
     from layerfair.admin.kits import rotate_administrator_credential
 
     with connect(kit, timeout) as session:
         rotate_administrator_credential(session)
     typer.echo(
-        "The old credential no longer works. Update its copies, such as Prometheus's, from\n"
+        "The old credential no longer works. Update its copies from\n"
         f"  {session.transport.kit.directory / 'credential'}"
     )
 

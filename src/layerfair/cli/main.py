@@ -9,6 +9,7 @@ from layerfair.cli import (
     audit,
     backup,
     cluster,
+    credential,
     demo,
     init,
     local_cluster,
@@ -38,6 +39,7 @@ app.command("status")(status.show_status)
 app.command("report")(report.show_report)
 app.command("audit")(audit.show_audit_log)
 app.add_typer(member.app, name="member")
+app.add_typer(credential.app, name="credential")
 app.add_typer(model.app, name="model")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(backup.app, name="backup")

@@ -12,8 +12,9 @@ from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.credentials import create_initial_credential, encode_credentials
 from layerfair.rounds.members import list_member_records
-from layerfair.rounds.records import Identity, Member, OpenRound, Published
+from layerfair.rounds.records import Member, OpenRound, Published
 from layerfair.rounds.transitions import list_version_records
 from layerfair.rpc import PeerTable
 from layerfair.storage.catalog import declare_intent
@@ -55,12 +56,11 @@ async def bootstrap_deployment(term: Term) -> None:
         await write_object(term.network, reference, create_memory_source(content))
         now = time.time()
         published = Published(0, StoredModel(reference, digest), now)
-        admin_key = keys.build_key(keys.CREDENTIALS, bootstrap.admin_credential_hash)
         puts = {
             keys.PUBLISHED: encode_json(published),
             keys.COMMITTED: encode_json(0),
             keys.OPEN_ROUND: encode_json(OpenRound(1, now)),
-            admin_key: encode_json(Identity(None)),
+            **encode_credentials(create_initial_credential(bootstrap.admin_credential_hash)),
             **list_version_records(published),
         }
         for member_id, credential_hash in bootstrap.members.items():

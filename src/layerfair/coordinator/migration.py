@@ -30,6 +30,7 @@ async def migrate_metadata(term: Term) -> None:
             *_COMPARED_KEYS,
             keys.CONFIGURED_SETTINGS,
             keys.build_range(FORMAT_1_CREDENTIALS),
+            keys.build_range(keys.CREDENTIALS),
             keys.build_range(keys.SCHEMAS, keys_only=True),
         )
         entry = snapshot.get(keys.DEPLOYMENT)
@@ -50,10 +51,13 @@ def _plan_migration(
 ) -> Transaction:
     # Rewriting the open round fails the admissions that an earlier release has in progress.
     puts = {keys.OPEN_ROUND: encode_json(get_record(snapshot, keys.OPEN_ROUND, OpenRound))}
+    moved_keys = []
     for entry in snapshot.list(""):
         key, value = upgrade_entry(entry.key, entry.value.decode())
         if (key, value.encode()) != (entry.key, entry.value):
             puts[key] = value.encode()
+        if key != entry.key and not entry.key.startswith(FORMAT_1_CREDENTIALS):
+            moved_keys.append(entry.key)
     identity = build_identity(term.config)
     if stored:
         identity = replace(identity, schema_version=stored.schema_version)
@@ -63,5 +67,5 @@ def _plan_migration(
         puts[keys.build_key(keys.SCHEMAS, 0)] = encode_json(term.schema)
     puts[keys.DEPLOYMENT] = encode_json(identity)
     return Transaction(
-        get_revisions(snapshot, *_COMPARED_KEYS), puts, delete_prefixes=[FORMAT_1_CREDENTIALS]
+        get_revisions(snapshot, *_COMPARED_KEYS), puts, moved_keys, [FORMAT_1_CREDENTIALS]
     )

@@ -22,7 +22,9 @@ INTENT_MARK = "intent-mark"  # When it was written. Intents of earlier revisions
 AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 
 MEMBERS = "member/"  # Member
-CREDENTIALS = "credential-hash/"  # Identity, by credential hash
+CREDENTIALS = "credential-hash/"  # A member's Identity, by credential hash
+NAMED_CREDENTIALS = "credential-hash/named/"  # credentials.NamedCredential, by credential hash
+CERTIFICATES = "certificate/"  # Empty, by the serial number of a certificate that a server has used
 SERVED_VERSIONS = "served/"  # The newest version that a member has been given
 LATEST_EVALUATIONS = "latest-evaluation/"  # StoredEvaluation, by member
 SCHEMAS = "schema/"  # ModelSchema, by the first version that has it

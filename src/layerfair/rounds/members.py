@@ -7,15 +7,17 @@ from layerfair.deployment_identity import DeploymentIdentity
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
+from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.records import Identity, Member, find_record, get_record
 
 
 @dataclass(frozen=True)
 class Caller:
-    """An authenticated member, or with `member_id` None the administrator."""
+    """An authenticated member, or else the holder of `named_credential`."""
 
     member_id: str | None
     credential_key: str
+    named_credential: NamedCredential | None = None
 
 
 def list_member_records(member: Member) -> dict[str, bytes]:
@@ -35,10 +37,13 @@ def create_authentication_error() -> RequestError:
 async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
     """Return the credential's owner. The read is linearizable, so a revocation applies at once."""
     key = keys.build_key(keys.CREDENTIALS, credential_hash)
-    snapshot = await metadata.read(key, keys.DEPLOYMENT)
+    named_key = keys.build_key(keys.NAMED_CREDENTIALS, credential_hash)
+    snapshot = await metadata.read(key, named_key, keys.DEPLOYMENT)
     # Before the migration, a request could write records that the running majority cannot read.
     if not get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity).is_current:
         raise UnavailableError("this server runs another release than its deployment")
-    if (identity := find_record(snapshot, key, Identity)) is None:
-        raise create_authentication_error()
-    return Caller(identity.member_id, key)
+    if identity := find_record(snapshot, key, Identity):
+        return Caller(identity.member_id, key)
+    if credential := find_record(snapshot, named_key, NamedCredential):
+        return Caller(None, named_key, credential)
+    raise create_authentication_error()

@@ -19,9 +19,7 @@ T = TypeVar("T")
 
 @dataclass(frozen=True)
 class Identity:
-    """`member_id` is None for the administrator."""
-
-    member_id: str | None
+    member_id: str
 
 
 @dataclass(frozen=True)

@@ -17,7 +17,7 @@ from layerfair.deployment_identity import (
     list_identity_paths,
 )
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.metadata import Snapshot
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_revision
 from layerfair.rounds.schemas import read_schema
@@ -32,6 +32,7 @@ from layerfair.server.node import Node
 from layerfair.supervisor.disk import list_recorded_servers
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.tensors import ModelSchema
+from layerfair.tls.certificates import read_serial
 
 logger = logging.getLogger(__name__)
 
@@ -111,7 +112,7 @@ class ModelReplacedError(Exception):
 
 
 class IdentityMonitor:
-    """Compares a running server with the metadata, where it records its `[rounds]` settings."""
+    """Compares a running server with the metadata, where it records its settings and serial."""
 
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -119,6 +120,7 @@ class IdentityMonitor:
         self.stored_identity: DeploymentIdentity | None = None
         """None until the coordinator has migrated the metadata to this release."""
         self._settings_difference: str | None = None
+        self._certificate_key: str | None = None
         self._checked_revision: int | None = None
 
     async def run(self) -> None:
@@ -128,6 +130,14 @@ class IdentityMonitor:
                 await self._check_next_change()
             except (UnavailableError, OSError):
                 await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _record_certificate(self) -> None:
+        """Let a restore revoke the certificate, which an older deployment directory lacks."""
+        with suppress(OSError, ValueError):  # The file is being replaced.
+            key = f"{keys.CERTIFICATES}{read_serial(self._node.config.identity_path):x}"
+            if key != self._certificate_key:
+                await self._node.metadata.commit(Transaction(puts={key: b""}))
+                self._certificate_key = key
 
     async def _check_next_change(self) -> None:
         config, metadata = self._node.config, self._node.metadata
@@ -151,4 +161,6 @@ class IdentityMonitor:
             self.stored_identity = identity if identity and identity.is_current else None
             self._checked_revision = revision
             self.metadata_checked.set()
+        if self.stored_identity:
+            await self._record_certificate()
         await metadata.wait_for_change(keys.DEPLOYMENT, snapshot.revision, _WATCH_SECONDS)

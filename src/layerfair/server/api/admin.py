@@ -7,11 +7,10 @@ from typing import Any, TypeVar
 
 from aiohttp import web
 
-from layerfair.admin_actions import enrollment, round_control
+from layerfair.admin_actions import credentials, enrollment, round_control
 from layerfair.admin_actions.audit import (
     Action,
     Change,
-    Origin,
     apply_action,
     get_entry_count,
     list_audit_entries,
@@ -21,6 +20,7 @@ from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import find_best_version
 from layerfair.rounds.records import (
@@ -37,7 +37,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.server.api import admin_documents as documents
-from layerfair.server.api.access import CALLER
+from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
 from layerfair.server.node import NODE, Node
@@ -64,7 +64,7 @@ def parse_token(name: str, text: str) -> str:
 
 async def _apply_action(request: web.Request, action: Action) -> web.Response:
     request_id = parse_token("request_id", request.query.get("request_id", uuid.uuid4().hex))
-    await apply_action(request.app[NODE].metadata, action, Origin(request_id, request.remote))
+    await apply_action(request.app[NODE].metadata, action, get_origin(request, request_id))
     return web.Response(status=204)
 
 
@@ -152,10 +152,26 @@ async def revoke_member(request: web.Request) -> web.Response:
 @routes.put("/v1/admin/credential")
 async def rotate_administrator_credential(request: web.Request) -> web.Response:
     credential_hash = (await _read_body(request, documents.AdministratorCredential)).credential_hash
-    action = enrollment.rotate_administrator_credential(
-        request[CALLER].credential_key, credential_hash
-    )
+    action = credentials.rotate_own_credential(request[CALLER].credential_key, credential_hash)
     return await _apply_action(request, action)
+
+
+@routes.get("/v1/admin/credentials")
+async def list_credentials(request: web.Request) -> web.Response:
+    snapshot = await request.app[NODE].metadata.read(keys.build_range(keys.NAMED_CREDENTIALS))
+    return web.json_response({"credentials": list(map(vars, list_named_credentials(snapshot)))})
+
+
+@routes.post("/v1/admin/credentials")
+async def add_credential(request: web.Request) -> web.Response:
+    credential = NamedCredential(**dict(await _read_body(request, documents.NewCredential)))
+    return await _apply_action(request, credentials.add_credential(credential))
+
+
+@routes.delete("/v1/admin/credentials/{credential_name}")
+async def revoke_credential(request: web.Request) -> web.Response:
+    caller_key, name = request[CALLER].credential_key, request.match_info["credential_name"]
+    return await _apply_action(request, credentials.revoke_credential(caller_key, name))
 
 
 async def read_versions(node: Node) -> list[documents.ListedVersion]:

@@ -6,10 +6,10 @@ import time
 from aiohttp import web
 
 from layerfair._support.serialization import encode_json
-from layerfair.admin_actions.audit import Origin
 from layerfair.backup.snapshot import end_backup, start_backup
 from layerfair.coordinator.backup_holds import RENEWAL_SECONDS, renew_hold
 from layerfair.errors import RequestError
+from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer
 from layerfair.server.node import NODE
@@ -25,7 +25,7 @@ def _get_backup_id(request: web.Request) -> str:
 
 @routes.put("/v1/admin/backups/{backup_id}")
 async def put_backup(request: web.Request) -> web.Response:
-    node, origin = request.app[NODE], Origin(_get_backup_id(request), request.remote)
+    node, origin = request.app[NODE], get_origin(request, _get_backup_id(request))
     manifest = await start_backup(node.config, node.metadata, node.network, origin)
     return web.Response(body=encode_json(manifest), content_type="application/json")
 

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 
+from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN, CredentialRole
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
 from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
 
@@ -29,6 +30,12 @@ class Credential(MemberReference):
 
 
 class AdministratorCredential(RequestBody):
+    credential_hash: Digest
+
+
+class NewCredential(RequestBody):
+    name: str = Field(pattern=CREDENTIAL_NAME_PATTERN)
+    role: CredentialRole
     credential_hash: Digest
 
 

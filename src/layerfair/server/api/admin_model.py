@@ -19,6 +19,7 @@ from layerfair.backup.manifest import compute_file_digest
 from layerfair.errors import RequestError
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
+from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token, read_versions
 from layerfair.server.node import NODE, Node
 from layerfair.server.spool import Spool
@@ -33,7 +34,7 @@ routes = web.RouteTableDef()
 @routes.put("/v1/admin/model")
 async def replace_model(request: web.Request) -> web.Response:
     node = request.app[NODE]
-    origin = Origin(parse_token("request_id", request.query.get("request_id", "")), request.remote)
+    origin = get_origin(request, parse_token("request_id", request.query.get("request_id", "")))
     try:
         options = decode_json(ModelOptions, request.headers.get(_OPTIONS_HEADER, "{}").encode())
     except ValueError:

@@ -11,12 +11,14 @@ from typing import Any
 from aiohttp import web
 
 from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode
+from layerfair.server.api.access import list_read_only_roles
 from layerfair.server.api.openapi_operations import OPERATIONS, PATH_PARAMETERS, Content, Operation
 from layerfair.server.api.openapi_schemas import SCHEMAS, refer_to
 
 _AUTHENTICATED_CODES: tuple[ErrorCode, ...] = (
     "invalid_request",
     "unauthenticated",
+    "forbidden",
     "rate_limited",
     "unavailable",
 )
@@ -33,7 +35,6 @@ def _describe_content(content: Content) -> dict[str, Any]:
 def _describe_errors(operation: Operation) -> dict[str, Any]:
     codes = set(operation.error_codes)
     codes.update(_AUTHENTICATED_CODES if operation.role != "public" else ())
-    codes.update(["forbidden"] if operation.role in ("member", "administrator") else ())
     codes.update(_BODY_CODES if operation.body else ())
     codes_by_status = defaultdict(list)
     for code in sorted(codes):
@@ -73,6 +74,8 @@ def _describe_operation(operation: Operation) -> dict[str, Any]:
         "parameters": parameters,
         "responses": responses | _describe_errors(operation),
     }
+    if roles := list_read_only_roles(operation.route):
+        description["description"] = f"Read-only roles that may call it: {', '.join(roles)}."
     if operation.body:
         description["requestBody"] = {"required": True} | _describe_content(operation.body)
     return description
@@ -97,7 +100,8 @@ def build_description() -> dict[str, Any]:
         "info": {
             "title": "layerfair",
             "version": "1",
-            "description": "Every server answers every request. A tag names who may call.",
+            "description": "Every server answers every request. A tag names who may call. "
+            "A read-only credential may call only the operations that name its role.",
         },
         "paths": dict(paths),
         "components": {

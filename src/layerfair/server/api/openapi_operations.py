@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
+from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
@@ -81,6 +82,7 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "upload_id": _UPLOAD_ID,
     "round_number": {"type": "string", "pattern": "^([0-9]+|latest)$"},
     "closed_round": COUNT,
+    "credential_name": {"type": "string", "pattern": CREDENTIAL_NAME_PATTERN},
     "backup_id": TOKEN,
     "object_id": TOKEN,
 }
@@ -222,6 +224,20 @@ _ADMINISTRATOR_OPERATIONS = (
         "Replace the administrator's own credential",
         _NO_CONTENT, ["conflict"], [_REQUEST_ID],
         _as_json("AdministratorCredential"),
+    ),
+    Operation(
+        "GET /v1/admin/credentials", "listCredentials", "administrator",
+        "List the named credentials", {200: _as_list("credentials", "NamedCredential")},
+    ),
+    Operation(
+        "POST /v1/admin/credentials", "addCredential", "administrator",
+        "Add a named credential, by its hash",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID], _as_json("NewCredential"),
+    ),
+    Operation(
+        "DELETE /v1/admin/credentials/{credential_name}", "revokeCredential", "administrator",
+        "Revoke a named credential other than the caller's",
+        _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
     ),
     Operation(
         "GET /v1/admin/versions", "listVersions", "administrator", "List the retained versions",

@@ -12,6 +12,7 @@ from layerfair.protocol.problems import Problem
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.report import Count, ListedSummary, Report
 from layerfair.protocol.status import Status
+from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.member_settings import NAME_PATTERN
 from layerfair.rounds.records import LiveSettings
 from layerfair.server.api import admin_documents as documents
@@ -79,11 +80,13 @@ SCHEMAS: dict[str, Schema] = {
         Evaluation,
         AuditEntry,
         Manifest,
+        NamedCredential,
         documents.AdministratorCredential,
         documents.Enrollment,
         documents.ListedMember,
         documents.ListedVersion,
         documents.MemberReference,
+        documents.NewCredential,
         documents.Rollback,
     ),
     "Settings": create_object(_SETTINGS),

@@ -1,0 +1,138 @@
+"""Choose a restored deployment's credentials and servers, so that nothing revoked returns.
+
+Either the backup or the operator's deployment directory can be the newer of the two.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from typing import Literal
+
+from layerfair._support.serialization import decode_json, decode_stored_json, encode_json
+from layerfair.admin.kits import ACCESS_LIST_FILE_NAME
+from layerfair.admin_actions.audit import AuditEntry, get_entry_count
+from layerfair.admin_actions.credentials import REVOCATION_ACTION, ROTATION_ACTION
+from layerfair.backup.manifest import Manifest
+from layerfair.cluster.maintenance import list_serials
+from layerfair.cluster.provisioning import Deployment
+from layerfair.config import ServerAddress, merge_addresses
+from layerfair.coordinator.bootstrap import BootstrapFile
+from layerfair.errors import ConfigurationError
+from layerfair.metadata import Snapshot
+from layerfair.protocol.credentials import INITIAL_CREDENTIAL_NAME
+from layerfair.protocol.kit import generate_credential, hash_credential, load_kit
+from layerfair.rounds import keys
+from layerfair.rounds.credentials import (
+    NamedCredential,
+    create_initial_credential,
+    encode_credentials,
+    list_named_credentials,
+)
+from layerfair.rounds.members import list_member_records
+from layerfair.rounds.records import Member, list_records
+
+
+@dataclass(frozen=True)
+class AccessList:
+    """Who has access at one moment. The administrator kit holds a copy."""
+
+    format_version: Literal[1, 2]
+    published_version: int
+    audit_entry_count: int
+    members: tuple[Member, ...]
+    credentials: tuple[NamedCredential, ...] = ()
+    """Empty in format version 1."""
+
+    def is_later_than(self, other: "AccessList") -> bool:
+        # Versions increase across restores, and audit entries order the changes within a version.
+        order = (self.published_version, self.audit_entry_count)
+        return order > (other.published_version, other.audit_entry_count)
+
+    def has_credential(self, credential_hash: str) -> bool:
+        return any(item.credential_hash == credential_hash for item in self.credentials)
+
+    def encode_records(self) -> dict[str, bytes]:
+        values = encode_credentials(*self.credentials)
+        for member in self.members:
+            values[keys.build_key(keys.MEMBERS, member.member_id)] = encode_json(member)
+            if member.revoked_at is None:
+                values |= list_member_records(member)
+        return values
+
+
+@dataclass(frozen=True)
+class RestoredAccess:
+    access_list: AccessList
+    is_later_than_backup: bool
+    kit_credential: str = field(repr=False)
+    """The secret for the new administrator kit."""
+    new_credential_name: str | None = None
+    """Set if `kit_credential` is new, because the source's may have been revoked."""
+
+
+def _read_saved_list(source: Deployment) -> AccessList:
+    if not (path := source.admin_kit / ACCESS_LIST_FILE_NAME).exists():
+        return AccessList(2, 0, 0, ())
+    try:
+        return decode_json(AccessList, path.read_bytes(), is_partial=True)
+    except ValueError as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from None
+
+
+def choose_access(source: Deployment, snapshot: Snapshot, published_version: int) -> RestoredAccess:
+    """Take the later of the backup's access list and the one in the source's kit."""
+    members = tuple(list_records(snapshot, keys.MEMBERS, Member))
+    credentials = tuple(list_named_credentials(snapshot))
+    latest = AccessList(2, published_version, get_entry_count(snapshot), members, credentials)
+    saved = _read_saved_list(source)
+    if is_later := saved.is_later_than(latest):
+        credentials = saved.credentials or credentials
+        latest = replace(saved, format_version=2, credentials=credentials)
+    secret = load_kit(source.admin_kit).credential
+    if latest.has_credential(kit_hash := hash_credential(secret)):
+        return RestoredAccess(latest, is_later, secret)
+
+    path = source.load_server_configs()[0].bootstrap_path
+    initial_hash = decode_stored_json(BootstrapFile, path.read_bytes(), path).admin_credential_hash
+    if kit_hash != initial_hash and not saved.has_credential(kit_hash):
+        # The HTTP API or an earlier release rotated it, which saved no list. It is certainly the
+        # later credential only if the backup records no revocation but that of the initial one.
+        credentials = tuple(item for item in credentials if item.name != INITIAL_CREDENTIAL_NAME)
+        actions = [entry.action for entry in list_records(snapshot, keys.AUDIT_ENTRIES, AuditEntry)]
+        known_count = int(bool(initial_hash) and not latest.has_credential(initial_hash))
+        if actions.count(ROTATION_ACTION) + actions.count(REVOCATION_ACTION) <= known_count:
+            credentials += (create_initial_credential(kit_hash),)
+            return RestoredAccess(replace(latest, credentials=credentials), is_later, secret)
+
+    new_hash = hash_credential(secret := generate_credential())
+    credentials += (added := NamedCredential(f"restore-{new_hash[:8]}", "administrator", new_hash),)
+    return RestoredAccess(replace(latest, credentials=credentials), is_later, secret, added.name)
+
+
+def _list_revoked_serials(servers: Iterable[ServerAddress]) -> set[str]:
+    return {serial for server in servers for serial in server.revoked_serials}
+
+
+def _list_source_serials(source: Deployment) -> set[str]:
+    configs = source.load_server_configs()
+    return {serial for config in configs for serial in list_serials(source, config)}
+
+
+def find_latest_servers(source: Deployment, manifest: Manifest) -> tuple[ServerAddress, ...]:
+    """Return the addresses after the latest replacement or restore, each of which adds serials."""
+    servers = source.load_server_configs()[0].servers
+    revoked_serials = _list_revoked_serials(manifest.servers)
+    if _list_source_serials(source) <= revoked_serials:
+        return manifest.servers or servers
+    if revoked_serials and revoked_serials <= _list_revoked_serials(servers):
+        return servers
+    return merge_addresses(servers, manifest.servers)
+
+
+def list_old_serials(source: Deployment, manifest: Manifest) -> set[str]:
+    """Return the serial numbers of all server certificates that the source or the backup knows."""
+    used_serials = {
+        keys.parse_last_part(key)
+        for key, _, _ in manifest.entries
+        if key.startswith(keys.CERTIFICATES)
+    }
+    return used_serials | _list_revoked_serials(manifest.servers) | _list_source_serials(source)
