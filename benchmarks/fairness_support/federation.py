@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, cycle
 from typing import Literal
 
 import numpy as np
@@ -10,11 +10,12 @@ import torch
 from sklearn.metrics import roc_auc_score
 from torch import nn
 
-from fairness_support.models import LoraEncoder, Perceptron
+from fairness_support.models import LoraEncoder, Perceptron, Transformer
 from fairness_support.tables import load_table
 from layerfair.simulation.attacks import NO_ATTACK, Attack
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.weights import flatten_weights, unflatten_weights
+from layerfair.torch import record_update
 
 MIN_CLASS_ROW_COUNT = 4
 POOLED_AVERAGE_DECAY = 0.7
@@ -23,11 +24,17 @@ POOLED_AVERAGE_DECAY = 0.7
 @dataclass(frozen=True)
 class TorchTask:
     table_name: str
-    model: Perceptron | LoraEncoder = field(default_factory=Perceptron)
+    model: Perceptron | Transformer | LoraEncoder = field(default_factory=Perceptron)
     metric: Literal["accuracy", "auc"] = "accuracy"
     """With "auc", training weights the positive rows up to half of the loss."""
     optimizer: Literal["adamw", "sgd"] = "adamw"
     learning_rate: float = 1e-3
+    other_optimizers: tuple[tuple[str, float], ...] = ()
+    """Further (optimizer, learning rate) pairs. The members use all pairs in turn."""
+    update_directions: tuple[str, ...] = ("gradient",)
+    """What the members send, repeated over their indices."""
+    shift_rounds: tuple[int, ...] = ()
+    """After each of these rounds, every label becomes the next class."""
     batch_size: int = 128
     max_step_count: int | None = None
     """Local steps per round. None trains one whole epoch."""
@@ -54,6 +61,7 @@ class TorchFederation:
 
     def __init__(self, task, seed):
         self.task, self.seed = task, seed
+        self.score_name = task.metric
         self._table = load_table(task.table_name)
         self._rows = split_members(self._table, task, np.random.default_rng(seed))
         self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self._rows))]
@@ -64,6 +72,14 @@ class TorchFederation:
         self._presence = task.attendance.draw_presence(
             np.random.default_rng((seed, 2)), self.is_minority.astype(int), task.round_count
         )
+        is_attacker_row = np.zeros(len(self._table.labels), bool)
+        for index in np.flatnonzero(self.is_attacker):
+            is_attacker_row[np.concatenate(list(self._rows[index].values()))] = True
+        labels, class_count = self._table.labels.numpy(), self._table.class_count
+        labels = torch.from_numpy(task.attack.corrupt_labels(labels, is_attacker_row, class_count))
+        self._labels_by_phase = [
+            (labels + phase) % class_count for phase in range(len(task.shift_rounds) + 1)
+        ]
         self._positive_weight = None
         if task.metric == "auc":
             self._positive_weight = 1 / self._table.labels.float().mean() - 1
@@ -71,30 +87,38 @@ class TorchFederation:
         torch.manual_seed(seed)
         self._model = task.model.build_model(self._table)
         frozen_names = {name for name, p in self._model.named_parameters() if not p.requires_grad}
-        self._parameter = flatten_parameters(self._model)
+        self._parameters = [p for p in self._model.parameters() if p.requires_grad]
         self._arrays = {
             name: tensor.numpy()
             for name, tensor in self._model.state_dict().items()
             if name not in frozen_names
         }
         self.initial_weights = {name: array.copy() for name, array in self._arrays.items()}
-        self._optimizers = [self._create_optimizer() for _ in self._rows]
+        choices = cycle([(task.optimizer, task.learning_rate), *task.other_optimizers])
+        self._optimizers = [self._create_optimizer(*next(choices)) for _ in self._rows]
+        self._update_directions = np.resize(task.update_directions, len(self._rows)).tolist()
 
     def get_present_indices(self, round_number):
-        return np.flatnonzero(self._presence[round_number - 1] | self.is_attacker)
+        attack, is_present = self.task.attack, self._presence[round_number - 1]
+        return np.flatnonzero(attack.corrupt_presence(is_present, self.is_attacker, round_number))
 
     def train_members(self, weights, member_indices, round_number):
-        base = flatten_weights(weights, self._arrays)
-        deltas = np.empty((len(member_indices), len(base)), np.float32)
+        size = sum(array.size for array in self._arrays.values())
+        deltas = np.empty((len(member_indices), size), np.float32)
+        self._select_labels(round_number)
         self._model.train()
         for delta, index in zip(deltas, member_indices, strict=True):
             generator = np.random.default_rng((self.seed, 1, round_number, index))
             rows = generator.permutation(self._rows[index]["training"])
             batches = np.array_split(rows, math.ceil(len(rows) / self.task.batch_size))
             self._load_weights(weights)
-            self._train(self._optimizers[index], batches[: self.task.max_step_count], generator)
-            np.subtract(flatten_weights(self._arrays, self._arrays), base, out=delta)
-        self.task.attack.corrupt_deltas(deltas, self.is_attacker[member_indices])
+            direction = self._update_directions[index]
+            with record_update(self._model, update_direction=direction) as update:
+                self._train(self._optimizers[index], batches[: self.task.max_step_count], generator)
+            np.concatenate([update.delta[name].ravel() for name in self._arrays], out=delta)
+            # A diverged model has no finite gradient to record.
+            assert update.direction == direction or round_number > 1
+        self.task.attack.corrupt_deltas(deltas, self.is_attacker[member_indices], round_number)
         return deltas
 
     @torch.no_grad()
@@ -105,12 +129,13 @@ class TorchFederation:
         member_rows = [self._rows[index][split] for index in member_indices]
         rows, sizes = np.concatenate(member_rows), list(map(len, member_rows))
         logits = torch.cat(list(map(self._model, self._table.features[rows].split(1024))))
-        labels = self._table.labels[rows]
+        self._select_labels(round_number)
+        labels = self._labels[rows]
         losses = np.array([float(x.mean()) for x in compute_losses(logits, labels).split(sizes)])
         self.task.attack.corrupt_losses(losses, self.is_attacker[member_indices])
-        if split == "test" and self.task.metric == "auc":
+        if split != "validation" and self.task.metric == "auc":
             pairs = zip(labels.split(sizes), logits[:, 0].nan_to_num().split(sizes), strict=True)
-            return losses, np.array([roc_auc_score(*pair) for pair in pairs])
+            return losses, np.array([compute_auc(*pair) for pair in pairs])
         predictions = logits[:, 0] > 0 if logits.shape[1] == 1 else logits.argmax(1)
         scores = [float(part.mean()) for part in (predictions == labels).float().split(sizes)]
         return losses, np.array(scores)
@@ -121,7 +146,7 @@ class TorchFederation:
         A member's share of each batch is proportional to the square root of its row count.
         """
         learning_rate = step_size * self.task.pooled_learning_rate
-        optimizer = torch.optim.AdamW([self._parameter], learning_rate, fused=True)
+        optimizer = torch.optim.AdamW(self._parameters, learning_rate, fused=True)
         rows = np.concatenate([member_rows["training"] for member_rows in self._rows])
         shares = np.repeat(self.row_counts**-0.5, self.row_counts)
         shape = (self.task.pooled_step_count, self.task.batch_size)
@@ -129,6 +154,7 @@ class TorchFederation:
         for round_number in count(1):
             generator = np.random.default_rng((self.seed, 3, round_number))
             self._load_weights(unflatten_weights(iterate, self._arrays))
+            self._select_labels(round_number)
             self._model.train()
             self._train(
                 optimizer, generator.choice(rows, shape, p=shares / shares.sum()), generator
@@ -137,9 +163,12 @@ class TorchFederation:
             average = average + (1 - POOLED_AVERAGE_DECAY) * (iterate - average)
             yield unflatten_weights(average, self._arrays)
 
-    def _create_optimizer(self):
-        optimizer_class = {"adamw": torch.optim.AdamW, "sgd": torch.optim.SGD}[self.task.optimizer]
-        return optimizer_class([self._parameter], self.task.learning_rate, fused=True)
+    def _create_optimizer(self, name, learning_rate):
+        optimizer_class = {"adamw": torch.optim.AdamW, "sgd": torch.optim.SGD}[name]
+        return optimizer_class(self._parameters, learning_rate, fused=True)
+
+    def _select_labels(self, round_number):
+        self._labels = self._labels_by_phase[np.searchsorted(self.task.shift_rounds, round_number)]
 
     def _load_weights(self, weights):
         for name, array in self._arrays.items():
@@ -148,11 +177,9 @@ class TorchFederation:
     def _train(self, optimizer, batches, generator):
         torch.default_generator.manual_seed(int(generator.integers(2**32)))
         for rows in map(torch.from_numpy, batches):
-            self._parameter.grad.zero_()
+            optimizer.zero_grad()
             logits = self._model(self._table.features[rows])
-            compute_losses(
-                logits, self._table.labels[rows], self._positive_weight
-            ).mean().backward()
+            compute_losses(logits, self._labels[rows], self._positive_weight).mean().backward()
             optimizer.step()
 
 
@@ -174,24 +201,16 @@ def split_members(table, task, generator):
                 "training": training,
                 "validation": validation[: task.max_validation_row_count],
                 "test": test[: task.max_test_row_count],
+                "test-even": test[: task.max_test_row_count : 2],
+                "test-odd": test[1 : task.max_test_row_count : 2],
             }
         )
     return members
 
 
-def flatten_parameters(model):
-    """Make the trainable tensors and their gradients views of one parameter, and return it.
-
-    The optimizers are elementwise, so this only removes their overhead per tensor.
-    """
-    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-    flat = nn.Parameter(nn.utils.parameters_to_vector(parameters).detach())
-    flat.grad = torch.zeros_like(flat)
-    nn.utils.vector_to_parameters(flat.data, parameters)
-    gradients = flat.grad.split([parameter.numel() for parameter in parameters])
-    for parameter, gradient in zip(parameters, gradients, strict=True):
-        parameter.grad = gradient.view_as(parameter)
-    return flat
+def compute_auc(labels, scores):
+    """Return the area under the ROC curve, or 0.5 if `labels` has only one class."""
+    return roc_auc_score(labels, scores) if labels.min() < labels.max() else 0.5
 
 
 def compute_losses(logits, labels, positive_weight=None):

@@ -51,6 +51,43 @@ class Perceptron:
         return nn.Sequential(*modules, nn.Linear(input_size, table.logit_count))
 
 
+class ColumnTokenizer(nn.Module):
+    """Maps every column to one token, as in FT-Transformer (Gorishniy et al. 2021)."""
+
+    def __init__(self, table, width):
+        super().__init__()
+        self.embeddings = nn.ModuleList(nn.Embedding(n, width) for n in table.category_counts)
+        shape = (table.features.shape[1] - len(self.embeddings), width)
+        self.weight, self.bias = nn.Parameter(torch.randn(shape)), nn.Parameter(torch.randn(shape))
+
+    def forward(self, features):
+        indices = features[:, : len(self.embeddings)].long().split(1, dim=1)
+        tokens = [embed(column) for embed, column in zip(self.embeddings, indices, strict=True)]
+        numbers = features[:, len(self.embeddings) :, None]
+        return torch.cat([*tokens, numbers * self.weight + self.bias], dim=1)
+
+
+class TokenMean(nn.Module):
+    def forward(self, tokens):
+        return tokens.mean(1)
+
+
+@dataclass(frozen=True)
+class Transformer:
+    block_count: int = 3
+    width: int = 16
+
+    def build_model(self, table):
+        blocks = [
+            nn.TransformerEncoderLayer(
+                self.width, 2, 2 * self.width, dropout=0.0, batch_first=True, norm_first=True
+            )
+            for _ in range(self.block_count)
+        ]
+        head = [TokenMean(), nn.LayerNorm(self.width), nn.Linear(self.width, table.logit_count)]
+        return nn.Sequential(ColumnTokenizer(table, self.width), *blocks, *head)
+
+
 def use_onednn(model):
     """Run the frozen linear layers in oneDNN, which is twice as fast as MKL on AMD processors."""
     for module in model.modules():

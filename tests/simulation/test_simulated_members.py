@@ -41,12 +41,17 @@ def test_adamw_matches_pytorch():
     labels = generator.integers(0, 2, (1, 7, 16))
     parameter = torch.tensor(initial)
     optimizer = torch.optim.AdamW([parameter], 0.01)
+    descent = np.zeros_like(initial)
     for step in range(7):
         batch = features[:, step : step + 1], labels[:, step : step + 1]
         parameter.grad = -torch.tensor(network.train_members(parameter.numpy(), *batch, 1.0)[0])
+        descent -= parameter.grad.numpy()
         optimizer.step()
     delta = network.train_members(initial, features, labels, 0.01, "adamw")[0]
     np.testing.assert_allclose(delta, parameter.numpy() - initial, atol=1e-5)
+    update = network.train_members(initial, features, labels, 0.01, "adamw", sends_gradient=True)[0]
+    expected = descent * np.linalg.norm(delta) / np.linalg.norm(descent)
+    np.testing.assert_allclose(update, expected, atol=1e-5)
 
 
 @pytest.mark.parametrize("changes", [{}, {"local_step_count": None, "learning_rate": 0.01}])
@@ -116,6 +121,27 @@ def test_digits_members_hold_at_most_two_classes_and_no_test_image():
     assert {len(set(labels)) for labels in dataset.test_labels[0]} == {1, 2}
     test_images = {row.tobytes() for row in dataset.test_features.reshape(-1, 64)}
     assert not test_images & {row.tobytes() for row in dataset.train_features}
+
+
+def test_late_members_attend_every_round_from_their_first():
+    scenario = replace(
+        SCENARIOS["demo"],
+        attendance=replace(SCENARIOS["demo"].attendance, join_round=9),
+        attack=Attack(member_count=1, first_round=12),
+    )
+    federation = build_federation(scenario)
+    for number in range(1, 20):
+        indices = federation.get_present_indices(number)
+        assert (39 in indices, 5 in indices) == (number >= 9, number >= 12)
+
+
+def test_attacker_with_inverted_labels_has_the_complementary_accuracy():
+    attack = Attack(member_count=1, inverts_labels=True)
+    honest, attacked = (
+        federation.evaluate_members(federation.initial_weights, np.array([4, 5]), 1, "test")[1]
+        for federation in map(build_federation, ["demo", replace(SCENARIOS["demo"], attack=attack)])
+    )
+    np.testing.assert_allclose(attacked, [honest[0], 1 - honest[1]])
 
 
 def test_attackers_send_the_scaled_mean_in_every_round():

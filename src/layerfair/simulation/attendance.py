@@ -43,6 +43,8 @@ class Attendance:
     always_present_count: int = 5
     member_outage: Outage = Outage(1 / 50, 1 / 40)
     group_outage: Outage = Outage(1 / 50, 1 / 25)
+    join_round: int | None = None
+    """If set, the last member is absent before this round, and attends every round from then on."""
 
     def draw_presence(
         self, generator: np.random.Generator, groups: NDArray[np.int64], round_count: int
@@ -68,6 +70,8 @@ class Attendance:
         ]
         presence: NDArray[np.bool_] = (draws < thresholds) & (online | ~is_minority)
         presence[:, : self.always_present_count] = True
+        if self.join_round is not None:
+            presence[:, -1] = np.arange(1, round_count + 1) >= self.join_round
         empty_rounds = ~presence.any(axis=1)
         presence[empty_rounds, draws[empty_rounds].argmin(axis=1)] = True
         return presence

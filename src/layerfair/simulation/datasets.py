@@ -55,6 +55,8 @@ class TeacherData:
     mislabelled_count: int = 0
     """Members whose training and validation labels are wrong. Their test labels are right."""
     mislabel_rates: tuple[float, ...] = (0.3, 0.5, 0.8)
+    shifts_majority: bool = False
+    """Whether a shift redraws the majority's labelling function too."""
 
     def generate_dataset(self, generator: np.random.Generator, phase_count: int) -> Dataset:
         sizes = (self.majority_count, *self.group_sizes)
@@ -94,7 +96,7 @@ _Rows = tuple[Float32Array, IndexArray]
 
 
 class _TeacherSampler:
-    """Draws labelled rows. The majority's teacher is fixed; the others are redrawn each phase."""
+    """Draws labelled rows. The teachers that shift are redrawn in each phase."""
 
     def __init__(
         self, data: TeacherData, generator: np.random.Generator, group_count: int, phase_count: int
@@ -114,7 +116,8 @@ class _TeacherSampler:
             size=(group_count, phase_count, _TEACHER_WIDTH, output_count)
         )
         self._outer /= np.linalg.norm(self._outer, axis=2, keepdims=True)
-        self._inner[0], self._outer[0] = self._inner[0, 0], self._outer[0, 0]
+        if not data.shifts_majority:
+            self._inner[0], self._outer[0] = self._inner[0, 0], self._outer[0, 0]
         self._thresholds = np.zeros(group_count)
         if data.positive_rate is not None:
             latent = generator.normal(size=(50_000, data.feature_count))
@@ -172,6 +175,8 @@ class DigitsData:
     member_count: int = 100
     feature_count: int = 64
     class_count: int = 10
+    exclusive_classes: tuple[int, ...] = ()
+    """If given, only the last member has these classes, and the others have all the rest."""
 
     def generate_dataset(self, generator: np.random.Generator, phase_count: int) -> Dataset:
         try:
@@ -182,10 +187,13 @@ class DigitsData:
             ) from error
         pixels, labels = load_digits(return_X_y=True)
         features = (pixels / 8 - 0.6).astype(np.float32)
-        member_classes = [
-            {index % 10, (index + generator.integers(1, 10) * (index // 10 % 2)) % 10}
+        member_classes: list[set[int]] = [
+            {index % 10, (index + int(generator.integers(1, 10)) * (index // 10 % 2)) % 10}
             for index in range(self.member_count)
         ]
+        if exclusive := set(self.exclusive_classes):
+            shared = set(range(self.class_count)) - exclusive
+            member_classes = [*[shared] * (self.member_count - 1), exclusive]
         train_indices: list[list[int]] = [[] for _ in member_classes]
         test_indices: list[list[int]] = [[] for _ in member_classes]
         for label in range(self.class_count):
@@ -199,11 +207,15 @@ class DigitsData:
             selected = np.resize(indices, row_count)
             return features[selected], np.tile(labels[selected], (phase_count, 1))
 
+        groups = np.zeros(self.member_count, np.int64)
+        groups[-1] = bool(exclusive)
+        validation_row_count = max(32, *map(len, train_indices))
+        test_row_count = max(map(len, test_indices))
         return _stack_members(
-            np.zeros(self.member_count, np.int64),
+            groups,
             [select_rows(indices, len(indices)) for indices in train_indices],
-            [select_rows(indices, 32) for indices in train_indices],
-            [select_rows(indices, 120) for indices in test_indices],
+            [select_rows(indices, validation_row_count) for indices in train_indices],
+            [select_rows(indices, test_row_count) for indices in test_indices],
         )
 
 

@@ -35,6 +35,8 @@ class ScenarioFederation:
         self.is_minority: NDArray[np.bool_] = self.dataset.groups > 0
         self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self.row_counts))]
         self.is_attacker = scenario.attack.select_attackers(len(self.row_counts))
+        directions = np.resize(scenario.update_directions, len(self.row_counts))
+        self._sends_gradient = directions == "gradient"
         self._row_offsets = np.cumsum(self.row_counts) - self.row_counts
         self._presence = self._draw_presence(scenario.round_count)
 
@@ -46,12 +48,13 @@ class ScenarioFederation:
         """Return the members that report in `round_number`, which may exceed the run length."""
         if round_number > len(self._presence):
             self._presence = self._draw_presence(2 * round_number)
-        return np.flatnonzero(self._presence[round_number - 1] | self.is_attacker)
+        attack, is_present = self.scenario.attack, self._presence[round_number - 1]
+        return np.flatnonzero(attack.corrupt_presence(is_present, self.is_attacker, round_number))
 
     def train_member(
         self, weights: Weights, member_index: int, round_number: int
     ) -> dict[str, NDArray[Any]]:
-        """Return one member's trained weights."""
+        """Return `weights` plus one member's update."""
         delta = self.train_members(weights, np.array([member_index]), round_number)[0]
         parameters = flatten_weights(weights, self.initial_weights)
         return unflatten_weights(parameters + delta, self.initial_weights)
@@ -67,7 +70,7 @@ class ScenarioFederation:
     def train_members(
         self, weights: Weights, member_indices: IndexArray, round_number: int
     ) -> Float32Array:
-        """Return one flattened update (trained minus base weights) per member."""
+        """Return one flattened update per member."""
         scenario, parameters = self.scenario, flatten_weights(weights, self.initial_weights)
         deltas = np.empty((len(member_indices), len(parameters)), np.float32)
         for selection, quantiles in self._draw_batches(member_indices, round_number):
@@ -77,8 +80,9 @@ class ScenarioFederation:
                 *self.select_training_rows(indices, quantiles, round_number),
                 scenario.learning_rate,
                 scenario.optimizer,
+                self._sends_gradient[indices.ravel()],
             )
-        scenario.attack.corrupt_deltas(deltas, self.is_attacker[member_indices])
+        scenario.attack.corrupt_deltas(deltas, self.is_attacker[member_indices], round_number)
         return deltas
 
     def evaluate_members(
@@ -88,7 +92,8 @@ class ScenarioFederation:
         features, all_labels = self._get_split(split)
         rows = np.arange(features.shape[1])
         phases = self._get_phases(rows, round_number)
-        labels = all_labels[phases, member_indices[:, None], rows].ravel()
+        indices = member_indices[:, None]
+        labels = self._corrupt_labels(all_labels[phases, indices, rows], indices).ravel()
         logits = self.network.compute_logits(
             flatten_weights(weights, self.initial_weights),
             features[member_indices].reshape(len(labels), -1),
@@ -105,7 +110,11 @@ class ScenarioFederation:
         offsets = (quantiles * self.row_counts[member_indices]).astype(np.int64)
         rows = self._row_offsets[member_indices] + offsets
         labels = self.dataset.train_labels[self._get_phases(rows, round_number), rows]
-        return self.dataset.train_features[rows], labels
+        return self.dataset.train_features[rows], self._corrupt_labels(labels, member_indices)
+
+    def _corrupt_labels(self, labels: IndexArray, member_indices: IndexArray) -> IndexArray:
+        is_attacker, class_count = self.is_attacker[member_indices], self.network.class_count
+        return self.scenario.attack.corrupt_labels(labels, is_attacker, class_count)
 
     def _draw_batches(
         self, member_indices: IndexArray, round_number: int

@@ -15,6 +15,7 @@ from scipy.special import expit, log_softmax, softmax
 Float32Array = NDArray[np.float32]
 IndexArray = NDArray[np.int64]
 Optimizer = Literal["sgd", "adamw"]
+UpdateDirection = Literal["gradient", "weights"]
 
 # Batches are sized so that their parameters and activations fit in a 1 MiB L2 cache.
 _CACHED_VALUE_COUNT = 120_000
@@ -81,19 +82,30 @@ class Network:
         labels: IndexArray,
         learning_rate: float,
         optimizer: Optimizer = "sgd",
+        sends_gradient: bool | NDArray[np.bool_] = False,
     ) -> Float32Array:
         """Train from `parameters` for each member and return trained minus base parameters.
 
+        Where `sends_gradient` is true, the result is the negated sum of the gradients, scaled to
+        the norm of that change. With SGD the two are equal.
         `features` has shape (members, steps, batch, features), `labels` (members, steps, batch).
         """
         deltas = np.empty((len(features), len(parameters)), np.float32)
-        run_steps = {"sgd": self._run_sgd, "adamw": self._run_adamw}[optimizer]
+        sends_gradient = np.broadcast_to(sends_gradient, len(features))
         chunk_size = max(8, _CACHED_VALUE_COUNT // len(parameters))
         for start in range(0, len(features), chunk_size):
             chunk = slice(start, start + chunk_size)
             deltas[chunk] = parameters
-            run_steps(deltas[chunk], features[chunk], labels[chunk], learning_rate)
+            arguments = deltas[chunk], features[chunk], labels[chunk], learning_rate
+            if optimizer == "sgd":
+                self._run_sgd(*arguments)
+                deltas[chunk] -= parameters
+                continue
+            descents = self._run_adamw(*arguments)
             deltas[chunk] -= parameters
+            norms, descent_norms = np.linalg.norm([deltas[chunk], descents], axis=2, keepdims=True)
+            is_replaced = sends_gradient[chunk, None] & (descent_norms > 0)
+            np.divide(descents * norms, descent_norms, out=deltas[chunk], where=is_replaced)
         return deltas
 
     def _run_sgd(
@@ -105,18 +117,20 @@ class Network:
 
     def _run_adamw(
         self, parameters: Float32Array, features: Float32Array, labels: IndexArray, rate: float
-    ) -> None:
-        """Use PyTorch's default hyperparameters, and moments that start from zero."""
-        descent, first_moment, second_moment = np.zeros((3, *parameters.shape), np.float32)
+    ) -> Float32Array:
+        """Return the negated gradient sum. Uses PyTorch's defaults, and moments that start at 0."""
+        total, descent, first_moment, second_moment = np.zeros((4, *parameters.shape), np.float32)
         layers, targets = self._split_layers(parameters), self._split_layers(descent)
         for step in range(features.shape[1]):
             descent[:] = 0
             self._subtract_gradient(layers, targets, features[:, step], labels[:, step], 1)
+            total += descent
             # These weights include the bias correction.
             first_moment += 0.1 / (1 - 0.9 ** (step + 1)) * (descent - first_moment)
             second_moment += 0.001 / (1 - 0.999 ** (step + 1)) * (descent**2 - second_moment)
             parameters *= 1 - 0.01 * rate
             parameters += rate * first_moment / (np.sqrt(second_moment) + 1e-8)
+        return np.asarray(total)
 
     def _split_layers(self, parameters: Float32Array) -> list[Float32Array]:
         """Return views of shape (members, inputs + 1, outputs) into `parameters`."""

@@ -6,7 +6,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.simulation.attacks import NO_ATTACK, Attack
 from layerfair.simulation.attendance import Attendance, Outage
 from layerfair.simulation.datasets import DigitsData, TeacherData
-from layerfair.simulation.network import Optimizer
+from layerfair.simulation.network import Optimizer, UpdateDirection
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,8 @@ class Scenario:
     local_step_count: int | None = 4
     """None trains one whole epoch."""
     optimizer: Optimizer = "sgd"
+    update_directions: tuple[UpdateDirection, ...] = ("gradient",)
+    """What the members send, repeated over their indices."""
     batch_size: int = 32
     learning_rate: float = 0.15
     positive_weight: float = 1.0
@@ -177,7 +179,6 @@ SCENARIOS: dict[str, Scenario] = {
         local_step_count=30,
         learning_rate=0.3,
     ),
-    # The two scenarios below are held out: no default was chosen with their results.
     "multiclass": Scenario(
         "200 members, five classes, minority groups of unequal sizes",
         data=TeacherData(
@@ -217,7 +218,6 @@ SCENARIOS: dict[str, Scenario] = {
         learning_rate=0.01,
     ),
 }
-HELD_OUT_SCENARIOS = ("multiclass", "regional")
 
 
 def get_scenario(name: str) -> Scenario:
