@@ -13,6 +13,7 @@ from layerfair.simulation.weights import Weights, flatten_weights, unflatten_wei
 
 # Its multiples modulo 1 are evenly spread over any range of consecutive rows.
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
+_TEST_ROWS = {"test": np.s_[:], "test-even": np.s_[::2], "test-odd": np.s_[1::2]}
 
 
 class ScenarioFederation:
@@ -137,9 +138,10 @@ class ScenarioFederation:
             yield step_counts == step_count, np.stack(epochs)
 
     def _get_split(self, split: Split) -> tuple[Float32Array, IndexArray]:
-        if split == "test":
-            return self.dataset.test_features, self.dataset.test_labels
-        return self.dataset.validation_features, self.dataset.validation_labels
+        if split == "validation":
+            return self.dataset.validation_features, self.dataset.validation_labels
+        rows = _TEST_ROWS[split]
+        return self.dataset.test_features[:, rows], self.dataset.test_labels[..., rows]
 
     def _get_phases(self, rows: IndexArray, round_number: int) -> IndexArray:
         """Return the number of shifts that have reached each row."""
