@@ -290,10 +290,10 @@ def test_sharply_worse_version_is_replaced_by_the_last_good_one():
     assert "version 3" in guarded.plan.restore_reason
     assert len(guarded.plan.rejections) == 40
     assert not guarded.direction.any()
-    assert guarded.outcome.step_size < records[-2].outcome.step_size
     record = runner.run_round(generate_aligned_deltas(2), 0.4, staleness=[0, 1])
     assert list(record.plan.rejections) == ["0001"]
     assert record.direction.any()
+    assert record.outcome.step_size < records[-2].outcome.step_size / 2
 
 
 def test_lasting_loss_increase_does_not_stop_training():

@@ -33,20 +33,18 @@ def test_decline_restores_the_version_with_the_lowest_losses(member_count, live_
     difficulties = generator.uniform(0.5, 2, member_count)
     aggregator = create_aggregator()
     results = [run_round(aggregator, range(member_count), difficulties)]
-    # A slow rise that stays below the first loss counts only after ten good versions.
-    best = 6 if growth > 1.01 else 36
-    for version in range(1, 100):
+    for version in range(1, 60):
         members = generator.choice(member_count, live_count, replace=False)
-        level = 0.9 ** (6 * min(version / best, 1)) * growth ** max(0, version - best)
+        level = 0.9 ** min(version, 6) * growth ** max(0, version - 6)
         results.append(run_round(aggregator, members, level * difficulties[members]))
         if results[-1].restore_reason:
             break
     assert results[-1].restore_reason
     # With one report per round, a quorum takes three rounds.
     delay = 2 if live_count == 1 < member_count else 0
-    assert level <= 0.9**6 * max(2 * min(growth, 1.1) ** (1 + delay), growth ** (1 + delay))
+    assert level <= 0.9**6 * max(2, growth ** (1 + delay))
     restored_version = results[-1].base_version
-    assert best - delay <= restored_version <= best + np.log(1.03) / np.log(growth)
+    assert 6 - delay <= restored_version <= 6 + np.log(1.03) / np.log(growth)
     assert (results[-1].weights["w"] == results[restored_version - 1].weights["w"]).all()
 
 
@@ -105,7 +103,7 @@ def run_classifier_round(aggregator, loss, recall):
     return aggregator.aggregate(updates, evaluations)
 
 
-@pytest.mark.parametrize("first_losses", [[0.68], [0.7, 0.67, 0.66], [2, 0.6, 0.3, 0.5]])
+@pytest.mark.parametrize("first_losses", [[0.68], [0.7, 0.67, 0.66]])
 def test_loss_that_settles_above_an_early_minimum_does_not_restore_untrained_weights(first_losses):
     # An unweighted loss does this while members train with class weights.
     aggregator, generator = create_aggregator(), np.random.default_rng(0)

@@ -14,7 +14,7 @@ def test_slow_decline_restores_a_version_older_than_the_retained_ones(tmp_path):
             model = models[-1]
             trained = {"linear.weight": model.weights["linear.weight"] + 1}
             for client in clients:
-                evaluation = Evaluation(max(0.6 - 0.045 * version, 0.5 * 1.01**version), 0.5, 100)
+                evaluation = Evaluation(max(0.9 - 0.2 * version, 0.5 * 1.01**version), 0.5, 100)
                 client.submit_update(model, trained, evaluation)
             models.append(clients[0].fetch_model(after_version=version, timeout=60))
             if models[-1].digest == models[min(2, version)].digest:

@@ -71,7 +71,7 @@ def test_released_aggregator_file_is_loaded(tmp_path):
     base = load_file(tmp_path / "version-6.safetensors")
     np.testing.assert_equal(aggregator.weights, base)
     assert aggregator.settings == FairAggregator(base).settings
-    assert aggregator.state.guard_reports.keys() == aggregator.state.losses.keys() != set()
+    assert {loss.good_loss is None for loss in aggregator.state.losses.values()} == {False}
     delta = {name: np.full(array.shape, 0.01, np.float32) for name, array in base.items()}
     result = aggregator.aggregate([MemberUpdate("regular", delta, 0.1, 100)])
     assert result.version == 7

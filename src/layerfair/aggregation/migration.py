@@ -26,6 +26,8 @@ def migrate_state(fields: Any) -> Any:
         return fields
     if isinstance(suspects := fields.get("suspects"), dict):
         fields = fields | {"suspects": {key: _migrate_suspect(suspects[key]) for key in suspects}}
+    if "guard_reports" in fields:
+        fields = _merge_guard_reports(fields)
     if fields.get("format_version") != 1:
         return fields
     step = fields["step"]
@@ -39,23 +41,24 @@ def migrate_state(fields: Any) -> Any:
         "step": step
         and {"base_size": 1.0, "applied_size": step["applied_size"], "limit_share": 1 / 3},
         "losses": {
-            member_id: _remove_fields(loss, "stagnation")
+            member_id: _remove_fields(loss, "stagnation") | {"good_loss": loss["latest"]}
             for member_id, loss in fields["losses"].items()
         },
         "history": {
             member_id: _remove_fields(stored, "retention")
             for member_id, stored in fields["history"].items()
         },
-        "guard_reports": {
-            member_id: {
-                "version": loss["version"],
-                "loss": loss["latest"],
-                "good_loss": loss["latest"],
-                "is_comparable": False,
-            }
-            for member_id, loss in fields["losses"].items()
-        },
     }
+
+
+def _merge_guard_reports(fields: dict[str, Any]) -> dict[str, Any]:
+    """Move the references of format 2's regression guard into the members' loss records."""
+    references = {
+        member_id: {"good_loss": report["good_loss"], "good_score": report.get("good_accuracy")}
+        for member_id, report in fields["guard_reports"].items()
+    }
+    losses = {key: loss | references.get(key, {}) for key, loss in fields["losses"].items()}
+    return _remove_fields(fields, "guard_reports") | {"losses": losses}
 
 
 def _migrate_suspect(fields: Any) -> Any:

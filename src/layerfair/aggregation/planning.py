@@ -16,13 +16,12 @@ from layerfair.aggregation.policies.losses import (
     RECENT_ROUND_COUNT,
     Reports,
     measure_trend,
-    record_losses,
 )
 from layerfair.aggregation.policies.norms import confirm_steps
 from layerfair.aggregation.policies.regression import (
+    check_latest_version,
     discard_versions,
     is_discarded,
-    judge_version,
 )
 from layerfair.aggregation.policies.step_size import (
     adapt_limit,
@@ -35,6 +34,7 @@ from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
     LayerSolution,
+    MemberLoss,
     RoundInputs,
     RoundOutcome,
     RoundPlan,
@@ -52,22 +52,24 @@ def plan_round(
     """Plan the round that produces `state.version + 1`. The order of the inputs has no effect."""
     _validate_inputs(state, inputs)
     removed_ids = set(inputs.removed_member_ids)
-    dropped_ids = removed_ids.union(inputs.dropped_member_ids)
-    state = _remove_members(state, removed_ids, dropped_ids)
+    state = _remove_members(state, removed_ids, removed_ids.difference(inputs.dropped_member_ids))
     updates = []
     rejections = {}
     for update in sorted(inputs.updates, key=lambda update: update.member_id):
-        if reason := _find_rejection(state, update, dropped_ids):
+        if reason := _find_rejection(state, update, removed_ids):
             rejections[update.member_id] = reason
         else:
             updates.append(update)
 
     reports = _collect_reports(state, updates, inputs)
     state, regression = confirm_steps(settings, state)
-    if not regression:
-        state, regression = judge_version(settings, state, reports, inputs.evaluations)
-    if regression and state.step:
+    if (regression or inputs.restore_release) and state.step:
         state = replace(state, step=shrink_step(state.step))
+    previous_losses = state.losses
+    if inputs.restore_version is not None or inputs.restore_release:
+        state = replace(state, restore_count=0)
+    elif not regression:
+        state, regression = check_latest_version(settings, state, reports, inputs)
 
     restored_release = None
     if inputs.restore_version is not None:
@@ -82,7 +84,7 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.last_good_version, regression
     else:
-        state = _apply_losses(settings, state, reports)
+        state = _adapt_step_limit(settings, state, previous_losses)
         settings = adapt_momentum(settings, state.step)
         rows = _select_rows(settings, state, updates)
         return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
@@ -160,12 +162,11 @@ def _collect_reports(
     return reports
 
 
-def _apply_losses(
-    settings: AggregationSettings, state: AggregatorState, reports: Reports
+def _adapt_step_limit(
+    settings: AggregationSettings, state: AggregatorState, previous: dict[str, MemberLoss]
 ) -> AggregatorState:
-    """Record `reports`, and adapt the step limit to their trend."""
-    losses = record_losses(state.losses, reports)
-    trend = measure_trend(state.losses, losses, settings.regression_loss_ratio)
+    losses = state.losses
+    trend = measure_trend(previous, losses, settings.regression_loss_ratio)
     # The rise after an early minimum can be transient.
     if state.good_version_count < RECENT_ROUND_COUNT:
         trend = replace(trend, has_fallen=False)
@@ -175,16 +176,15 @@ def _apply_losses(
 
 
 def _remove_members(
-    state: AggregatorState, removed_ids: set[str], dropped_ids: set[str]
+    state: AggregatorState, removed_ids: set[str], revoked_ids: set[str]
 ) -> AggregatorState:
     def filter_members(values: dict[str, T]) -> dict[str, T]:
-        return {key: value for key, value in values.items() if key not in removed_ids}
+        return {key: value for key, value in values.items() if key not in revoked_ids}
 
     return replace(
         state,
         losses=filter_members(state.losses),
-        history={key: row for key, row in state.history.items() if key not in dropped_ids},
-        guard_reports=filter_members(state.guard_reports),
+        history={key: row for key, row in state.history.items() if key not in removed_ids},
         update_norms=filter_members(state.update_norms),
         suspects=filter_members(state.suspects),
     )

@@ -13,6 +13,11 @@ def compute_outlier_limit(known_count: int) -> int:
     return max(1, known_count // MEMBERS_PER_OUTLIER)
 
 
+def compute_quorum(active_count: int) -> int:
+    """Return the fewest reports whose median one outlier cannot choose, or a smaller majority."""
+    return min(2 * compute_outlier_limit(1), active_count // 2) + 1
+
+
 def get_ranked_value(values: FloatArray, skipped_count: int) -> float:
     """Return the largest of `values` that remains without the `skipped_count` largest."""
     return float(np.sort(values)[max(0, len(values) - 1 - skipped_count)])

@@ -71,7 +71,7 @@ class RoundInputs:
     restore_release: ReleaseReference | None = None
     # True while there is a release and decisions have not stalled. They then detect slow declines.
     has_paired_evaluations: bool = False
-    # Members whose live and stored updates are unusable. Unlike a removal, this keeps their losses.
+    # Those of `removed_member_ids` that lose only their live and stored updates.
     dropped_member_ids: tuple[str, ...] = ()
 
 
@@ -84,23 +84,15 @@ class MemberLoss:
     version: int
     first: float = 1.0
     lowest: float = 1.0
-
-
-@dataclass(frozen=True)
-class GuardReport:
-    """A member's newest `loss`, measured on `version`. None means that the evaluation failed."""
-
-    version: int
-    loss: float | None
-    # The member's loss on the last good version: measured, estimated, or None if unknown.
-    good_loss: float | None
-    # Such a member's failures say nothing about later versions.
-    fails_on_good_version: bool = False
-    # False if the report only set `good_loss`, or predates a restore.
-    is_comparable: bool = True
-    # Balanced accuracies that were measured with `loss`, and on the last good version.
-    accuracy: float | None = None
-    good_accuracy: float | None = None
+    # Whether the evaluation of `version` failed. `latest` is then from an earlier version.
+    has_failed: bool = False
+    # The loss on the last good version: measured, estimated, or None if that evaluation failed.
+    good_loss: float | None = None
+    # Whether `version` was reported after `good_loss` was set, with no restore since.
+    is_comparable: bool = False
+    # The AUC, or else the balanced accuracy, on `version` and on the last good version.
+    score: float | None = None
+    good_score: float | None = None
 
 
 @dataclass(frozen=True)
@@ -160,11 +152,12 @@ class AggregatorState:
     has_blocking_suspect: bool = False
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
-    guard_reports: dict[str, GuardReport] = field(default_factory=dict)
     # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
     regression_excess: float = 0.0
     # How many versions the guard has accepted as good.
     good_version_count: int = 0
+    # How often the guard has restored the weights of `last_good_version`.
+    restore_count: int = 0
     # The longest step since the last good version for which only one member's norm was known.
     unconfirmed_step_norm: float = 0.0
     # By member, the clipped norm of its latest nonzero update, over the trainable layers.

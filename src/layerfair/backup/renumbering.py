@@ -132,10 +132,6 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
             member_id: replace(stored, base_version=stored.base_version + offset)
             for member_id, stored in state.history.items()
         },
-        guard_reports={
-            member_id: replace(report, version=report.version + offset)
-            for member_id, report in state.guard_reports.items()
-        },
         discarded_versions=tuple(
             (first + offset, last + offset) for first, last in state.discarded_versions
         ),

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import median_low
 from typing import Self
 
@@ -58,7 +58,9 @@ def record_losses(losses: Mapping[str, MemberLoss], reports: Reports) -> dict[st
                 weight = math.exp((previous.version - version) / RECENT_ROUND_COUNT)
                 smoothed += weight * (previous.smoothed - loss)
             lowest = min(previous.lowest, loss)
-            recorded[member_id] = MemberLoss(loss, smoothed, version, previous.first, lowest)
+            recorded[member_id] = replace(
+                previous, latest=loss, smoothed=smoothed, version=version, lowest=lowest
+            )
     return recorded
 
 

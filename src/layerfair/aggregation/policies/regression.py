@@ -1,19 +1,26 @@
-"""Regression guard: compare each version with the best one so far, and return to that if needed.
+"""Regression guard: restore the last good version when the latest one is broken.
 
-Each member is compared only with itself, so attendance does not bias the comparison.
+It compares each member's losses from different times, which cannot tell a worse model from new
+data. So it acts on a slow decline only while paired evaluations of releases are unavailable.
 Measurements: journal/regression-guard.md.
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
-from operator import attrgetter
 
 import numpy as np
 
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, LossScale, Reports
+from layerfair.aggregation.policies.losses import (
+    RECENT_ROUND_COUNT,
+    LossScale,
+    Reports,
+    record_losses,
+)
+from layerfair.aggregation.policies.step_size import shrink_step
 from layerfair.aggregation.ranks import (
     compute_outlier_limit,
+    compute_quorum,
     compute_winsorized_mean,
     get_lower_median,
     get_ranked_value,
@@ -22,241 +29,246 @@ from layerfair.aggregation.records import (
     AggregatorState,
     EvaluationSummary,
     FloatArray,
-    GuardReport,
     MemberLoss,
+    RoundInputs,
 )
 from layerfair.aggregation.settings import AggregationSettings
 
-# The smallest number of reports whose median the outliers of a small alliance cannot choose.
-_QUORUM = 2 * compute_outlier_limit(1) + 1
 # Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
 _TOLERATED_SHARE = 0.2
-# A good version of this age yields to any version within the tolerance: the data may have changed
+# Any version within the tolerance replaces a good version of this age: the data may have changed
 # since, and its losses may have been low by chance.
 _MAX_GOOD_VERSION_AGE = 1000
-# Bounds the size of the state. Updates from older ranges are past any practical `max_staleness`.
-_DISCARDED_RANGE_COUNT = 16
-# The balanced accuracy of a binary classifier that always predicts the same class.
-_CONSTANT_ACCURACY = 0.5
 
 
-def judge_version(
-    settings: AggregationSettings,
-    state: AggregatorState,
-    reports: Reports,
-    evaluations: Mapping[str, EvaluationSummary],
+def check_latest_version(
+    settings: AggregationSettings, state: AggregatorState, reports: Reports, inputs: RoundInputs
 ) -> tuple[AggregatorState, str | None]:
-    """Record `reports`. Return the next state, and the reason to discard `state.version` or None.
-
-    The version becomes `last_good_version` if the mean loss is no higher than on that version.
-    A restored version is good by definition, so a loss increase that the data caused costs one
-    restore.
-
-    The reported loss need not be the trained one. While training with class weights succeeds, an
-    unweighted loss rises, at once or after a brief minimum. So a slow rise does not count if
-    balanced accuracy rises with it. Unless that accuracy falls, a slow rise from one of the first
-    good versions counts only once it has undone the whole fall, or doubled the first loss.
-    """
-    earlier_reports = state.guard_reports
-    state = replace(state, guard_reports=_record_reports(state, reports, evaluations))
-    member_ids = _select_panel(state)
-    if not member_ids:
-        return state, None
-    panel = [state.guard_reports[member_id] for member_id in member_ids]
+    """Return (`state` with `reports` recorded, None), or (`state`, the reason for a restore)."""
     scale = LossScale.from_losses(state.losses)
-    changes = _compute_changes(scale, panel)
     limit = math.log(settings.regression_loss_ratio)
     tolerance = _TOLERATED_SHARE * limit
+    if state.step and _is_restore_confirmed(state, scale, reports, tolerance):
+        state = replace(state, step=shrink_step(state.step))
+    recorded = replace(state, losses=_record_reports(state, reports, inputs.evaluations))
+    if not (member_ids := _select_comparable_members(recorded)):
+        return recorded, None
+    losses = [recorded.losses[member_id] for member_id in member_ids]
+    previous = [state.losses[member_id] for member_id in member_ids]
+    latest = [loss for loss in losses if loss.version == state.version]
+    changes = _compare_with_good_losses(scale, losses)
     median_change = get_lower_median(changes)
-    outlier_limit = compute_outlier_limit(len(state.guard_reports))
-    # The majority's losses may rise a little while the worst-off members gain more.
-    change = min(median_change, _compute_mean_change(scale, panel, outlier_limit))
-    accuracy_change = _compare_accuracies(panel)
-    if change > tolerance and median_change <= limit and accuracy_change > 0:
-        return _accept_version(state, scale, changes), None
 
-    def compare_losses(get_reference: Callable[[MemberLoss], float | None]) -> float:
+    def compare_losses(references: Iterable[float | None]) -> float:
         """Return `median_change` with other references than the good losses."""
-        rebased = [
-            replace(report, good_loss=get_reference(loss) if loss else None)
-            for report, loss in zip(panel, map(state.losses.get, member_ids), strict=True)
-        ]
-        return get_lower_median(_compute_changes(scale, rebased))
+        return get_lower_median(_compute_changes(scale, map(_get_loss, losses), references))
 
-    total_change = compare_losses(attrgetter("first"))
-    is_informative = (
-        accuracy_change < 0
-        or state.good_version_count >= RECENT_ROUND_COUNT
-        # This evidence is weak, and a second restore on it would start an endless loop.
-        or (0 < total_change < median_change - tolerance and not state.discarded_versions)
-    )
+    outlier_limit = compute_outlier_limit(len(state.losses))
+    score_change = _compare_scores(losses, outlier_limit)
+    ignores_slow_rise = inputs.has_paired_evaluations or score_change > 0
+    age = state.version - state.last_good_version
+    allowance = limit if ignores_slow_rise else tolerance * min(1, age / _MAX_GOOD_VERSION_AGE)
+    mean_change = _compute_mean_change(scale, losses, outlier_limit)
+    if max(mean_change, _compute_mean_change(scale, latest, outlier_limit)) <= allowance:
+        return _accept_version(recorded, scale, latest), None
+    if median_change <= tolerance:
+        # While most losses are unchanged, a jump shows that this member's data has changed.
+        for member_id, old, new in zip(member_ids, previous, losses, strict=True):
+            if scale.to_log(new.latest) - scale.to_log(old.latest) > limit:
+                recorded.losses[member_id] = replace(new, good_loss=new.latest)
     # A cumulative sum (Page, 1954) also detects a small increase that lasts.
-    if max(median_change, state.regression_excess + change) > limit and (
-        is_informative or total_change > 0 or compare_losses(attrgetter("latest")) > limit
-    ):
-        failed_count = int(np.isinf(changes).sum())
-        return state, (
-            f"of {len(panel)} evaluations up to version {state.version}, {failed_count} failed and "
-            f"{(changes > tolerance).sum() - failed_count} had a higher loss than on version "
-            f"{state.last_good_version}; the weights of version {state.last_good_version} "
-            "were restored"
-        )
-    excess = max(0.0, state.regression_excess + change - tolerance) * is_informative
-    state = replace(state, regression_excess=excess)
+    excess = state.regression_excess + min(median_change, mean_change)
+    recorded = replace(recorded, regression_excess=min(limit, max(0.0, excess - tolerance)))
+    if max(median_change, excess) <= limit:
+        return recorded, None
 
-    latest = [report for report in panel if report.version == state.version]
-    good_version = state.last_good_version
-    allowance = tolerance * min(1, (state.version - good_version) / _MAX_GOOD_VERSION_AGE)
-    # An early rise has ended when losses are below their average and their recent value.
-    has_settled = (
-        not is_informative
-        and compare_losses(attrgetter("smoothed")) < 0
-        and compare_losses(lambda loss: loss.latest if loss.version >= good_version else None) < 0
+    if _have_worst_off_gained(settings, scale, losses):
+        return _accept_version(recorded, scale, losses), None
+    step_change = compare_losses(
+        old.latest if old.version < new.version else old.good_loss
+        for old, new in zip(previous, losses, strict=True)
     )
-    if has_settled or all(
-        _compute_mean_change(scale, part, outlier_limit) <= allowance for part in (panel, latest)
-    ):
-        state = _accept_version(state, scale, _compute_changes(scale, latest))
-    elif 3 * np.count_nonzero(changes <= tolerance) >= len(panel):
-        state = _accept_jumps(state, earlier_reports, scale, limit)
-    return state, None
+    if min(step_change, median_change) <= limit:
+        if ignores_slow_rise:
+            return _accept_version(recorded, scale, losses), None
+        # The reported loss need not be the trained one: with class weights, it rises from its
+        # first value or from an early minimum. So each repeated restore needs a larger increase.
+        has_fallen = compare_losses(loss.first for loss in losses) < median_change - tolerance
+        is_trained = has_fallen or score_change or state.good_version_count >= RECENT_ROUND_COUNT
+        if median_change <= limit * max(state.restore_count, not is_trained):
+            has_settled = max(step_change, compare_losses(loss.smoothed for loss in previous)) < 0
+            return _accept_version(recorded, scale, losses) if has_settled else recorded, None
+    failed_count = sum(loss.has_failed for loss in losses)
+    return replace(state, restore_count=state.restore_count + 1), (
+        f"of {len(losses)} evaluations up to version {state.version}, {failed_count} failed and "
+        f"{(changes > tolerance).sum() - failed_count} had a higher loss than on version "
+        f"{state.last_good_version}; the weights of version {state.last_good_version} were restored"
+    )
 
 
-def _compare_accuracies(panel: list[GuardReport]) -> int:
-    """Return 1 if most balanced accuracies rose since the good version, -1 if most fell, else 0.
+def _is_restore_confirmed(
+    state: AggregatorState, scale: LossScale, reports: Reports, tolerance: float
+) -> bool:
+    """Return whether weights that were just restored still have their former losses.
 
-    A classifier that still predicts only one class counts as rising, since a restore gains nothing.
+    If so, the steps caused the increase. Otherwise the data has changed.
     """
-    signs = [
-        1 if report.accuracy == good == _CONSTANT_ACCURACY else np.sign(report.accuracy - good)
-        for report in panel
-        if report.accuracy is not None and (good := report.good_accuracy) is not None
+    if not state.restore_count or state.version != state.last_good_version:
+        return False
+    member_ids = [
+        key for key in reports if key in state.losses and reports[key][0] == state.version
     ]
-    return sum(sign for sign in (1, -1) if 2 * signs.count(sign) > len(panel))
-
-
-def _accept_jumps(
-    state: AggregatorState, earlier: Mapping[str, GuardReport], scale: LossScale, limit: float
-) -> AggregatorState:
-    """Make a loss the member's reference if its log ratio to the `earlier` one exceeds `limit`.
-
-    While many members' losses are unchanged, such a jump shows that this member's data changed.
-    """
-    reports = dict(state.guard_reports)
-    for member_id, previous in earlier.items():
-        loss = reports[member_id].loss
-        if loss is None or previous.loss is None:
-            continue
-        if scale.to_log(loss) - scale.to_log(previous.loss) > limit:
-            reports[member_id] = replace(reports[member_id], good_loss=loss)
-    return replace(state, guard_reports=reports)
+    changes = _compute_changes(
+        scale,
+        (reports[member_id][1] for member_id in member_ids),
+        (state.losses[member_id].good_loss for member_id in member_ids),
+    )
+    return bool(member_ids) and get_lower_median(changes) <= tolerance
 
 
 def _record_reports(
     state: AggregatorState, reports: Reports, evaluations: Mapping[str, EvaluationSummary]
-) -> dict[str, GuardReport]:
-    """Return `state.guard_reports` with `reports`. A member's first loss is its reference."""
-    recorded = dict(state.guard_reports)
+) -> dict[str, MemberLoss]:
+    """Return `state.losses` with `reports`. The first loss after a restore is a new reference."""
+    recorded = record_losses(state.losses, reports)
+    last_discarded = state.discarded_versions[-1][1] if state.discarded_versions else -1
     for member_id, (version, loss) in reports.items():
-        previous = recorded.get(member_id, GuardReport(-1, None, None))
-        if version <= previous.version:
+        previous = state.losses.get(member_id)
+        if member_id not in recorded or (previous and version <= previous.version):
             continue
-        is_good = version == state.last_good_version
-        report = GuardReport(
-            version, loss, previous.good_loss, good_accuracy=previous.good_accuracy
+        is_comparable = (
+            previous is not None
+            and previous.good_loss is not None
+            and previous.version > last_discarded
+            and version != state.last_good_version
         )
-        if loss is None:
-            is_failing = is_good or previous.fails_on_good_version
-            recorded[member_id] = replace(report, fails_on_good_version=is_failing)
-            continue
+        score = None
         if evaluation := evaluations.get(member_id):
-            report = replace(report, accuracy=evaluation.balanced_accuracy)
-        if is_good or previous.good_loss is None:
-            report = _set_reference(report)
-        recorded[member_id] = report
+            score = evaluation.balanced_accuracy if evaluation.auc is None else evaluation.auc
+        record = recorded[member_id]
+        recorded[member_id] = replace(
+            record,
+            version=version,
+            has_failed=loss is None,
+            is_comparable=is_comparable,
+            good_loss=record.good_loss if is_comparable else loss,
+            score=score,
+            good_score=record.good_score if is_comparable else score,
+        )
     return recorded
 
 
-def _set_reference(report: GuardReport) -> GuardReport:
-    return replace(
-        report, good_loss=report.loss, good_accuracy=report.accuracy, is_comparable=False
-    )
-
-
-def _select_panel(state: AggregatorState) -> list[str]:
+def _select_comparable_members(state: AggregatorState) -> list[str]:
     """Return the members that reported on the latest version, and earlier ones up to a quorum.
 
-    The result is empty if the latest version cannot be judged. Only members that reported recently
-    count toward the quorum, so the guard keeps working when only one or two members remain.
+    The result is empty without a quorum. Only members that reported recently count toward it, so
+    the guard keeps working when only one or two members remain.
     """
     active = {
-        member_id: report
-        for member_id, report in sorted(state.guard_reports.items())
-        if report.version > state.version - RECENT_ROUND_COUNT and not report.fails_on_good_version
+        member_id: loss
+        for member_id, loss in sorted(state.losses.items())
+        if loss.version > state.version - RECENT_ROUND_COUNT and loss.good_loss is not None
     }
-    quorum = min(_QUORUM, len(active) // 2 + 1)
-    comparable = {key: report.version for key, report in active.items() if report.is_comparable}
+    quorum = compute_quorum(len(active))
+    comparable = {key: loss.version for key, loss in active.items() if loss.is_comparable}
     versions = sorted(comparable.values(), reverse=True)
     if len(versions) < quorum or not state.last_good_version < versions[0] == state.version:
         return []
     return [key for key, version in comparable.items() if version >= versions[quorum - 1]]
 
 
-def _compute_changes(scale: LossScale, panel: list[GuardReport]) -> FloatArray:
-    """Return each report's log ratio to its good loss, which is infinite for a failure."""
+def _get_loss(loss: MemberLoss) -> float | None:
+    return None if loss.has_failed else loss.latest
+
+
+def _compute_changes(
+    scale: LossScale, losses: Iterable[float | None], references: Iterable[float | None]
+) -> FloatArray:
+    """Return the log ratio of each loss to its reference, or infinity if either is None."""
     changes = [
-        math.inf
-        if report.loss is None or report.good_loss is None
-        else scale.to_log(report.loss) - scale.to_log(report.good_loss)
-        for report in panel
+        math.inf if loss is None or base is None else scale.to_log(loss) - scale.to_log(base)
+        for loss, base in zip(losses, references, strict=True)
     ]
     return np.array(changes)
 
 
-def _compute_mean_change(scale: LossScale, panel: list[GuardReport], outlier_limit: int) -> float:
-    """Return the log ratio of the mean loss to the mean good loss, or infinity if most failed."""
+def _compare_with_good_losses(scale: LossScale, losses: list[MemberLoss]) -> FloatArray:
+    return _compute_changes(scale, map(_get_loss, losses), (loss.good_loss for loss in losses))
+
+
+def _list_loss_pairs(scale: LossScale, losses: list[MemberLoss]) -> FloatArray | None:
+    """Return positive (latest losses, good losses), or None if most evaluations failed."""
     pairs = [
-        (scale.to_positive(report.loss), scale.to_positive(report.good_loss))
-        for report in panel
-        if report.loss is not None and report.good_loss is not None
+        (scale.to_positive(loss.latest), scale.to_positive(loss.good_loss))
+        for loss in losses
+        if not loss.has_failed and loss.good_loss is not None
     ]
-    if 2 * len(pairs) < len(panel):
+    return None if 2 * len(pairs) < len(losses) else np.array(pairs).T
+
+
+def _compute_mean_change(scale: LossScale, losses: list[MemberLoss], outlier_limit: int) -> float:
+    """Return the log ratio of the mean loss to the mean good loss, or infinity if most failed."""
+    if (pairs := _list_loss_pairs(scale, losses)) is None:
         return math.inf
-    mean, good_mean = (compute_winsorized_mean(row, outlier_limit) for row in np.array(pairs).T)
+    mean, good_mean = (compute_winsorized_mean(row, outlier_limit) for row in pairs)
     return math.log(mean / good_mean)
 
 
+def _have_worst_off_gained(
+    settings: AggregationSettings, scale: LossScale, losses: list[MemberLoss]
+) -> bool:
+    """Return whether a few members, such as one that just joined, gained what the others lost.
+
+    Each counts at most `max_priority_ratio` times as much as the median member.
+    """
+    if (pairs := _list_loss_pairs(scale, losses)) is None:
+        return False
+    latest, good = pairs
+    max_loss = settings.max_priority_ratio * get_lower_median(good)
+    gains = (good - latest) * np.minimum(1, max_loss / good)
+    return bool(np.maximum(gains, -max_loss).sum() >= 0)
+
+
+def _compare_scores(losses: list[MemberLoss], outlier_limit: int) -> float:
+    """Return the mean gain of AUC or balanced accuracy, or 0 unless a quorum reports one.
+
+    A classifier that is still no better than chance counts as a gain: a restore gains nothing.
+    """
+    gains = [
+        1.0 if 2 * loss.score == 2 * good == 1 else loss.score - good
+        for loss in losses
+        if loss.score is not None and (good := loss.good_score) is not None
+    ]
+    is_measured = len(gains) >= compute_quorum(len(losses))
+    return compute_winsorized_mean(np.array(gains), outlier_limit) if is_measured else 0.0
+
+
 def _accept_version(
-    state: AggregatorState, scale: LossScale, changes: FloatArray
+    state: AggregatorState, scale: LossScale, losses: list[MemberLoss]
 ) -> AggregatorState:
-    """Accept the latest version as good. The log ratios `changes` stand in for absent members.
+    """Accept the latest version as good. The changes of `losses` stand in for absent members'.
 
     Only a fall that three quarters of them reach counts. Accepted versions are often low by chance,
     and the median would add that error to the absent members' references again and again.
     """
+    changes = _compare_with_good_losses(scale, losses)
     change = max(get_lower_median(changes), min(0.0, get_ranked_value(changes, len(changes) // 4)))
 
-    def update_reference(report: GuardReport) -> GuardReport:
-        is_failing = report.fails_on_good_version or (report.is_comparable and report.loss is None)
-        good_loss = report.good_loss
-        if report.version == state.version:
-            good_loss = report.loss
+    def update_reference(loss: MemberLoss) -> MemberLoss:
+        good_loss = loss.good_loss
+        if loss.version == state.version or loss.has_failed:
+            good_loss = _get_loss(loss)
         elif good_loss is not None:
             good_loss = scale.from_log(scale.to_log(good_loss) + change)
-        return replace(
-            report,
-            good_loss=good_loss,
-            good_accuracy=report.accuracy,
-            fails_on_good_version=is_failing,
-            is_comparable=False,
-        )
+        return replace(loss, good_loss=good_loss, good_score=loss.score, is_comparable=False)
 
     return replace(
         state,
         last_good_version=state.version,
         good_version_count=state.good_version_count + 1,
+        restore_count=0,
         unconfirmed_step_norm=0.0,
-        guard_reports={key: update_reference(value) for key, value in state.guard_reports.items()},
+        losses={member_id: update_reference(loss) for member_id, loss in state.losses.items()},
         regression_excess=0.0,
     )
 
@@ -271,19 +283,12 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
             for member_id, stored in state.history.items()
             if stored.base_version <= restore_version
         },
-        guard_reports=clear_references(state.guard_reports),
+        losses={key: replace(loss, is_comparable=False) for key, loss in state.losses.items()},
         regression_excess=0.0,
         unconfirmed_step_norm=0.0,
-        discarded_versions=discarded[-_DISCARDED_RANGE_COUNT:],
+        # Updates from older ranges are past any practical `max_staleness`.
+        discarded_versions=discarded[-RECENT_ROUND_COUNT:],
     )
-
-
-def clear_references(reports: Mapping[str, GuardReport]) -> dict[str, GuardReport]:
-    """Forget the good losses, which may predate a change of the data."""
-    return {
-        member_id: replace(report, good_loss=None, is_comparable=False)
-        for member_id, report in reports.items()
-    }
 
 
 def is_discarded(state: AggregatorState, version: int) -> bool:
