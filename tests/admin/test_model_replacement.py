@@ -88,6 +88,7 @@ def test_replacement_rejects_old_updates_and_keeps_the_history(tmp_path, new_mod
             "head": ["fc2.bias", "fc2.weight"],
         }
         assert "replaced the model" in run_command(kit, "report", 2)
+        assert client.get_report(2)["policy_version"] == old_report["policy_version"]
         run_command(kit, "model", "rollback", 2)
         np.testing.assert_equal(dict(client.fetch_model(3).weights), create_new_weights())
 

@@ -10,7 +10,7 @@ from typing import Any
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.errors import InvalidModelError
-from layerfair.tensors.model_file import map_checkpoint, write_model
+from layerfair.tensors.model_file import get_schema_path, map_checkpoint, write_model
 
 _BLOCK_BYTES = 1 << 20
 # The server validates and stores the whole model before it responds.
@@ -24,7 +24,7 @@ def upload_model(session: AdminSession, path: Path, options: Mapping[str, object
     except (OSError, ValueError) as error:
         raise InvalidModelError(f"cannot use model file {path}: {error}") from error
     with tempfile.TemporaryDirectory() as directory:
-        if path.suffix == ".json":
+        if path.suffix == ".json" or get_schema_path(path).exists():
             path = Path(directory, "model.safetensors")
             write_model(weights, path, metadata)
         with session.start_action() as request_id:

@@ -18,6 +18,7 @@ from layerfair.tensors.model_file import (
     BUFFERS_METADATA_KEY,
     FROZEN_METADATA_KEY,
     import_weights,
+    is_exported,
     map_weights,
 )
 
@@ -43,7 +44,7 @@ def import_replacement(
             frozen_names.append(tensor.name)
         elif (layer := previous.layers[tensor.layer_index]).is_buffer:
             buffer_names.append(tensor.name)
-        else:
+        elif not is_exported(header.metadata):
             layers.setdefault(layer.name, []).append(tensor.name)
     inherited_metadata = {
         BUFFERS_METADATA_KEY: json.dumps(buffer_names if options.buffers is None else []),

@@ -2,6 +2,8 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,23 +21,41 @@ from layerfair.tensors.header import (
     parse_header,
 )
 from layerfair.tensors.schema import CODE_BY_DTYPE, ModelSchema, Weights
+from layerfair.tensors.schema_file import get_schema_path, read_schema_file, write_schema_file
 from layerfair.tensors.sharded_checkpoint import find_shard_index, read_shard_index
 
 T = TypeVar("T")
 
-# Optional safetensors metadata of an initial model, each value a JSON list.
+# Optional safetensors metadata of an initial model, each value JSON.
 TIED_METADATA_KEY = "layerfair.tied"
 BUFFERS_METADATA_KEY = "layerfair.buffers"
+LAYERS_METADATA_KEY = "layerfair.layers"
 # Published versions keep this key, which is how members learn the frozen tensors.
 FROZEN_METADATA_KEY = "layerfair.frozen"
+# The metadata of a schema file, which takes precedence.
+_SCHEMA_FILE_METADATA_KEY = "layerfair.schema_file"
 _MAX_HEADER_BYTES = 100_000_000
+
+
+def describe_schema(schema: ModelSchema) -> dict[str, str]:
+    """Return the safetensors metadata with which `import_weights` derives `schema` again."""
+    layers = {layer.name: layer.tensor_names for layer in schema.layers if not layer.is_buffer}
+    buffers = [tensor for tensor in schema.tensors if schema.layers[tensor.layer_index].is_buffer]
+    return {
+        LAYERS_METADATA_KEY: json.dumps(layers),
+        BUFFERS_METADATA_KEY: json.dumps([t.name for t in buffers if not t.is_frozen]),
+        FROZEN_METADATA_KEY: json.dumps([t.name for t in buffers if t.is_frozen]),
+    }
 
 
 def get_model_header(schema: ModelSchema) -> Header:
     """Return the header that every published version of the model starts with."""
-    frozen_names = [tensor.name for tensor in schema.tensors if tensor.is_frozen]
-    metadata = {FROZEN_METADATA_KEY: json.dumps(frozen_names)} if frozen_names else None
-    return encode_header(((t.name, t.dtype_code, t.shape) for t in schema.tensors), metadata)
+    metadata = dict(schema.header_metadata)
+    if frozen_names := [tensor.name for tensor in schema.tensors if tensor.is_frozen]:
+        metadata[FROZEN_METADATA_KEY] = json.dumps(frozen_names)
+    return encode_header(
+        ((t.name, t.dtype_code, t.shape) for t in schema.tensors), metadata or None
+    )
 
 
 def get_frozen_names(header: Header) -> frozenset[str]:
@@ -80,12 +100,29 @@ def write_model(
             file.write(np.ascontiguousarray(weights[name]).reshape(-1).view(np.uint8).data)
 
 
+def save_missing_metadata(model_path: Path, digest: str, metadata: dict[str, str]) -> Path | None:
+    """Write and return a schema file, unless the model file alone gives the same schema."""
+    weights, header = map_weights(model_path)
+    with suppress(InvalidModelError):  # A diverged version can be exported, but not imported.
+        if _derive_schema(weights, header.metadata) != _derive_schema(weights, metadata):
+            return write_schema_file(model_path, digest, metadata)
+    get_schema_path(model_path).unlink(missing_ok=True)
+    return None
+
+
+def is_exported(metadata: Mapping[str, str]) -> bool:
+    """Return whether `metadata` has the whole schema of a deployment's version."""
+    return LAYERS_METADATA_KEY in metadata or _SCHEMA_FILE_METADATA_KEY in metadata
+
+
 def map_checkpoint(path: Path) -> tuple[Weights, dict[str, str]]:
     """Return the tensors and metadata of a model file, or of all shards in an index file."""
     if path.suffix != ".json":
         if index_path := find_shard_index(path):
             raise ValueError(f"it is one shard of a checkpoint; pass its index, {index_path}")
         weights, header = map_weights(path)
+        if overrides := read_schema_file(path):
+            return weights, header.metadata | {_SCHEMA_FILE_METADATA_KEY: json.dumps(overrides)}
         return weights, header.metadata
     weights, metadata = {}, {}
     for shard_path, listed_names in read_shard_index(path).items():
@@ -143,12 +180,36 @@ def import_weights(
     frozen: Sequence[str],
 ) -> ModelSchema:
     """Like `import_model`, for the tensors and metadata of a file. Raises ValueError."""
-    schema = build_schema(
+    schema = _derive_schema(weights, metadata, layers, buffers, frozen)
+    if is_exported(metadata):  # Keeping its header keeps its digest.
+        described = metadata if LAYERS_METADATA_KEY in metadata else {}
+    else:
+        is_implied = schema == _derive_schema(weights, get_model_header(schema).metadata)
+        described = {} if is_implied else describe_schema(schema)
+    if described:
+        header_keys = (LAYERS_METADATA_KEY, BUFFERS_METADATA_KEY)
+        schema = replace(schema, header_metadata={k: described.get(k, "[]") for k in header_keys})
+    write_model(weights, destination_path, get_model_header(schema).metadata)
+    return schema
+
+
+def _derive_schema(
+    weights: Weights,
+    metadata: Mapping[str, str],
+    layers: Mapping[str, Sequence[str]] | None = None,
+    buffers: Sequence[str] = (),
+    frozen: Sequence[str] = (),
+) -> ModelSchema:
+    overrides = _parse_metadata(metadata, _SCHEMA_FILE_METADATA_KEY, dict[str, str])
+    metadata = {**metadata, **(overrides or {})}
+    tied_names = _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]])
+    if not layers and LAYERS_METADATA_KEY in metadata:
+        layers = _parse_metadata(metadata, LAYERS_METADATA_KEY, dict[str, list[str]])
+        tied_names = tied_names or []  # The listed layers already join the tied tensors.
+    return build_schema(
         weights,
         layers,
         [*buffers, *(_parse_metadata(metadata, BUFFERS_METADATA_KEY, list[str]) or ())],
-        _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]]),
+        tied_names,
         [*frozen, *(_parse_metadata(metadata, FROZEN_METADATA_KEY, list[str]) or ())],
     )
-    write_model(weights, destination_path, get_model_header(schema).metadata)
-    return schema

@@ -8,7 +8,7 @@ file streams in coordinate order.
 import bisect
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Literal
 
@@ -79,6 +79,8 @@ class ModelSchema:
     tensors: tuple[TensorSpec, ...]
     layers: tuple[Layer, ...]
     format_version: Literal[1] = 1
+    header_metadata: dict[str, str] = field(default_factory=dict, compare=False)
+    """In every version's header. It lists the layers and buffers if the tensors imply others."""
 
     @property
     def coordinate_count(self) -> int:
