@@ -7,17 +7,23 @@ import pytest
 from xxhash import xxh3_128_hexdigest
 
 from layerfair.compute.assembly import PayloadSource, _fetch_payloads
-from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
-from layerfair.compute.exclusions import Exclusions
+from layerfair.compute.driver import GramMemory, RoundJob, StageError
 from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
-from layerfair.coordinator.round_loop import Coordinator
+from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, ServerHealth, gather_with_hedge
 from layerfair.rpc.hedging import call_with_duplicate
 from layerfair.server.api.peer_routes import _report_failures
 
-SERVERS = (0, 1, 2)
+COORDINATOR = 4
+
+
+def create_table(server_count):
+    table = PeerTable(server_count)
+    for index in range(server_count):
+        table.set_health(index, ServerHealth())
+    return table
 
 
 async def return_result(result):
@@ -28,14 +34,14 @@ async def raise_unavailable():
     raise UnavailableError("refused")
 
 
-async def test_stalled_minority_is_cancelled_and_marked_slow():
-    table, stalled = PeerTable(3), asyncio.Future()
+async def test_stalled_minority_is_cancelled_and_enters_backoff():
+    table, stalled = create_table(3), asyncio.Future()
     calls = {0: return_result("a"), 1: stalled, 2: return_result("c")}
     results, errors = await gather_with_hedge(table, calls, 2, min_hedge_seconds=0.01)
     assert results == {0: "a", 2: "c"}
     assert {index: type(error) for index, error in errors.items()} == {1: HedgeTimeoutError}
     assert stalled.cancelled()
-    assert [table.is_slow(index) for index in SERVERS] == [False, True, False]
+    assert table.get_roles(0).storage_indexes == (0, 2)
 
 
 async def test_slow_server_is_awaited_while_it_is_required():
@@ -75,43 +81,47 @@ async def test_failure_before_the_delay_is_not_duplicated():
 
 
 @pytest.fixture
-def exclusions():
-    return Exclusions([f"server-{number}" for number in range(1, 6)])
+def attempts():
+    return AttemptHistory(COORDINATOR)
 
 
-@pytest.fixture
-def clock(monkeypatch):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr("layerfair.compute.exclusions.time", clock)
-    return clock
+def assign_coordinator_roles(attempts, now):
+    table = create_table(5)
+    for index in range(COORDINATOR):
+        table.set_health(index, ServerHealth(ranks=table.get_roles(index).ranks))
+    return table.get_roles(COORDINATOR, ServerHealth(failed_links=attempts.list_failed_links(now)))
+
+
+def list_excluded(attempts, now=0):
+    return sorted(set(range(5)) - set(assign_coordinator_roles(attempts, now).participant_indexes))
 
 
 def create_failure(server_index):
-    return StageError("/stage", {server_index: PeerError(server_index, "failed")})
+    return StageError("/stage", COORDINATOR, {server_index: PeerError(server_index, "failed")})
 
 
 def create_fetch_failure(server_index, source_index, status=SOURCE_FAILED_STATUS):
     error = PeerError(server_index, "refused", status, f"{source_index} timeout")
-    return StageError("/stage", {server_index: error})
+    return StageError("/stage", COORDINATOR, {server_index: error})
 
 
-def test_only_a_repeated_failure_excludes_a_server(exclusions):
-    exclusions.record_failure(create_failure(1))
-    assert not exclusions.list_excluded()
-    exclusions.record_failure(create_failure(1))
-    assert exclusions.list_excluded() == [1]
+def test_only_a_repeated_failure_excludes_a_server(attempts):
+    attempts.record_failure(create_failure(1), 0)
+    assert not list_excluded(attempts)
+    attempts.record_failure(create_failure(1), 0)
+    assert list_excluded(attempts) == [1]
 
 
-def test_timeout_excludes_a_server_at_once(exclusions):
-    exclusions.record_failure(StageError("/stage", {2: HedgeTimeoutError(2, "timeout")}))
-    assert exclusions.list_excluded() == [2]
+def test_timeout_excludes_a_server_at_once(attempts):
+    attempts.record_failure(StageError("/stage", COORDINATOR, {2: HedgeTimeoutError(2, "")}), 0)
+    assert list_excluded(attempts) == [2]
 
 
 @pytest.mark.parametrize("reporter_indexes", [(0, 0), (0, 1)])
-def test_source_of_failed_fetches_is_excluded(exclusions, reporter_indexes):
+def test_source_of_failed_fetches_is_excluded(attempts, reporter_indexes):
     for index in reporter_indexes:
-        exclusions.record_failure(create_fetch_failure(index, source_index=2))
-    assert exclusions.list_excluded() == [2]
+        attempts.record_failure(create_fetch_failure(index, source_index=2), 0)
+    assert list_excluded(attempts) == [2]
 
 
 async def create_assembly_failure(server_index, unreachable_indexes):
@@ -136,63 +146,71 @@ async def create_assembly_failure(server_index, unreachable_indexes):
         None, lambda _: _fetch_payloads(SimpleNamespace(network=network), "job", pieces, sources)
     )
     error = PeerError(server_index, "refused", response.status, response.text)
-    return StageError("/stage", {server_index: error})
+    return StageError("/stage", COORDINATOR, {server_index: error})
 
 
 @pytest.mark.parametrize(
-    ("unreachable_indexes", "expected_indexes"), [({1, 3}, {1, 3}), ({1, 2, 3, 4}, {0})]
+    ("reporter_indexes", "unreachable_indexes", "expected_indexes"),
+    [((0, 0, 2), {1, 3}, {1, 3}), ((0, 0), {1, 2, 3, 4}, {0})],
 )
-async def test_two_attempts_find_every_cause_of_refused_fetches(
-    exclusions, unreachable_indexes, expected_indexes
+async def test_three_attempts_find_every_cause_of_refused_fetches(
+    attempts, reporter_indexes, unreachable_indexes, expected_indexes
 ):
-    for _ in range(2):
-        exclusions.record_failure(await create_assembly_failure(0, unreachable_indexes))
-    assert set(exclusions.list_excluded()) == expected_indexes
+    for reporter_index in reporter_indexes:
+        assert reporter_index not in list_excluded(attempts)
+        failure = await create_assembly_failure(reporter_index, unreachable_indexes)
+        attempts.record_failure(failure, 0)
+    assert set(list_excluded(attempts)) == expected_indexes
 
 
-def test_source_that_times_out_is_excluded_at_once(exclusions):
-    exclusions.record_failure(create_fetch_failure(0, 2, SOURCE_TIMEOUT_STATUS))
-    assert exclusions.list_excluded() == [2]
+def test_source_that_times_out_is_excluded_at_once(attempts):
+    attempts.record_failure(create_fetch_failure(0, 2, SOURCE_TIMEOUT_STATUS), 0)
+    assert list_excluded(attempts) == [2]
 
 
-def test_server_that_cannot_fetch_from_any_source_is_excluded(exclusions):
+def test_server_that_cannot_fetch_from_any_source_is_excluded(attempts):
     for source_index in (1, 2):
-        exclusions.record_failure(create_fetch_failure(0, source_index))
-    assert exclusions.list_excluded() == [0]
+        attempts.record_failure(create_fetch_failure(0, source_index), 0)
+    assert list_excluded(attempts) == [0]
 
 
-def test_servers_that_go_down_in_turn_stay_excluded_until_a_success(exclusions, clock):
-    for index in (3, 4, 3):
-        exclusions.record_failure(create_failure(index))
-    clock.now += 1e6
-    exclusions.readmit_expired()
-    assert exclusions.list_excluded() == [3, 4]
+def test_servers_that_go_down_in_turn_stay_excluded_until_a_success(attempts):
+    for index in (2, 3, 2):
+        attempts.record_failure(create_failure(index), 0)
+    assert list_excluded(attempts, now=1e6) == [2, 3]
 
 
-def test_exclusion_time_grows_with_rounds_and_not_with_attempts(exclusions, clock):
+def test_exclusion_time_grows_with_rounds_and_not_with_attempts(attempts):
+    now = 0
     for expected_seconds in (4, 8, 16, 32, 64, 64):
         for _ in range(100):
-            exclusions.record_failure(create_failure(3))
-        exclusions.record_success(SERVERS)
-        for elapsed_seconds, expected_indexes in ((expected_seconds - 1, [3]), (1, [])):
-            clock.now += elapsed_seconds
-            exclusions.readmit_expired()
-            assert exclusions.list_excluded() == expected_indexes
+            attempts.record_failure(create_failure(3), now)
+        attempts.end_series(now, (0, 1, 2, COORDINATOR))
+        now += expected_seconds
+        assert (list_excluded(attempts, now - 1), list_excluded(attempts, now)) == ([3], [])
 
 
-def test_excluded_server_that_completes_a_round_is_readmitted(exclusions):
+def test_excluded_server_that_completes_a_round_is_readmitted(attempts):
     for _ in range(2):
-        exclusions.record_failure(create_failure(1))
-    exclusions.record_success(SERVERS)
-    assert not exclusions.list_excluded()
+        attempts.record_failure(create_failure(1), 0)
+    attempts.end_series(0, (0, 1, COORDINATOR))
+    assert not list_excluded(attempts)
+
+
+def test_coordinator_whose_attempts_keep_failing_gives_way_until_its_backoff_ends(attempts):
+    eligibilities = []
+    for now in (0, 1, 5):
+        attempts.record_failure(UnavailableError("no link is to blame"), now)
+        eligibilities.append(assign_coordinator_roles(attempts, now).can_coordinate)
+    attempts.end_series(6)
+    eligibilities += [assign_coordinator_roles(attempts, now).can_coordinate for now in (9, 10)]
+    assert eligibilities == [True, True, False, False, True]
 
 
 def test_server_that_reaches_no_majority_gets_no_part_of_a_round():
-    table = PeerTable(len(SERVERS))
-    for index in SERVERS:
-        problems = (ServerProblem(code="no_majority", detail=""),) if index == 1 else ()
-        table.set_health(index, ServerHealth(problems=problems))
-    assert create_job(SimpleNamespace(table=table), GramMemory(1), ()).server_indexes == (0, 2)
+    table = create_table(3)
+    table.set_health(1, ServerHealth(down_indexes=(0, 2)))
+    assert table.get_roles(0).participant_indexes == (0, 2)
 
 
 async def test_one_attempt_finds_every_source_that_timed_out():
@@ -210,7 +228,7 @@ async def test_one_attempt_finds_every_source_that_timed_out():
     control = SimpleNamespace(table=table, server_index=1, request=fetch_from_all_servers)
     with pytest.raises(StageError) as raised:
         await RoundJob(control, GramMemory(1), tuple(range(7)), tuple(range(7))).update_grams([])
-    assert raised.value.timed_out_indexes == blocked_indexes
+    assert {source for _, source in raised.value.timed_out_links} == blocked_indexes
 
 
 def test_all_full_disks_are_omitted_after_one_failed_attempt():
@@ -218,12 +236,5 @@ def test_all_full_disks_are_omitted_after_one_failed_attempt():
     for index in range(5):
         problems = (ServerProblem(code="disk_full", detail=""),) if index in (1, 4) else ()
         table.set_health(index, ServerHealth(problems=problems))
-    term = SimpleNamespace(
-        control=SimpleNamespace(table=table),
-        config=SimpleNamespace(servers=[]),
-        schema=SimpleNamespace(layers=[]),
-    )
-    coordinator = Coordinator(term, None)
-    assert coordinator._create_job().server_indexes == (0, 1, 2, 3, 4)
-    coordinator.failed_attempt_count = 1
-    assert coordinator._create_job().server_indexes == (0, 2, 3)
+    assert table.get_roles(0).participant_indexes == (0, 1, 2, 3, 4)
+    assert table.get_roles(0, ServerHealth(failed_attempt_count=1)).participant_indexes == (0, 2, 3)

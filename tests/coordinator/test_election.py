@@ -7,7 +7,6 @@ from support.injection import Injector, wait_until_healthy
 from support.raw_api import RawApi, connect_members
 
 from layerfair.coordinator.election import Election
-from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerTable, ServerHealth
 
 
@@ -20,7 +19,8 @@ def create_election(store, server_index, coordinate, up_indexes=(0, 1, 2)):
 
 async def run_steps(election, step_count):
     for _ in range(step_count):
-        await election.renew_or_acquire_lease()
+        await election.read_term()
+        await election.take_over_if_due()
         await asyncio.sleep(0)
 
 
@@ -50,58 +50,67 @@ async def test_server_that_sees_no_majority_does_not_coordinate(store):
     assert term_revisions == []
 
 
-@pytest.mark.parametrize(
-    "health",
-    [
-        ServerHealth(is_coordinator=True, problems=(ServerProblem(code="no_majority", detail=""),)),
-        ServerHealth(is_coordinator=False),
-    ],
-    ids=["isolated", "restarted"],
-)
-async def test_holder_that_answers_but_cannot_renew_has_the_short_lease(store, monkeypatch, health):
-    monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS", float("inf"))
-    monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS_WHEN_DOWN", 0)
-    term_revisions = []
-
-    async def coordinate(term_revision):
-        term_revisions.append(term_revision)
-
-    await run_steps(create_election(store, 0, coordinate), 1)
-    successor = create_election(store, 1, coordinate)
-    successor.table.set_health(0, ServerHealth(is_coordinator=True))
-    await run_steps(successor, 2)
-    assert len(term_revisions) == 1
-    successor.table.set_health(0, health)
-    await run_steps(successor, 1)
-    assert len(term_revisions) == 2
+@pytest.fixture
+def holders():
+    return []
 
 
-@pytest.mark.parametrize(("has_exited", "expected_holders"), [(True, [0, 1]), (False, [0])])
-async def test_only_a_closed_port_ends_the_lease_early_and_only_once(
-    store, monkeypatch, has_exited, expected_holders
-):
-    monkeypatch.setattr("layerfair.coordinator.election._LEASE_SECONDS_WHEN_DOWN", float("inf"))
-    holders = []
+@pytest.fixture
+async def elections(store, holders):
+    """Two servers of three. The first has become the coordinator."""
 
     async def coordinate(server_index, term_revision):
-        holders.append(server_index)
+        holders.append((server_index, term_revision))
         await asyncio.Event().wait()
 
     elections = [create_election(store, index, partial(coordinate, index)) for index in (0, 1)]
-    for election in elections:
-        await run_steps(election, 1)
-    for election in elections:  # As a firewall that rejects connections between the two would.
-        election.table.mark_down(1 - election.server_index, has_exited=has_exited)
-    for election in elections * 3:
-        await run_steps(election, 1)
+    await run_steps(elections[0], 1)
+    yield elections
     for election in elections:
         election.resign()
-    assert holders == expected_holders
 
 
-def test_killed_coordinator_is_replaced_before_its_lease_expires(tmp_path, monkeypatch):
-    names = ("_LEASE_SECONDS", "_LEASE_SECONDS_WHEN_DOWN")
-    Injector(tmp_path, monkeypatch, constants={f"coordinator.election.{n}": 3600 for n in names})
+@pytest.fixture(autouse=True)
+def unlimited_claim_timeout(monkeypatch):
+    monkeypatch.setattr("layerfair.rpc.succession.FAILURE_SECONDS", float("inf"))
+
+
+async def test_holder_that_answers_but_no_longer_claims_its_term_is_replaced(elections, holders):
+    for claimed_term, expected_count in ((0, 1), (holders[0][1], 1), (0, 2)):
+        elections[1].table.set_health(0, ServerHealth(claimed_term=claimed_term))
+        await run_steps(elections[1], 2)
+        assert len(holders) == expected_count
+    await run_steps(elections[0], 1)
+    assert elections[0].add_claim(ServerHealth()).claimed_term == 0
+
+
+async def test_term_that_is_never_claimed_is_replaced(elections, holders, monkeypatch):
+    monkeypatch.setattr("layerfair.rpc.succession.FAILURE_SECONDS", 0)
+    await run_steps(elections[1], 1)
+    assert [index for index, _ in holders] == [0, 1]
+
+
+async def test_unreachable_holder_keeps_its_term_while_another_server_observes_it(
+    elections, holders
+):
+    elections[1].table.mark_down(0)
+    for observed_term, expected_indexes in ((holders[0][1], [0]), (0, [0, 1])):
+        elections[1].table.set_health(2, ServerHealth(observed_term=observed_term))
+        for election in elections * 3:
+            await run_steps(election, 1)
+        assert [index for index, _ in holders] == expected_indexes
+
+
+async def test_lease_is_kept_without_writes(store, elections, holders):
+    elections[1].table.set_health(0, elections[0].add_claim(ServerHealth()))
+    for election in elections * 3:
+        await run_steps(election, 1)
+    assert [(0, (await store.read("any")).revision)] == holders
+
+
+def test_killed_coordinator_is_replaced_before_any_timeout(tmp_path, monkeypatch):
+    modules = ("rpc.succession", "server.heartbeats")
+    Injector(tmp_path, monkeypatch, constants={f"{m}.FAILURE_SECONDS": 3600 for m in modules})
     with start_cluster(tmp_path, server_count=3, round_seconds=1) as cluster:
         wait_until_healthy(cluster)
         connect_members(cluster)[0].complete_round()

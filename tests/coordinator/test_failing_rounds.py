@@ -29,6 +29,7 @@ def test_servers_are_readmitted_after_many_failed_attempts(tmp_path, injector):
         injector.arm(POINT, "fail_always")
         assert member.put_update("a", member.fetch_model()).status == 200
         wait_until(lambda: injector.count_repeated_faults(POINT) >= 60)
+        wait_until(lambda: member.get_json("/v1/status")["failed_attempt_count"] >= 20)
         injector.disarm(POINT, "fail_always")
         assert member.put_evaluation(member.fetch_model(0)).status == 204
 
@@ -37,8 +38,7 @@ def test_servers_are_readmitted_after_many_failed_attempts(tmp_path, injector):
             return "on 3 server" in list_log_messages(cluster, "published version")[-1]
 
         wait_until(is_computed_by_all_servers, timeout=30)
-        excluded_name = list_log_messages(cluster, "is excluded from rounds")[-1].split()[0]
-        assert list_log_messages(cluster, f"{excluded_name} is readmitted")
+        assert len(list_log_messages(cluster, "is now the coordinator")) > 1
 
 
 def test_administrator_rejects_a_round_whose_computation_always_fails(tmp_path, injector):

@@ -3,14 +3,14 @@
 import asyncio
 import socket
 import threading
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
-from layerfair.compute.driver import GramMemory, create_job
-from layerfair.coordinator.round_loop import Coordinator
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.health import HealthMonitor
+from layerfair.server.link_probes import _LinkProbe
 
 
 @pytest.fixture
@@ -21,32 +21,47 @@ def table():
     return table
 
 
-def create_monitor(table, server_index, servers=()):
-    config = SimpleNamespace(server_index=server_index, servers=servers)
+def create_monitor(table, server_index):
+    config = SimpleNamespace(server_index=server_index)
     node = SimpleNamespace(table=table, config=config, schema=None, reserved_bytes=0)
     return HealthMonitor(node, SimpleNamespace(is_complete=True, missing=()), {})
 
 
 def list_job_servers(table):
-    return create_job(SimpleNamespace(table=table), GramMemory(1), ()).server_indexes
+    return table.get_roles(0).participant_indexes
 
 
-async def test_server_is_omitted_while_two_others_cannot_connect_to_its_peer_port(table):
+def update_health(monitor, is_publishing=False):
+    report = monitor.complete_report(ServerHealth(is_ready=True), is_publishing)
+    monitor.node.table.set_health(monitor.node.config.server_index, report)
+
+
+def list_successors(table, server_index):
+    """Return the servers that should lead in place of `server_index`, in both roles."""
+    for index in range(3):
+        ranks = table.get_roles(index).ranks
+        table.set_health(index, replace(table.get_health(index), ranks=ranks))
+    roles = table.get_roles(server_index)
+    assert roles.can_coordinate == (server_index in roles.leader_indexes)
+    return [] if roles.can_coordinate else list(roles.leader_indexes)
+
+
+async def test_server_is_omitted_while_its_peer_port_refuses_connections(table):
     with socket.socket() as peer_socket:
         peer_socket.bind(("127.0.0.1", 0))
-        servers = {2: SimpleNamespace(host="127.0.0.1", peer_port=peer_socket.getsockname()[1])}
+        server = SimpleNamespace(name="c", host="localhost", peer_port=peer_socket.getsockname()[1])
+        config, peers = SimpleNamespace(servers={2: server}), SimpleNamespace(table=table)
+        probe = _LinkProbe(config, 2, peers, None)
 
-        async def probe_from(server_index):
-            monitor = create_monitor(table, server_index, servers)
-            await monitor.probe_peer_ports()
-            monitor.update_health(True, None)
+        async def probe_link():
+            await probe.probe_peer_port()
+            blocked_indexes = (2,) if probe.blocked_port_names else ()
+            table.set_health(1, ServerHealth(blocked_indexes=blocked_indexes))
             return list_job_servers(table)
 
-        table.mark_slow(2)
-        assert await probe_from(0) == (0, 1, 2)
-        assert await probe_from(1) == (0, 1)
+        assert await probe_link() == (0, 1)
         peer_socket.listen()  # It accepts nothing, like a busy worker.
-        assert await probe_from(1) == (0, 1, 2)
+        assert await probe_link() == (0, 1, 2)
 
 
 @pytest.fixture
@@ -59,7 +74,7 @@ def monitor(table, monkeypatch):
 async def probe_disk(monitor, write_seconds):
     monitor._write_disk_probe = lambda: write_seconds
     await monitor.probe_disk()
-    monitor.update_health(True, None)
+    update_health(monitor)
 
 
 async def test_slow_disk_is_omitted_until_it_is_fast_without_load(table, monitor):
@@ -73,13 +88,10 @@ async def test_slow_disk_is_omitted_until_it_is_fast_without_load(table, monitor
 async def test_moderately_slow_disk_computes_but_yields_leadership_between_attempts(table, monitor):
     for seconds, expected_indexes in ((0.2, []), (0.02, []), (0.2, []), (0.2, [0, 1])):
         await probe_disk(monitor, seconds)
-        assert table.list_successors(2) == expected_indexes
+        assert list_successors(table, 2) == expected_indexes
     assert list_job_servers(table) == (0, 1, 2)
-    term = SimpleNamespace(
-        is_publishing=True, config=SimpleNamespace(servers=[]), schema=SimpleNamespace(layers=[])
-    )
-    monitor.update_health(True, Coordinator(term, None))
-    assert table.list_successors(2) == []
+    update_health(monitor, is_publishing=True)
+    assert list_successors(table, 2) == []
 
 
 async def test_disk_whose_first_write_never_returns_is_omitted(table, monitor, monkeypatch):
@@ -93,7 +105,7 @@ async def test_disk_whose_first_write_never_returns_is_omitted(table, monitor, m
         async with asyncio.timeout(20):
             while list_job_servers(table) != (0, 1):
                 await asyncio.sleep(0.05)
-                monitor.update_health(True, None)
+                update_health(monitor)
     finally:
         is_unfrozen.set()
         await probe
@@ -104,5 +116,5 @@ async def test_equally_slow_disks_change_nothing(table, monitor):
         table.set_health(index, ServerHealth(is_ready=True, disk_latency_seconds=1))
     for _ in range(3):
         await probe_disk(monitor, 2)
-    assert table.list_successors(2) == []
+    assert list_successors(table, 2) == []
     assert list_job_servers(table) == (0, 1, 2)

@@ -43,7 +43,7 @@ class StallingNetwork(ShardNetwork):
 
 @pytest.fixture
 async def stored_object(tmp_path, monkeypatch):
-    monkeypatch.setattr("layerfair.storage.reader._MIN_HEDGE_SECONDS", 0.05)
+    monkeypatch.setattr("layerfair.storage.reader.TRANSFER_HEDGE_SECONDS", 0.05)
     table = PeerTable(SERVER_COUNT)
     stores = [ShardStore(tmp_path / str(index), SERVER_COUNT) for index in range(SERVER_COUNT)]
     for index, store in enumerate(stores):
@@ -60,7 +60,7 @@ async def test_read_finishes_without_a_stalled_minority(stored_object, stalled_i
     network, reference = stored_object
     network.stalled_indexes.update(stalled_indexes)
     assert await asyncio.wait_for(read_object(network, reference), 20) == CONTENT
-    assert set(filter(network.table.is_slow, range(SERVER_COUNT))) == stalled_indexes
+    assert set(range(SERVER_COUNT)) - set(network.list_preferred()) == stalled_indexes
 
 
 async def test_slow_servers_are_awaited_when_no_others_have_the_fragments(stored_object):
@@ -80,10 +80,10 @@ async def test_object_is_not_reported_lost_while_a_read_is_pending(stored_object
 
 
 async def test_listing_of_a_slow_server_is_awaited_only_if_necessary(stored_object, monkeypatch):
-    monkeypatch.setattr("layerfair.storage.reader._MIN_HEDGE_SECONDS", 3600)
+    monkeypatch.setattr("layerfair.storage.reader.TRANSFER_HEDGE_SECONDS", 3600)
     network, reference = stored_object
     network.unreachable_indexes.add(3)
-    network.table.mark_slow(3)
+    network.table.record_timeout(3)
     assert await asyncio.wait_for(read_object(network, reference), 8) == CONTENT
     for index in (1, 2):
         network.stores[index].delete_objects({reference.object_id})

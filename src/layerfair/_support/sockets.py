@@ -1,6 +1,7 @@
 """TCP options that shorten the slowest transfers of a burst. See journal/upload-scheduling.md."""
 
 import socket
+import struct
 import sys
 from contextlib import suppress
 
@@ -39,6 +40,12 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
     with suppress(OSError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
     return connection
+
+
+def reset_on_close(connection: socket.socket) -> None:
+    """Make `close` discard unsent bytes and send a reset, which also avoids TIME_WAIT."""
+    with suppress(OSError):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 def limit_receive_buffer(connection: socket.socket, size: int) -> None:

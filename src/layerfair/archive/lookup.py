@@ -70,7 +70,7 @@ class RoundLookup:
                 return derive_outcome(update, get_record(snapshot, keys.COMMITTED, int), rejections)
         query = OutcomeQuery(member_id, update_id, get_archive(snapshot).watermark)
         if self.peers and not await self._poll_index(query.watermark, _PEER_DELAY_SECONDS):
-            indexes = set(self.peers.table.select_servers()) - {self.peers.server_index}
+            indexes = set(self.peers.get_roles().storage_indexes) - {self.peers.server_index}
             for index in random.sample(sorted(indexes), len(indexes)):
                 with suppress(PeerError):
                     response = await self.peers.request(

@@ -16,6 +16,7 @@ from layerfair.compute.messages import PAYLOADS_PATH, PayloadsRequest, StepDescr
 from layerfair.compute.worker import Worker
 from layerfair.errors import UnavailableError
 from layerfair.rpc.hedging import gather_with_hedge, merge_errors
+from layerfair.rpc.timing import FETCH_HEDGE_SECONDS
 from layerfair.storage.codec import encode_stripes
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import BLOCK_BYTES
@@ -44,8 +45,6 @@ from layerfair.tensors.tiles import Piece, get_tiling
 _PAYLOAD_OVERHEAD_BYTES = 256
 # All workers fetch from all servers at once, and larger requests overflow the network's queues.
 _BATCH_TILE_COUNT = 64
-# One unreachable source blocks every other server, so the stage's own hedge would never start.
-_MIN_FETCH_HEDGE_SECONDS = 6.0
 
 
 @dataclass(frozen=True)
@@ -185,11 +184,12 @@ async def _fetch_payloads(
 
     fetches = {index: fetch_from(index) for index in {source.server_index for _, source in changed}}
     required_count = len(fetches) - get_minority_count(network.table.server_count)
+    # One unreachable source blocks every other server, so the stage's own hedge would never start.
     _, errors = await gather_with_hedge(
-        network.table, fetches, max(1, required_count), _MIN_FETCH_HEDGE_SECONDS
+        network.table, fetches, max(1, required_count), FETCH_HEDGE_SECONDS
     )
     if errors:
-        raise merge_errors(errors, network.table.server_count)
+        raise merge_errors(errors)
     return payloads
 
 

@@ -31,13 +31,13 @@ from layerfair.compute.triangles import (
 )
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
+from layerfair.rpc.reports import Link
+from layerfair.rpc.timing import SLOW_REQUEST_SECONDS, STAGE_HEDGE_SECONDS
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
 
 logger = logging.getLogger(__name__)
 
-_MIN_HEDGE_SECONDS = 10.0
-_TIMEOUT_COLLECTION_SECONDS = 0.5
 _RELEASE_TIMEOUT_SECONDS = 5.0
 # A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
 _MAX_PASS_LAYER_ENTRIES = get_triangle_size(2048)
@@ -46,26 +46,23 @@ _pending_releases: set[object] = set()
 
 
 class StageError(UnavailableError):
-    def __init__(self, path: str, errors: dict[int, Exception]) -> None:
+    """`errors` has the failures of the requests that `coordinator_index` sent, by server index."""
+
+    def __init__(self, path: str, coordinator_index: int, errors: dict[int, Exception]) -> None:
         super().__init__(f"{path} failed: {'; '.join(map(str, errors.values()))}")
-
-        def list_bodies(status: int) -> list[str]:
-            peer_errors = (error for error in errors.values() if isinstance(error, PeerError))
-            return [error.body for error in peer_errors if error.status == status]
-
-        def list_sources(status: int) -> list[int]:
-            prefixes = (body.partition(" ")[0] for body in list_bodies(status))
-            return [int(index) for prefix in prefixes for index in prefix.split(",")]
-
-        self.timed_out_indexes = set(list_sources(messages.SOURCE_TIMEOUT_STATUS)) | {
-            index for index, error in errors.items() if isinstance(error, HedgeTimeoutError)
-        }
-        # The source of a failed fetch is a likelier cause than the server that reports it.
-        self.source_indexes = list_sources(messages.SOURCE_FAILED_STATUS)
-        self.suspect_indexes = list(
-            dict.fromkeys([*self.timed_out_indexes, *self.source_indexes, *errors])
-        )
-        self.lost_object_ids = set(list_bodies(messages.OBJECT_LOST_STATUS))
+        self.failed_links: set[Link] = set()
+        self.timed_out_links: set[Link] = set()
+        self.lost_object_ids: set[str] = set()
+        for index, error in errors.items():
+            status, body = (error.status, error.body) if isinstance(error, PeerError) else (0, "")
+            links = {(coordinator_index, index)}
+            if status in (messages.SOURCE_FAILED_STATUS, messages.SOURCE_TIMEOUT_STATUS):
+                links = {(index, int(source)) for source in body.partition(" ")[0].split(",")}
+            self.failed_links |= links
+            if status == messages.SOURCE_TIMEOUT_STATUS or isinstance(error, HedgeTimeoutError):
+                self.timed_out_links |= links
+            if status == messages.OBJECT_LOST_STATUS:
+                self.lost_object_ids.add(body)
 
 
 @dataclass
@@ -235,18 +232,18 @@ class RoundJob:
                 if error.status == messages.SOURCE_TIMEOUT_STATUS:
                     # The other responses show whether this server is unreachable too.
                     source_timeouts[index] = error
-                    await asyncio.sleep(_TIMEOUT_COLLECTION_SECONDS)
+                    await asyncio.sleep(SLOW_REQUEST_SECONDS)
                 raise
 
         responses, errors = await gather_with_hedge(
             table,
             {index: request_stage(index) for index in self.server_indexes},
             required_count=table.majority_count,
-            min_hedge_seconds=_MIN_HEDGE_SECONDS,
+            min_hedge_seconds=STAGE_HEDGE_SECONDS,
             stop_on_error=True,
         )
         if errors:
-            raise StageError(path, errors | source_timeouts)
+            raise StageError(path, self.control.server_index, errors | source_timeouts)
         stage = path.rpartition("/")[2]
         self.timings[stage] = self.timings.get(stage, 0.0) + time.monotonic() - started_at
         return [responses[index] for index in self.server_indexes]
@@ -272,17 +269,12 @@ def _extend_summary(
     summary.replace_rows(build_entry_mask(request.kept_indexes), new_rows)
 
 
-def create_job(control: PeerClient, grams: GramMemory, excluded: Sequence[int]) -> RoundJob:
-    """Use the servers that are up. While a majority remains, omit `excluded` and failing ones."""
+def create_job(control: PeerClient, grams: GramMemory) -> RoundJob:
     table = control.table
-    servers = table.list_up()
-    for index in (*excluded, *table.list_failing()):
-        if index in servers and len(servers) > table.majority_count:
-            servers.remove(index)
-    if len(servers) < table.majority_count:
+    if not (servers := list(control.get_roles().participant_indexes)):
         raise UnavailableError(
-            f"{len(servers)} of {table.server_count} servers are up, "
-            f"{table.majority_count} are required"
+            f"this server reaches {len(table.list_up())} of {table.server_count} servers, "
+            f"and is not among {table.majority_count} that all reach each other"
         )
     owners = [index for index in servers if table.get_health(index).is_complete]
     if len(owners) < table.majority_count:

@@ -1,6 +1,7 @@
 """Drive the rounds during one term. Clocks decide when a transition is tried, never its safety."""
 
 import asyncio
+import logging
 import time
 from dataclasses import dataclass
 
@@ -12,8 +13,8 @@ from layerfair._support.concurrency import (
 )
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
-from layerfair.compute.exclusions import Exclusions
 from layerfair.coordinator.archiving import archive_rounds
+from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.best_version import BestVersionCache
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.commit import commit_published_round
@@ -29,6 +30,10 @@ from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.state import read_round_state
+from layerfair.rpc.succession import ConditionTimer
+from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
+
+logger = logging.getLogger(__name__)
 
 _MIN_WAIT_SECONDS = 0.01
 _BURST_WAIT_SECONDS = 0.15
@@ -36,14 +41,11 @@ _BURST_COUNT = 20
 _MAX_WAIT_SECONDS = 0.5
 _RETRY_SECONDS = 0.1
 _MAINTENANCE_SECONDS = 1.0
-# After a failed stage, heartbeats get this long to mark a dead server before the next attempt.
-_FAILURE_DETECTION_SECONDS = 0.3
-# Exclusions find any faulty minority in fewer attempts, so further ones can be less frequent.
+# After a failed stage, the reports that show its cause precede the next attempt.
+_FAILURE_DETECTION_SECONDS = 1.2 * HEARTBEAT_SECONDS
+# Any faulty minority is found in fewer attempts, so further ones can be less frequent.
 _MAX_FAST_ATTEMPT_COUNT = 30
 _SLOW_RETRY_SECONDS = 3.0
-# Restarting a short attempt gains nothing, and problems that alternate must not abort every one.
-_MIN_ABORT_SECONDS = 3.0
-_MAX_ABORT_COUNT = 3
 
 
 @dataclass
@@ -61,13 +63,18 @@ class _Stopwatch:
 
 
 class Coordinator:
-    def __init__(self, term: Term, lookup: RoundLookup) -> None:
+    def __init__(self, term: Term, lookup: RoundLookup, attempts: AttemptHistory) -> None:
         self.term = term
         self._lookup = lookup
         self._best_version = BestVersionCache(lookup)
-        self.exclusions = Exclusions([server.name for server in term.config.servers])
-        self.failed_attempt_count = 0
-        self.last_attempt_error = ""
+        self._attempts = attempts
+        # A coordinator whose attempts fail gives way, so its successor continues the count.
+        reports = term.control.table.get_reports(term.control.server_index).values()
+        predecessor = max(reports, key=lambda report: report.failed_attempt_count)
+        self.failed_attempt_count = predecessor.failed_attempt_count
+        self.last_attempt_error = predecessor.last_attempt_error
+        self._abort_count = 0
+        self._excluded_indexes: set[int] = set()
         self._open_age = _Stopwatch()
         self._published_age = _Stopwatch()
         self._grams = GramMemory(len(term.schema.layers))
@@ -98,6 +105,7 @@ class Coordinator:
             )
         finally:
             self._precomputer.cancel_pass()
+            self._attempts.end_series(time.monotonic())
 
     async def _advance_rounds(self) -> None:
         term = self.term
@@ -105,7 +113,6 @@ class Coordinator:
         await migrate_metadata(term)
         state = None
         while True:
-            self.exclusions.readmit_expired()
             state, guard_snapshot = await read_round_state(term.metadata, state)
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
@@ -160,10 +167,14 @@ class Coordinator:
         await asyncio.gather(wait_for_first(waits), asyncio.sleep(interval))
 
     def _create_job(self) -> RoundJob:
-        excluded, table = self.exclusions.list_excluded(), self.term.control.table
-        if self.failed_attempt_count:  # Until then, a disk's reserve may suffice for the round.
-            excluded += [i for i in table.list_up() if table.get_health(i).has_problem("disk_full")]
-        return create_job(self.term.control, self._grams, excluded)
+        job = create_job(self.term.control, self._grams)
+        excluded = set(job.control.table.list_up()).difference(job.server_indexes)
+        for index in sorted(excluded - self._excluded_indexes):
+            logger.warning("%s is excluded from rounds", self.term.config.servers[index].name)
+        for index in sorted(self._excluded_indexes.intersection(job.server_indexes)):
+            logger.info("%s is readmitted to rounds", self.term.config.servers[index].name)
+        self._excluded_indexes = excluded
+        return job
 
     async def _publish_round(self, state: RoundState, guard_snapshot: Snapshot) -> None:
         started_at = time.monotonic()
@@ -174,9 +185,9 @@ class Coordinator:
         try:
             publication = publish_closed_round(self.term, job, state, guard_snapshot)
             await get_first_result([publication, self._watch_servers(job)])
-            self.exclusions.record_success(job.server_indexes)
+            self._attempts.end_series(time.monotonic(), job.server_indexes)
             self.term.loss_counts.clear()
-            self.failed_attempt_count, self.last_attempt_error = 0, ""
+            self.failed_attempt_count, self.last_attempt_error, self._abort_count = 0, "", 0
         except Exception as error:
             self._record_failure(error)
             is_persistent = self.failed_attempt_count > _MAX_FAST_ATTEMPT_COUNT
@@ -189,23 +200,23 @@ class Coordinator:
             job.release()
 
     async def _watch_servers(self, job: RoundJob) -> None:
-        """Raise UnavailableError when a server of `job` has a problem that a new job avoids."""
-        await asyncio.sleep(_MIN_ABORT_SECONDS)
+        """Raise UnavailableError once a server of `job` has been ineligible for a while.
+
+        That time doubles with each abort, so that alternating problems cannot abort every attempt.
+        """
+        timer, min_seconds = ConditionTimer(), SETTLING_SECONDS * 2**self._abort_count
         while True:
-            for index in job.control.table.list_failing():
-                if (
-                    self.failed_attempt_count < _MAX_ABORT_COUNT
-                    and index in job.server_indexes
-                    and index not in self._create_job().server_indexes
-                ):
-                    name = self.term.config.servers[index].name
-                    raise UnavailableError(f"{name} became degraded during the attempt")
-            await asyncio.sleep(_FAILURE_DETECTION_SECONDS)
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            eligible = job.control.get_roles().participant_indexes or job.server_indexes
+            indexes = [index for index in job.server_indexes if index not in eligible]
+            if timer.measure_duration(bool(indexes), time.monotonic()) >= min_seconds:
+                self._abort_count += 1
+                name = self.term.config.servers[indexes[0]].name
+                raise UnavailableError(f"{name} became degraded during the attempt")
 
     def _record_failure(self, error: Exception) -> None:
         self.failed_attempt_count += 1
         self.last_attempt_error = str(error) if isinstance(error, LayerfairError) else repr(error)
-        if isinstance(error, StageError) and error.lost_object_ids:
+        self._attempts.record_failure(error, time.monotonic())
+        if isinstance(error, StageError):
             self.term.loss_counts.update(error.lost_object_ids)
-        elif isinstance(error, StageError):
-            self.exclusions.record_failure(error)

@@ -7,6 +7,7 @@ from pydantic import BaseModel, ConfigDict
 ProblemCode = Literal[
     "unreachable",
     "no_majority",
+    "slow_network",
     "identity_mismatch",
     "settings_mismatch",
     "control_unresponsive",

@@ -1,8 +1,9 @@
-"""Requests between servers, and each server's view of the others' health."""
+"""Requests between servers, their reports, and the roles that follow from those."""
 
 from layerfair.rpc.client import PeerClient, PeerError
 from layerfair.rpc.hedging import HedgeTimeoutError, gather_with_hedge
-from layerfair.rpc.table import PeerTable, ServerHealth
+from layerfair.rpc.reports import ServerHealth
+from layerfair.rpc.table import PeerTable
 
 __all__ = [
     "HedgeTimeoutError",

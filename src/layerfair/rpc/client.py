@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from collections.abc import Mapping
 from typing import Literal
 
@@ -11,10 +12,11 @@ from layerfair._support.sockets import configure_peer_socket
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
+from layerfair.rpc.roles import Roles
 from layerfair.rpc.table import PeerTable
+from layerfair.rpc.timing import HEARTBEAT_SECONDS, SLOW_REQUEST_SECONDS
 from layerfair.tls.contexts import create_peer_client_context
 
-_DOWN_CHECK_SECONDS = 0.2
 _READ_BUFFER_BYTES = 1 << 20
 
 
@@ -64,6 +66,26 @@ class PeerClient:
     async def close(self) -> None:
         await self._session.close()
 
+    def get_roles(self) -> Roles:
+        return self.table.get_roles(self.server_index)
+
+    def get_url(self, server_index: int) -> str:
+        server = self._config.servers[server_index]
+        return format_url(server.host, getattr(server, self._port_name))
+
+    def _is_reachable(self, server_index: int) -> bool:
+        if self._port_name == "peer_port":
+            return server_index in self.table.list_reachable(self.server_index)
+        return self.table.is_up(server_index)
+
+    async def open_stream(self, server_index: int, path: str) -> aiohttp.ClientWebSocketResponse:
+        """Open a WebSocket. Raises aiohttp's errors, and has no timeout."""
+        return await self._session.ws_connect(
+            self.get_url(server_index) + path,
+            headers=self._handshake.build_request_headers(self._config.servers[server_index].name),
+            timeout=aiohttp.ClientWSTimeout(ws_close=HEARTBEAT_SECONDS),
+        )
+
     async def request(
         self,
         server_index: int,
@@ -72,15 +94,19 @@ class PeerClient:
         query: Mapping[str, str | int] | None = None,
         timeout: float = 60,
     ) -> bytes:
-        """POST `body`. Raise PeerError on failure, or as soon as the server is seen to be down."""
+        """POST `body`. Raise PeerError on failure, or as soon as the server is unreachable."""
         task = asyncio.ensure_future(
             self.request_unconditionally(server_index, path, body, query, timeout)
         )
+        started_at = time.monotonic()
         try:
-            while not (await asyncio.wait([task], timeout=_DOWN_CHECK_SECONDS))[0]:
-                if not self.table.is_up(server_index):
+            while not (await asyncio.wait([task], timeout=HEARTBEAT_SECONDS))[0]:
+                if not self._is_reachable(server_index):
                     name = self._config.servers[server_index].name
-                    raise PeerError(server_index, f"{name} went down during {path}")
+                    raise PeerError(server_index, f"{name} became unreachable during {path}")
+                if time.monotonic() - started_at > SLOW_REQUEST_SECONDS:
+                    self.table.set_probe_requested(server_index, True)
+            self.table.record_transfer(server_index, len(body) + len(task.result()))
             return task.result()
         finally:
             task.cancel()
@@ -95,7 +121,7 @@ class PeerClient:
     ) -> bytes:
         """Like `request`, but also to a server that the table lists as down."""
         server = self._config.servers[server_index]
-        url = format_url(server.host, getattr(server, self._port_name)) + path
+        url = self.get_url(server_index) + path
         headers = self._handshake.build_request_headers(server.name)
         try:
             async with (

@@ -6,7 +6,6 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
-from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
 from layerfair.rpc.client import PeerError
 from layerfair.rpc.table import PeerTable
@@ -23,11 +22,11 @@ class HedgeTimeoutError(PeerError):
 
 
 class SourcesFailedError(PeerError):
-    """Requests to a minority of servers failed. `body` has the indexes of all of them: "1,3"."""
+    """Requests to several servers failed. `body` has the indexes of all of them: "1,3"."""
 
 
-def merge_errors(errors: Mapping[int, Exception], server_count: int) -> Exception:
-    """Return one error that names the servers at fault, given the errors of `gather_with_hedge`."""
+def merge_errors(errors: Mapping[int, Exception]) -> Exception:
+    """Return one error that names all failed sources, given the errors of `gather_with_hedge`."""
     peer_errors = {index: error for index, error in errors.items() if isinstance(error, PeerError)}
     for error in peer_errors.values():
         if isinstance(error, HedgeTimeoutError):
@@ -35,22 +34,28 @@ def merge_errors(errors: Mapping[int, Exception], server_count: int) -> Exceptio
     if not peer_errors:
         return next(iter(errors.values()))
     message = "; ".join(map(str, peer_errors.values()))
-    if len(peer_errors) > get_minority_count(server_count):
-        return UnavailableError(message)  # The requesting server is at fault.
     return SourcesFailedError(min(peer_errors), message, body=",".join(map(str, peer_errors)))
 
 
-async def call_with_duplicate(call: Callable[[], Awaitable[T]], delay_seconds: float) -> T:
-    """Make a second call if the first takes `delay_seconds`, and return the first success."""
+async def call_with_duplicate(
+    call: Callable[[], Awaitable[T]], delay_seconds: float, duplicate_count: int = 1
+) -> T:
+    """Repeat `call` after each `delay_seconds` without a result, and return the first success."""
     tasks = {asyncio.ensure_future(call())}
     try:
-        if not (await asyncio.wait(tasks, timeout=delay_seconds))[0]:
-            tasks.add(asyncio.ensure_future(call()))
         while True:
-            task = (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop()
-            tasks.remove(task)
-            if not tasks or task.exception() is None:
-                return task.result()
+            finished, _ = await asyncio.wait(
+                tasks,
+                timeout=delay_seconds if duplicate_count else None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if finished:
+                tasks.remove(task := finished.pop())
+                if not tasks or task.exception() is None:
+                    return task.result()
+            else:
+                tasks.add(asyncio.ensure_future(call()))
+                duplicate_count -= 1
     finally:
         for task in tasks:
             if not task.cancel():
@@ -68,7 +73,7 @@ async def gather_with_hedge(
     """Await one call per server, and return the results and the errors by server index.
 
     Once `required_count` calls have succeeded, the others get a bounded time to finish. A server
-    that exceeds it, or whose last heartbeat is older than `max_heartbeat_age`, is marked slow.
+    that exceeds it, or whose last heartbeat is older than `max_heartbeat_age`, enters backoff.
     """
     started_at = time.monotonic()
     pending = {asyncio.ensure_future(call): index for index, call in calls.items()}
@@ -96,7 +101,7 @@ async def gather_with_hedge(
                 or min(map(table.get_health_age, pending.values())) > max_heartbeat_age
             ):
                 for index in pending.values():
-                    table.mark_slow(index)
+                    table.record_timeout(index)
                     errors[index] = HedgeTimeoutError(
                         index,
                         f"server-{index + 1} exceeded the hedge time",

@@ -1,64 +1,23 @@
-"""The health of every server, in memory shared by all processes of one server.
+"""The reports of every server, in memory shared by all processes of one server.
 
 The table only steers work away from failed servers. No safety property depends on it.
 """
 
 import ctypes
 import time
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from multiprocessing.sharedctypes import RawArray
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.protocol.status import ProblemCode, ServerProblem
+from layerfair.protocol.status import ServerProblem
+from layerfair.rpc.backoff import Backoff
+from layerfair.rpc.reports import ServerHealth
+from layerfair.rpc.roles import Reports, Roles, assign_roles
 
-SLOW_SECONDS = 10.0
 _MAX_DETAIL_CHARACTERS = 500
 # Holds one problem of every code, even if JSON escapes each character to 6 bytes.
 _MAX_HEALTH_BYTES = 64 * 1024
-
-
-@dataclass(frozen=True)
-class ServerHealth:
-    """The content of a server's heartbeat."""
-
-    is_ready: bool = False
-    is_complete: bool = False
-    """It holds nearly all of its shards, so it can compute its own coordinate ranges."""
-    missing_shard_count: int = 0
-    free_disk_bytes: int = 0
-    metadata_bytes: int = 0
-    problems: tuple[ServerProblem, ...] = ()
-    disk_latency_seconds: float = 0.0
-    """The median duration of the latest synced probe writes."""
-    is_too_slow_to_lead: bool = False
-    """Its disk is fast enough for the stages, but delays each of a round's many transactions."""
-    worker_restart_count: int = 0
-    has_stalled_workers: bool = False
-    """A worker does not respond, or no worker of one kind has been running for a while."""
-    blocked_indexes: tuple[int, ...] = ()
-    """The servers that answer its heartbeats, but accept no connection to their peer port."""
-    is_coordinator: bool = False
-    excluded_indexes: tuple[int, ...] = ()
-    """The servers that are left out of rounds. Only the coordinator sets this and the next two."""
-    failed_attempt_count: int = 0
-    last_attempt_error: str = ""
-
-    def has_problem(self, code: ProblemCode) -> bool:
-        return any(problem.code == code for problem in self.problems)
-
-    @property
-    def can_lead(self) -> bool:
-        return not (self.is_too_slow_to_lead or self.has_problem("disk_failing"))
-
-    @property
-    def can_run_rounds(self) -> bool:
-        """Whether a stage can finish on this server, given that it answers heartbeats."""
-        return not (
-            self.has_stalled_workers
-            or self.has_problem("no_majority")
-            or self.has_problem("disk_failing")
-        )
 
 
 class _Row(ctypes.Structure):
@@ -66,8 +25,9 @@ class _Row(ctypes.Structure):
 
     _fields_ = (
         ("is_up", ctypes.c_bool),
-        ("has_exited", ctypes.c_bool),
-        ("slow_until", ctypes.c_double),
+        ("is_probe_requested", ctypes.c_bool),
+        ("backoff", Backoff),
+        ("transferred_bytes", ctypes.c_int64),
         ("written_at", ctypes.c_double),
         ("write_count", ctypes.c_int64),
         ("buffers", ctypes.c_char * _MAX_HEALTH_BYTES * 2),
@@ -81,31 +41,34 @@ class PeerTable:
         self.server_count = server_count
         self.majority_count = get_majority_count(server_count)
         self._rows = RawArray(_Row, server_count)
+        # Each process caches the decoded rows with their write counts, and the latest roles.
+        self._decoded = [(0, ServerHealth())] * server_count
+        self._roles: tuple[tuple[int, Reports], Roles] | None = None
 
-    def set_health(self, server_index: int, health: ServerHealth) -> None:
-        self._write_health(server_index, health)
-        self._rows[server_index].is_up = True
-        if health.has_problem("disk_failing"):
-            self.mark_slow(server_index)
+    def set_health(self, server_index: int, health: ServerHealth) -> bool:
+        """Record a heartbeat, and return whether it changed anything."""
+        row = self._rows[server_index]
+        is_changed = not row.is_up or health != self.get_health(server_index)
+        if is_changed:
+            self._write_health(server_index, health)
+        row.written_at, row.is_up = time.monotonic(), True
+        return is_changed
 
     def get_health(self, server_index: int) -> ServerHealth:
         row = self._rows[server_index]
-        while write_count := row.write_count:
+        while (write_count := row.write_count) != self._decoded[server_index][0]:
             encoded = row.buffers[write_count % 2].value
             if row.write_count == write_count:
-                return decode_json(ServerHealth, encoded)
-        return ServerHealth()
+                self._decoded[server_index] = write_count, decode_json(ServerHealth, encoded)
+        return self._decoded[server_index][1]
 
     def get_health_age(self, server_index: int) -> float:
-        """Return the seconds since the health was last written, or 0 if it never was."""
-        row = self._rows[server_index]
-        return time.monotonic() - float(row.written_at) if row.write_count else 0.0
+        """Return the seconds since the last heartbeat, or 0 if there was none."""
+        written_at = float(self._rows[server_index].written_at)
+        return time.monotonic() - written_at if written_at else 0.0
 
-    def mark_down(
-        self, server_index: int, problem: ServerProblem | None = None, has_exited: bool = False
-    ) -> None:
+    def mark_down(self, server_index: int, problem: ServerProblem | None = None) -> None:
         """`problem` is the cause, if it is not a missing heartbeat."""
-        self._rows[server_index].has_exited = has_exited
         self._rows[server_index].is_up = False
         problems = (problem,) if problem else ()
         self._write_health(server_index, replace(self.get_health(server_index), problems=problems))
@@ -120,48 +83,55 @@ class PeerTable:
         row.buffers[(row.write_count + 1) % 2].value = encode_json(
             replace(health, problems=problems, last_attempt_error=error)
         )
-        row.written_at = time.monotonic()
         row.write_count += 1
+        self._decoded[server_index] = row.write_count, health
 
-    def mark_slow(self, server_index: int) -> None:
-        self._rows[server_index].slow_until = time.monotonic() + SLOW_SECONDS
+    def record_timeout(self, server_index: int) -> None:
+        """Start the backoff of a server that exceeded a hedge time."""
+        self._rows[server_index].backoff.record_failure(time.monotonic())
+
+    def record_transfer(self, server_index: int, byte_count: int) -> None:
+        """Count the bytes of a finished request. Concurrent processes may lose an increment."""
+        self._rows[server_index].transferred_bytes += byte_count
+
+    def get_transferred_bytes(self, server_index: int) -> int:
+        return int(self._rows[server_index].transferred_bytes)
+
+    def set_probe_requested(self, server_index: int, is_requested: bool) -> None:
+        """Set whether the control process should probe the bandwidth to a server."""
+        self._rows[server_index].is_probe_requested = is_requested
+
+    def is_probe_requested(self, server_index: int) -> bool:
+        return bool(self._rows[server_index].is_probe_requested)
 
     def is_up(self, server_index: int) -> bool:
         return bool(self._rows[server_index].is_up)
 
-    def has_exited(self, server_index: int) -> bool:
-        """Return whether the server's port is closed, which a busy or cut-off server's is not."""
-        return not self.is_up(server_index) and bool(self._rows[server_index].has_exited)
-
-    def is_slow(self, server_index: int) -> bool:
-        return bool(self._rows[server_index].slow_until > time.monotonic())
-
     def list_up(self) -> list[int]:
         return [index for index in range(self.server_count) if self.is_up(index)]
+
+    def list_reachable(self, own_index: int) -> list[int]:
+        """Return the servers that are up, and whose `peer_port` accepts connections."""
+        blocked_indexes = self.get_health(own_index).blocked_indexes
+        return [index for index in self.list_up() if index not in blocked_indexes]
 
     def has_majority(self) -> bool:
         return len(self.list_up()) >= self.majority_count
 
-    def list_failing(self) -> list[int]:
-        """Return the servers that are up, but would make a round's stages fail or wait."""
-        healths = {index: self.get_health(index) for index in self.list_up()}
-        reports = [index for health in healths.values() for index in health.blocked_indexes]
-        return [
-            index
-            for index, health in healths.items()
-            # After a single report, the fault may be the reporter's.
-            if not health.can_run_rounds or reports.count(index) > 1
-        ]
+    def get_reports(self, own_index: int, own_health: ServerHealth | None = None) -> Reports:
+        """Return the reports that `own_index` has. Its own includes what the table records."""
+        now = time.monotonic()
+        reports = {index: self.get_health(index) for index in self.list_up()}
+        reports[own_index] = replace(
+            own_health or self.get_health(own_index),
+            down_indexes=tuple(sorted(set(range(self.server_count)) - {own_index, *reports})),
+            lagging_indexes=tuple(i for i in reports if self._rows[i].backoff.is_active(now)),
+        )
+        return reports
 
-    def list_successors(self, server_index: int) -> list[int]:
-        """Return the servers that should lead instead of one whose disk is slow, if it is."""
-        if self.get_health(server_index).can_lead:
-            return []
-        healths = {index: self.get_health(index) for index in self.list_up()}
-        return [index for index, health in healths.items() if health.is_ready and health.can_lead]
-
-    def select_servers(self, excluded: frozenset[int] = frozenset()) -> list[int]:
-        """Return the servers that are up, without the slow ones if a majority remains."""
-        candidates = [index for index in self.list_up() if index not in excluded]
-        responsive = [index for index in candidates if not self.is_slow(index)]
-        return responsive if len(responsive) >= self.majority_count else candidates
+    def get_roles(self, own_index: int, own_health: ServerHealth | None = None) -> Roles:
+        """Return the result of `assign_roles` for `get_reports`."""
+        reports = self.get_reports(own_index, own_health)
+        if self._roles is None or self._roles[0] != (own_index, reports):
+            self._roles = (own_index, reports), assign_roles(own_index, self.server_count, reports)
+        return self._roles[1]

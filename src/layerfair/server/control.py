@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable
+from dataclasses import replace
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair.backup.restoration import load_backup
@@ -10,30 +11,28 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import WorkerPool
-from layerfair.coordinator.election import ELECTION_POLL_SECONDS, Election
+from layerfair.coordinator.attempts import AttemptHistory
+from layerfair.coordinator.election import Election
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.coordinator.term import Term
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
 from layerfair.rpc import PeerClient
+from layerfair.rpc.timing import HEARTBEAT_SECONDS, STALE_SECONDS
 from layerfair.server.api.peer_routes import create_control_application
 from layerfair.server.health import HealthMonitor
-from layerfair.server.heartbeats import (
-    HEARTBEAT_INTERVAL_SECONDS,
-    PeerMonitor,
-    create_heartbeat_route,
-)
+from layerfair.server.heartbeats import PeerMonitor, ReportPublisher
 from layerfair.server.identity_checks import IdentityMonitor
+from layerfair.server.link_probes import LinkProbes
 from layerfair.server.listener import start_listener
+from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
 from layerfair.storage.catalog import SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.tls.contexts import create_peer_server_context
 
-_READY_SECONDS = 3.0
-_HEALTH_SECONDS = 0.1
 _MAINTENANCE_SECONDS = 1.0
 _RETRY_SECONDS = 0.2
 _MAX_FIRST_SCRUB_SECONDS = 600
@@ -61,13 +60,18 @@ class ControlPlane:
             {"http_worker_unavailable": http_workers, "compute_worker_unavailable": pool.workers},
         )
         self._identity = IdentityMonitor(node)
+        self._publisher = ReportPublisher(node.table, node.config.server_index)
+        self._heartbeats = PeerClient(node.config, node.table, "control_port")
+        self._links = LinkProbes(node.config, node.network.peers, self._heartbeats)
+        self._metadata_monitor = MetadataMonitor(node.config, node.table, self._election.read_term)
+        self._attempts = AttemptHistory(node.config.server_index)
         self._coordinator: Coordinator | None = None
 
     async def start_listening(self) -> asyncio.Task[None]:
         config = self._node.config
-        heartbeat = create_heartbeat_route(self._node.table, config.server_index)
+        heartbeats = self._publisher.create_routes()
         return await start_listener(
-            create_control_application(self._node, self._grams, self._models, heartbeat),
+            create_control_application(self._node, self._grams, self._models, heartbeats),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
@@ -76,33 +80,33 @@ class ControlPlane:
 
     async def run(self) -> None:
         config = self._node.config
-        heartbeats = PeerClient(config, self._node.table, "control_port")
         loops: list[Awaitable[None]] = [
             repeat_forever(
-                PeerMonitor(heartbeats, index, server.name).check_health, HEARTBEAT_INTERVAL_SECONDS
+                PeerMonitor(
+                    self._heartbeats, index, server.name, self._update_report
+                ).follow_reports,
+                HEARTBEAT_SECONDS,
             )
             for index, server in enumerate(config.servers)
             if index != config.server_index
         ]
         loops += [
-            repeat_forever(self._update_health, _HEALTH_SECONDS),
+            repeat_forever(self._send_heartbeat, HEARTBEAT_SECONDS),
             repeat_forever(self._health.probe_metadata, _MAINTENANCE_SECONDS),
             repeat_forever(self._health.probe_disk, _MAINTENANCE_SECONDS),
-            repeat_forever(self._health.probe_peer_ports, HEARTBEAT_INTERVAL_SECONDS),
+            self._links.run(),
+            self._metadata_monitor.run(),
             self._identity.run(),
             self._run_metadata_tasks(),
         ]
-        try:
-            await gather_or_cancel(loops)
-        finally:
-            await heartbeats.close()
+        await gather_or_cancel(loops)
 
     async def _run_metadata_tasks(self) -> None:
         """Run the tasks that act on the metadata, once its format is known to be supported."""
         await self._identity.metadata_checked.wait()
         maintainer = self._maintainer
         loops: list[Awaitable[None]] = [
-            repeat_forever(self._election.run_step_if_due, ELECTION_POLL_SECONDS),
+            repeat_forever(self._run_election, 0),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
             repeat_forever(self._index_archive, _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
@@ -119,6 +123,7 @@ class ControlPlane:
 
     async def close(self) -> None:
         await self._control.close()
+        await self._heartbeats.close()
 
     async def _coordinate(self, term_revision: int) -> None:
         node = self._node
@@ -131,17 +136,41 @@ class ControlPlane:
             term_revision,
             node.schema_version,
         )
-        coordinator = self._coordinator = Coordinator(term, node.lookup)
+        coordinator = self._coordinator = Coordinator(term, node.lookup, self._attempts)
         try:
             await coordinator.run()
         finally:
             if self._coordinator is coordinator:  # The next term may have started already.
                 self._coordinator = None
 
-    async def _update_health(self) -> None:
-        has_contact = time.monotonic() - self._election.last_contact_at < _READY_SECONDS
-        is_confirmed = self._identity.stored_identity is not None
-        self._health.update_health(has_contact and is_confirmed, self._coordinator)
+    async def _run_election(self) -> None:
+        await self._publisher.wait_for_report()
+        await self._election.take_over_if_due()
+
+    async def _send_heartbeat(self) -> None:
+        self._update_report()
+
+    def _update_report(self) -> None:
+        table, own_index = self._node.table, self._node.config.server_index
+        monitor, coordinator = self._metadata_monitor, self._coordinator
+        is_confirmed = self._identity.stored_identity and self._election.is_deployment_initialized
+        report = replace(
+            table.get_health(own_index),
+            is_ready=monitor.has_contact and bool(is_confirmed),
+            has_metadata_contact=monitor.has_contact,
+            is_metadata_slow=monitor.is_slow,
+            leader_index=monitor.leader_index,
+            blocked_indexes=self._links.list_blocked("peer_port"),
+            etcd_blocked_indexes=self._links.list_blocked("etcd_peer_port"),
+            slow_indexes=self._links.list_slow(),
+            failed_links=self._attempts.list_failed_links(time.monotonic()),
+            failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
+            last_attempt_error=coordinator.last_attempt_error if coordinator else "",
+        )
+        report = self._health.complete_report(
+            report, is_publishing=bool(coordinator and coordinator.term.is_publishing)
+        )
+        self._publisher.publish_report(self._election.add_claim(report))
 
     async def _load_backup(self) -> None:
         await load_backup(self._node.config, self._node.metadata, self._node.network)
@@ -159,7 +188,7 @@ class ControlPlane:
             await asyncio.to_thread(node.scratch.models.evict_files, object_ids)
             for file in reversed(files[-2:]):
                 await node.scratch.models.ensure_cached(node.network, file)
-        await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, _READY_SECONDS)
+        await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, STALE_SECONDS)
 
     async def _delete_partial_uploads(self) -> None:
         uploads = self._node.scratch.uploads

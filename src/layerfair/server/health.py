@@ -9,13 +9,10 @@ import threading
 import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.text import format_duration
 from layerfair.compute.row_objects import get_row_size
-from layerfair.config import ServerAddress
-from layerfair.coordinator.round_loop import Coordinator
 from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.protocol.status import ProblemCode, ServerProblem
@@ -36,25 +33,12 @@ _SLOW_DISK_FACTOR = 4
 # The limit for leading, and for the recovery of a failing disk, which gets faster once avoided.
 _MAX_FAST_DISK_SECONDS = 0.1
 _MAX_LEADER_SLOW_PROBE_COUNT = 1
-_CONNECT_ATTEMPT_COUNT = 2
-_CONNECT_TIMEOUT_SECONDS = 0.6
 _DISK_PROBE_CONTENT = bytes(512)
 _DISK_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 _DISK_SLOW_DETAIL = "writes to the disk take far longer than on the other servers"
+_NO_MAJORITY_DETAIL = "it reaches no majority of servers"
+_SLOW_NETWORK_DETAIL = "its links to other servers are slow"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
-
-
-async def _is_peer_port_open(server: ServerAddress) -> bool:
-    """Try TCP connections. The kernel accepts them, however busy the server's workers are."""
-    for _ in range(_CONNECT_ATTEMPT_COUNT):
-        deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
-        with suppress(OSError):
-            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                _, writer = await asyncio.open_connection(server.host, server.peer_port)
-            writer.close()
-            return True
-        await asyncio.sleep(deadline - time.monotonic())
-    return False
 
 
 @dataclass
@@ -65,7 +49,6 @@ class HealthMonitor:
     maintainer: ShardMaintainer
     workers: Mapping[ProblemCode, Sequence[SupervisedWorker]]
     _details: dict[ProblemCode, str] = field(default_factory=dict)
-    _blocked_indexes: tuple[int, ...] = ()
     _disk_latency_seconds: float = 0.0
     _slow_probe_count: int = 0
     """The consecutive probes that exceeded `_MAX_FAST_DISK_SECONDS`."""
@@ -109,32 +92,17 @@ class HealthMonitor:
         detail = f"etcd has raised the alarm {', '.join(alarms)}"
         self._set_problem("metadata_alarm", detail if alarms else None)
 
-    async def probe_peer_ports(self) -> None:
-        """Find the slow servers whose peer port is blocked, and keep them marked as slow."""
-        table, config = self.node.table, self.node.config
-        indexes = [i for i in table.list_up() if table.is_slow(i) and i != config.server_index]
-        results = await asyncio.gather(*(_is_peer_port_open(config.servers[i]) for i in indexes))
-        self._blocked_indexes = tuple(
-            index for index, is_open in zip(indexes, results, strict=True) if not is_open
-        )
-        for index in self._blocked_indexes:
-            table.mark_slow(index)
-
-    def update_health(self, has_metadata_contact: bool, coordinator: Coordinator | None) -> None:
-        """Write this server's row of the peer table."""
-        table = self.node.table
+    def complete_report(self, report: ServerHealth, is_publishing: bool = False) -> ServerHealth:
+        """Add this server's own health to `report`, whose `is_ready` covers only the metadata."""
+        table, own_index = self.node.table, self.node.config.server_index
         for code, workers in self.workers.items():
             descriptions = (worker.describe_problem() for worker in workers)
             self._set_problem(code, next(filter(None, descriptions), None))
         self._set_problem(
-            "metadata_unavailable",
-            None if has_metadata_contact else self._describe_metadata_outage(),
+            "metadata_unavailable", None if report.is_ready else self._describe_metadata_outage()
         )
-        self._set_problem(
-            "no_majority", None if table.has_majority() else "it reaches no majority of servers"
-        )
-        health = ServerHealth(
-            is_ready=has_metadata_contact and table.has_majority(),
+        report = replace(
+            report,
             is_complete=self.maintainer.is_complete,
             missing_shard_count=len(self.maintainer.missing or ()),
             free_disk_bytes=self._free_disk_bytes,
@@ -142,30 +110,32 @@ class HealthMonitor:
             disk_latency_seconds=self._disk_latency_seconds,
             # A change of coordinator would discard the running attempt, which can take minutes.
             is_too_slow_to_lead=self._slow_probe_count > _MAX_LEADER_SLOW_PROBE_COUNT
-            and not (coordinator and coordinator.term.is_publishing),
-            problems=tuple(
-                ServerProblem(code=code, detail=detail) for code, detail in self._details.items()
-            ),
+            and not is_publishing,
+            problems=self._list_problems(),
             worker_restart_count=sum(
                 worker.restart_count for workers in self.workers.values() for worker in workers
             ),
-            blocked_indexes=self._blocked_indexes,
             has_stalled_workers=any(
                 any(worker.is_unresponsive() for worker in workers)
                 or all(worker.is_restart_overdue() for worker in workers)
                 for workers in self.workers.values()
             ),
         )
-        if coordinator:
-            health = replace(
-                health,
-                is_coordinator=True,
-                excluded_indexes=tuple(coordinator.exclusions.list_excluded()),
-                failed_attempt_count=coordinator.failed_attempt_count,
-                last_attempt_error=coordinator.last_attempt_error,
-            )
-        self._has_been_ready |= health.is_ready
-        table.set_health(self.node.config.server_index, health)
+        roles = table.get_roles(own_index, report)
+        has_majority = bool(roles.storage_indexes)
+        self._set_problem("no_majority", None if has_majority else _NO_MAJORITY_DETAIL)
+        self._set_problem("slow_network", _SLOW_NETWORK_DETAIL if roles.is_congested else None)
+        is_ready = report.is_ready and has_majority and not roles.is_congested
+        self._has_been_ready |= is_ready
+        return replace(
+            table.get_reports(own_index, report)[own_index],
+            is_ready=is_ready,
+            problems=self._list_problems(),
+            ranks=roles.ranks,
+        )
+
+    def _list_problems(self) -> tuple[ServerProblem, ...]:
+        return tuple(ServerProblem(code=code, detail=text) for code, text in self._details.items())
 
     def _describe_metadata_outage(self) -> str:
         if self.node.table.server_count == 1:

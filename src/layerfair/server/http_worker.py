@@ -24,6 +24,11 @@ from layerfair.server.api import (
     updates,
 )
 from layerfair.server.api.access import LIMITER, close_unauthenticated, control_access
+from layerfair.server.api.congestion import (
+    MEMBER_CONNECTIONS,
+    MemberConnections,
+    refuse_while_congested,
+)
 from layerfair.server.api.member_limits import MemberLimiter
 from layerfair.server.api.parsing import MAX_JSON_BYTES
 from layerfair.server.api.peer_routes import create_peer_application
@@ -61,12 +66,13 @@ _PEER_READ_BUFFER_BYTES = 2 << 20
 
 def create_api_application(node: Node) -> web.Application:
     application = web.Application(
-        middlewares=[count_requests, report_problems, control_access],
+        middlewares=[count_requests, report_problems, refuse_while_congested, control_access],
         client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
     batch_ratio = max(1, _MIN_SLOT_BYTES // get_row_size(node.schema, "int4"))
     application[NODE] = node
+    application[MEMBER_CONNECTIONS] = MemberConnections(node)
     application[COUNTERS] = RequestCounters(node.scratch.root)
     application[LIMITER] = MemberLimiter(node.config.limits, node.scratch.root)
     application.on_response_prepare.append(close_unauthenticated)

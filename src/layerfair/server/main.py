@@ -13,7 +13,6 @@ from functools import partial
 import uvloop
 
 from layerfair._support.channel import Channel
-from layerfair._support.concurrency import repeat_forever
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
 from layerfair._support.watchdog import count_ticks
@@ -30,7 +29,6 @@ from layerfair.server.identity_checks import ModelReplacedError, wait_for_confir
 from layerfair.server.node import open_node
 from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
-from layerfair.supervisor.leadership import transfer_leadership
 from layerfair.supervisor.service import supervise_metadata
 from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import reload_certificates
@@ -43,7 +41,6 @@ _MAX_COMPUTE_WORKERS = 32
 _MIN_WORKER_VALUES = 16384
 # No request handler computes nearly this long without returning to the event loop.
 _MAX_HANDLER_CPU_SECONDS = 30.0
-_LEADERSHIP_CHECK_SECONDS = 0.5
 _LOCK_WAIT_SECONDS = 3.0
 _LOCK_POLL_SECONDS = 0.1
 
@@ -91,17 +88,11 @@ async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
         await wait_for_confirmation(config, table)
         await supervise_metadata(config)
 
-    async def leave_etcd_leadership() -> None:
-        """Every transaction waits for the leader's disk."""
-        if successor_indexes := table.list_successors(config.server_index):
-            await transfer_leadership(config, successor_indexes)
-
     await _run_until_failure(
         _serve_each_schema(config, table),
         run_supervisor(),
         count_ticks(ticks),
         reload_certificates(config),
-        repeat_forever(leave_etcd_leadership, _LEADERSHIP_CHECK_SECONDS),
     )
 
 

@@ -9,6 +9,7 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair.config import ServerConfig
 from layerfair.rpc import PeerClient, PeerTable
 from layerfair.rpc.hedging import call_with_duplicate
+from layerfair.rpc.timing import DUPLICATE_SECONDS
 from layerfair.storage.codec import Buffer
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.shards import RecordAddress, ShardStore, ShardWrite
@@ -17,8 +18,6 @@ APPEND_PATH = "/shards/append"
 READ_PATH = "/shards/read"
 LIST_PATH = "/shards/list"
 _READ_TIMEOUT_SECONDS = 30
-# After packet loss one connection can stall for seconds while the server's others are fine.
-_DUPLICATE_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -42,6 +41,13 @@ class ShardNetwork:
     def table(self) -> PeerTable:
         return self.peers.table
 
+    def list_reachable(self) -> list[int]:
+        return self.table.list_reachable(self.server_index)
+
+    def list_preferred(self) -> list[int]:
+        """Return the servers that are eligible for storage. Others are used only if these fail."""
+        return list(self.table.get_roles(self.server_index).storage_indexes)
+
     def get_layout(self, reference: ObjectReference) -> Layout:
         return reference.get_layout(self.table.server_count)
 
@@ -51,7 +57,7 @@ class ShardNetwork:
         else:
             query = {"write": encode_json(write).decode()}
             send = partial(self.peers.request, server_index, APPEND_PATH, records, query)
-            await call_with_duplicate(send, _DUPLICATE_SECONDS)
+            await call_with_duplicate(send, DUPLICATE_SECONDS)
 
     async def read_records(self, server_index: int, addresses: list[RecordAddress]) -> Buffer:
         if server_index == self.server_index:

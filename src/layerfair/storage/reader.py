@@ -8,13 +8,12 @@ from dataclasses import dataclass
 from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
 from layerfair.rpc import gather_with_hedge
+from layerfair.rpc.timing import HEARTBEAT_SECONDS, TRANSFER_HEDGE_SECONDS
 from layerfair.storage.codec import Buffer, recover_fragments, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.shards import RecordAddress
 
-_SLOW_LISTING_SECONDS = 0.2
-_MIN_HEDGE_SECONDS = 3.0
 _PREFETCH_BATCH_COUNT = 4
 
 _Reads = list[tuple[int, RecordAddress]]  # (Request index, address) pairs for one server.
@@ -54,16 +53,17 @@ class ObjectReader:
         may still finish first or be the only source.
         """
         fragments: list[dict[int, Buffer]] = [{} for _ in requests]
-        table = self.network.table
-        self.unresponsive_servers.update(set(range(table.server_count)).difference(table.list_up()))
-        candidates = [self._rank_holders(request) for request in requests]
+        table, reachable = self.network.table, set(self.network.list_reachable())
+        self.unresponsive_servers.update(set(range(table.server_count)) - reachable)
+        avoided = reachable.difference(self.network.list_preferred())
+        candidates = [self._rank_holders(request, reachable, avoided) for request in requests]
         pending: dict[int, tuple[asyncio.Task[Buffer], _Reads]] = {}
         failed_servers: set[int] = set()
         try:
             while True:
                 try:
                     reads = self._plan_reads(
-                        requests, fragments, candidates, failed_servers | pending.keys()
+                        requests, fragments, candidates, failed_servers | pending.keys(), avoided
                     )
                 except UnavailableError:
                     if not pending:
@@ -80,7 +80,7 @@ class ObjectReader:
                         table,
                         {index: asyncio.shield(pending[index][0]) for index in reads},
                         required_count=len(reads) - get_minority_count(table.server_count),
-                        min_hedge_seconds=_MIN_HEDGE_SECONDS,
+                        min_hedge_seconds=TRANSFER_HEDGE_SECONDS,
                     )
                 for index in [index for index, (task, _) in pending.items() if task.done()]:
                     task, server_reads = pending.pop(index)
@@ -115,14 +115,16 @@ class ObjectReader:
             for content in await asyncio.gather(*(self.read_stripes(reference, b) for b in group)):
                 yield content
 
-    def _rank_holders(self, request: FragmentRequest) -> list[tuple[int, int]]:
-        """Prefer fast servers, then local shards, then chunks, which are in the page cache."""
+    def _rank_holders(
+        self, request: FragmentRequest, reachable: set[int], avoided: set[int]
+    ) -> list[tuple[int, int]]:
+        """Prefer eligible servers, then local shards, then chunks, which are in the page cache."""
         table, layout = self.network.table, self.network.get_layout(request.reference)
         rotation = hash((request.reference.object_id, request.stripe_index))
         return sorted(
-            (h for h in self.holders.get(request.reference.object_id, ()) if table.is_up(h[0])),
+            (h for h in self.holders.get(request.reference.object_id, ()) if h[0] in reachable),
             key=lambda holder: (
-                table.is_slow(holder[0]),
+                holder[0] in avoided,
                 holder[0] != self.network.server_index,
                 layout.get_fragment_index(holder[1], request.stripe_index) >= layout.data_count,
                 (holder[0] + rotation) % table.server_count,
@@ -135,11 +137,12 @@ class ObjectReader:
         fragments: list[dict[int, Buffer]],
         candidates: list[list[tuple[int, int]]],
         unusable_servers: set[int],
+        avoided: set[int],
     ) -> dict[int, _Reads]:
         """Return the next reads by server, and remove them from `candidates` unless this raises."""
         choices = [
             self._choose_reads(
-                request, available, [h for h in holders if h[0] not in unusable_servers]
+                request, available, [h for h in holders if h[0] not in unusable_servers], avoided
             )
             for request, available, holders in zip(requests, fragments, candidates, strict=True)
         ]
@@ -156,6 +159,7 @@ class ObjectReader:
         request: FragmentRequest,
         available: dict[int, Buffer],
         candidates: list[tuple[int, int]],
+        avoided: set[int],
     ) -> list[tuple[int, int]]:
         """Choose between the requested shards and any k shards, by the cost of reading them."""
         missing = [index for index in request.shard_indexes if index not in available]
@@ -183,7 +187,7 @@ class ObjectReader:
         return min(
             options,
             key=lambda holders: (
-                any(self.network.table.is_slow(index) for index, _ in holders),
+                any(index in avoided for index, _ in holders),
                 sum(index != self.network.server_index for index, _ in holders),
             ),
         )
@@ -211,12 +215,12 @@ class ObjectReader:
 async def open_reader(
     network: ShardNetwork, object_ids: Iterable[str], is_intact_required: bool = False
 ) -> ObjectReader:
-    """Ask every server that is up which shards of these objects it holds.
+    """Ask every reachable server which shards of these objects it holds.
 
-    A server that is marked slow gets a short timeout, unless the others hold too few shards.
+    An ineligible server gets a short timeout, unless the others hold too few shards.
     """
     query, table = ShardQuery(list(object_ids), is_intact_required), network.table
-    slow_indexes = set(table.list_up()).difference(table.select_servers())
+    slow_indexes = set(network.list_reachable()).difference(network.list_preferred())
     reader = await _query_holders(network, query, slow_indexes)
     if slow_indexes & reader.unresponsive_servers and any(
         len({shard for _, shard in reader.holders.get(object_id, ())}) < table.majority_count
@@ -230,14 +234,14 @@ async def _query_holders(
     network: ShardNetwork, query: ShardQuery, slow_indexes: set[int]
 ) -> ObjectReader:
     async def list_shards(index: int) -> dict[str, list[int]]:
-        async with asyncio.timeout(_SLOW_LISTING_SECONDS if index in slow_indexes else None):
+        async with asyncio.timeout(HEARTBEAT_SECONDS if index in slow_indexes else None):
             return await network.list_shards(index, query)
 
     listings, _ = await gather_with_hedge(
         network.table,
-        {index: list_shards(index) for index in network.table.list_up()},
+        {index: list_shards(index) for index in network.list_reachable()},
         required_count=network.table.majority_count - len(slow_indexes),
-        min_hedge_seconds=_MIN_HEDGE_SECONDS,
+        min_hedge_seconds=TRANSFER_HEDGE_SECONDS,
     )
     holders: dict[str, list[tuple[int, int]]] = defaultdict(list)
     for server_index, listing in listings.items():

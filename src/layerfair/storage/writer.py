@@ -11,6 +11,7 @@ from functools import cached_property
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.errors import UnavailableError
 from layerfair.rpc import gather_with_hedge
+from layerfair.rpc.timing import MAX_WRITE_SILENCE_SECONDS, TRANSFER_HEDGE_SECONDS
 from layerfair.storage.codec import Buffer, encode_stripes
 from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.network import ShardNetwork
@@ -18,9 +19,6 @@ from layerfair.storage.placement import is_durable, plan_placement
 from layerfair.storage.shards import ShardWrite
 
 logger = logging.getLogger(__name__)
-_MIN_HEDGE_SECONDS = 3.0
-# A paused server is left out a second before the heartbeats declare it down.
-_MAX_HEARTBEAT_AGE_SECONDS = 1.2
 _CATCH_UP_BATCH_COUNT = 6
 
 _Targets = dict[int, list[int]]  # Shard indexes, by server index.
@@ -106,13 +104,14 @@ class ObjectWriter:
 
     def _update_placement(self) -> None:
         """Drop failed servers. Others are added only if no majority remains without them."""
-        table = self.network.table
-        for index in self.placement.keys() - table.list_up():
+        table, reachable = self.network.table, self.network.list_reachable()
+        for index in self.placement.keys() - reachable:
             self._errors.setdefault(index, UnavailableError(f"server-{index + 1} went down"))
         servers = [index for index in self.placement if index not in self._errors]
-        if len(servers) < table.majority_count:
-            servers = table.select_servers(excluded=frozenset(self._errors))
-            self.placement = {}
+        for list_candidates in (self.network.list_preferred, self.network.list_reachable):
+            if len(servers) < table.majority_count:
+                servers = [index for index in list_candidates() if index not in self._errors]
+                self.placement = {}
         if len(servers) < table.majority_count:
             raise _describe_failure(len(servers), table.majority_count, self._errors.values())
         if servers != list(self.placement):
@@ -147,8 +146,8 @@ class ObjectWriter:
             table,
             {index: append_shards(index) for index in targets},
             required_count=max(len(targets) - spare_count, len(targets) // 2 + 1),
-            min_hedge_seconds=_MIN_HEDGE_SECONDS,
-            max_heartbeat_age=_MAX_HEARTBEAT_AGE_SECONDS,
+            min_hedge_seconds=TRANSFER_HEDGE_SECONDS,
+            max_heartbeat_age=MAX_WRITE_SILENCE_SECONDS,
         )
         for error in errors.values():
             logger.warning("a server is left out of %s: %s", reference.object_id, error)

@@ -1,32 +1,70 @@
-"""Move etcd's leadership to another server."""
+"""Find etcd's leader and move its leadership, through the local member."""
 
+import asyncio
 import logging
-import random
-from collections.abc import Collection
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
 
-from layerfair.config import ServerConfig
-from layerfair.supervisor.stores import open_local_etcd
+import psutil
+
+from layerfair.metadata.gateway import EtcdGateway
 
 logger = logging.getLogger(__name__)
 
 
-async def transfer_leadership(config: ServerConfig, candidate_indexes: Collection[int]) -> None:
-    """If the local member is the leader, hand over to a voter among `candidate_indexes`."""
-    names = {config.servers[index].name for index in candidate_indexes}
-    store = open_local_etcd(config)
-    try:
-        status = await store.gateway.call("maintenance/status", {})
-        if status.get("leader") != status["header"]["member_id"]:
-            return
-        members = (await store.gateway.call("cluster/member/list", {}))["members"]
-        voters = [
-            member
+@dataclass(frozen=True)
+class RaftStatus:
+    leader_index: int | None
+    term: int
+    revision: int
+
+
+@dataclass
+class EtcdLeadership:
+    gateway: EtcdGateway
+    server_names: Sequence[str]
+    _voter_indexes: dict[str, int] = field(default_factory=dict)
+    """The server indexes, by member ID."""
+
+    async def read_status(self) -> RaftStatus:
+        """Return what the local member knows. This adds no entry to the Raft log."""
+        status = await self.gateway.call("maintenance/status", {})
+        if (leader_id := status.get("leader", "")) and leader_id not in self._voter_indexes:
+            await self._read_voters()
+        return RaftStatus(
+            self._voter_indexes.get(leader_id),
+            int(status.get("raftTerm", 0)),
+            int(status["header"]["revision"]),
+        )
+
+    async def transfer_leadership(self, server_index: int) -> None:
+        """Hand over to `server_index`, if it is a voter. The local member must be the leader."""
+        await self._read_voters()
+        for member_id, index in self._voter_indexes.items():
+            if index == server_index:
+                await self.gateway.call("maintenance/transfer-leadership", {"targetID": member_id})
+                logger.warning("transferred etcd's leadership to %s", self.server_names[index])
+
+    async def force_election(self, pause_seconds: float) -> None:
+        """Stop the local member, a child of this process, so that the others elect a leader.
+
+        etcd abandons a transfer after one election timeout, which a saturated link always exceeds.
+        """
+        for child in psutil.Process().children():
+            with suppress(psutil.NoSuchProcess):
+                if any(flag.startswith("--listen-peer-urls=") for flag in child.cmdline()):
+                    logger.warning("pausing etcd, because it could not transfer its leadership")
+                    child.suspend()
+                    try:
+                        await asyncio.sleep(pause_seconds)
+                    finally:
+                        child.resume()
+
+    async def _read_voters(self) -> None:
+        members = (await self.gateway.call("cluster/member/list", {}))["members"]
+        self._voter_indexes = {
+            member["ID"]: self.server_names.index(member["name"])
             for member in members
-            if member.get("name") in names and not member.get("isLearner")
-        ]
-        if voters:
-            target = random.choice(voters)
-            await store.gateway.call("maintenance/transfer-leadership", {"targetID": target["ID"]})
-            logger.warning("transferred etcd's leadership to %s", target["name"])
-    finally:
-        await store.close()
+            if member.get("name") in self.server_names and not member.get("isLearner")
+        }

@@ -20,6 +20,7 @@ from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.hedging import SourcesFailedError
+from layerfair.server.link_probes import create_probe_route
 from layerfair.server.node import Node
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
@@ -78,7 +79,7 @@ def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Applicati
     application = web.Application(
         middlewares=[verify_peer, _report_failures], client_max_size=_MAX_BODY_BYTES
     )
-    application.add_routes(routes)
+    application.add_routes([*routes, create_probe_route()])
     return application
 
 
@@ -113,13 +114,13 @@ def create_peer_application(node: Node) -> web.Application:
 
 
 def create_control_application(
-    node: Node, grams: GramService, models: ModelService, heartbeat: web.RouteDef
+    node: Node, grams: GramService, models: ModelService, heartbeats: list[web.RouteDef]
 ) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
     return _create_application(
         node,
         [
-            heartbeat,
+            *heartbeats,
             create_route(messages.RESUME_PATH, messages.ResumeRequest, grams.resume_session),
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),

@@ -1,22 +1,22 @@
 """Derive each server's state and problems from the peer table."""
 
 from layerfair.protocol.status import ServerProblem, ServerState, ServerStatus
+from layerfair.rpc.timing import STALE_SECONDS
 from layerfair.server.node import Node
 
-# The control process rewrites its own row ten times a second.
-_MAX_HEALTH_AGE_SECONDS = 5.0
 _ADMINISTRATOR_FIELDS = ("free_disk_bytes", "missing_shard_count", "metadata_bytes")
 _UNREACHABLE = ServerProblem(code="unreachable", detail="it does not answer heartbeats")
 _CONTROL_UNRESPONSIVE = ServerProblem(
     code="control_unresponsive", detail="the control process does not respond"
 )
 _EXCLUDED = ServerProblem(
-    code="excluded", detail="it is excluded from rounds after a failed stage, and will be retried"
+    code="excluded",
+    detail="it is excluded from rounds, because a link is cut or slow or a stage failed",
 )
 
 
 def is_peer_table_current(node: Node) -> bool:
-    return node.table.get_health_age(node.config.server_index) < _MAX_HEALTH_AGE_SECONDS
+    return node.table.get_health_age(node.config.server_index) < STALE_SECONDS
 
 
 def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[ServerProblem, ...]]:
@@ -27,10 +27,11 @@ def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[Se
     health = table.get_health(server_index)
     if not table.is_up(server_index):
         return "down", health.problems or (_UNREACHABLE,)
-    if any(server_index in table.get_health(index).excluded_indexes for index in table.list_up()):
-        return "degraded", (*health.problems, _EXCLUDED)
     if health.problems or not health.is_ready:
         return "degraded", health.problems
+    coordinator = max(map(table.get_health, table.list_up()), key=lambda other: other.claimed_term)
+    if coordinator.claimed_term and server_index not in coordinator.participant_indexes:
+        return "degraded", (_EXCLUDED,)
     return "healthy" if health.is_complete and not health.missing_shard_count else "repairing", ()
 
 

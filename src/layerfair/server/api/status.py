@@ -38,10 +38,12 @@ async def get_readiness(request: web.Request) -> web.Response:
     if not is_peer_table_current(node):
         return create_problem("unavailable", f"the control process of {name} does not respond")
     health = table.get_health(node.config.server_index)
-    reachable = [node.config.servers[index] for index in table.list_up()]
+    reachable = [
+        node.config.servers[index] for index in table.list_reachable(node.config.server_index)
+    ]
     if health.is_ready:
         response = web.Response(text="ok\n")
-    elif reachable and not table.has_majority():
+    elif 0 < len(reachable) < table.majority_count:
         response = create_problem(
             "unavailable",
             f"no majority: {name} reaches only {', '.join(server.name for server in reachable)}, "

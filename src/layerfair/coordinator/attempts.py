@@ -1,0 +1,51 @@
+"""Record on which links this server's attempts at a round failed, which its reports then name."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from layerfair.compute.driver import StageError
+from layerfair.rpc.backoff import Backoff
+from layerfair.rpc.reports import Link
+from layerfair.rpc.timing import NO_PROGRESS_SECONDS
+
+
+@dataclass
+class AttemptHistory:
+    """Covers the faults that no probe finds. It outlasts a term. `now` is a monotonic time.
+
+    A link's backoff starts only when the series of failures ends. While every attempt fails, that
+    proves nothing about a link, and links that fail in turn must not return in turn.
+    """
+
+    server_index: int
+    _first_failure_at: float | None = None
+    _suspect_links: set[Link] = field(default_factory=set)
+    _failed_links: set[Link] = field(default_factory=set)
+    _backoffs: dict[Link, Backoff] = field(default_factory=lambda: defaultdict(Backoff))
+
+    def list_failed_links(self, now: float) -> tuple[Link, ...]:
+        active_links = {link for link, backoff in self._backoffs.items() if backoff.is_active(now)}
+        return tuple(sorted(active_links | self._failed_links))
+
+    def record_failure(self, error: Exception, now: float) -> None:
+        """Avoid the links that timed out and, from the second failure on, those that failed."""
+        if isinstance(error, StageError):
+            if error.lost_object_ids:
+                return  # No link is at fault, and this term must go on to confirm the loss.
+            is_repeated = bool(self._suspect_links)
+            self._suspect_links |= error.failed_links
+            self._failed_links |= self._suspect_links if is_repeated else error.timed_out_links
+        if self._first_failure_at is None:
+            self._first_failure_at = now
+        elif now - self._first_failure_at >= NO_PROGRESS_SECONDS:
+            self._failed_links.add((self.server_index, self.server_index))
+
+    def end_series(self, now: float, successful_indexes: Collection[int] = ()) -> None:
+        """Start the backoffs, after an attempt on `successful_indexes` or at the end of a term."""
+        for link in self._failed_links:
+            self._backoffs[link].record_failure(now)
+        for source, target in itertools.product(successful_indexes, repeat=2):
+            self._backoffs.pop((source, target), None)
+        self._suspect_links, self._failed_links, self._first_failure_at = set(), set(), None

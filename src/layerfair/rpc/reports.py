@@ -1,0 +1,70 @@
+"""What each server reports about itself and its links, in its heartbeats."""
+
+from dataclasses import dataclass
+
+from layerfair.protocol.status import ProblemCode, ServerProblem
+
+Link = tuple[int, int]
+"""The indexes of the source and the target of requests. (i, i) is server i itself."""
+Rank = tuple[bool, ...]
+"""Which defects a server has for a role, the most severe first. A lower rank is better."""
+
+
+@dataclass(frozen=True)
+class Ranks:
+    """Reported because a server may not receive the reports from which a peer computed them."""
+
+    coordinator: Rank
+    leader: Rank
+    member_traffic: Rank
+
+
+@dataclass(frozen=True)
+class ServerHealth:
+    """The content of a server's heartbeat."""
+
+    is_ready: bool = False
+    is_complete: bool = False
+    """It holds nearly all of its shards, so it can compute its own coordinate ranges."""
+    missing_shard_count: int = 0
+    free_disk_bytes: int = 0
+    metadata_bytes: int = 0
+    problems: tuple[ServerProblem, ...] = ()
+    disk_latency_seconds: float = 0.0
+    """The median duration of the latest synced probe writes."""
+    is_too_slow_to_lead: bool = False
+    """Its disk is fast enough for the stages, but delays each of a round's many transactions."""
+    worker_restart_count: int = 0
+    has_stalled_workers: bool = False
+    """A worker does not respond, or no worker of one kind has been running for a while."""
+
+    down_indexes: tuple[int, ...] = ()
+    """The servers that do not answer its heartbeats."""
+    blocked_indexes: tuple[int, ...] = ()
+    """The servers to whose `peer_port` it cannot connect."""
+    etcd_blocked_indexes: tuple[int, ...] = ()
+    """The servers to whose `etcd_peer_port` it cannot connect."""
+    slow_indexes: tuple[int, ...] = ()
+    """The servers to which its latest bandwidth probe failed."""
+    lagging_indexes: tuple[int, ...] = ()
+    """The servers that are in backoff, after exceeding the hedge time of one of its requests."""
+    failed_links: tuple[Link, ...] = ()
+    """The links that are in backoff, after a stage that it coordinated failed on them."""
+
+    has_metadata_contact: bool = True
+    is_metadata_slow: bool = False
+    leader_index: int | None = None
+    """The leader that its etcd member follows."""
+
+    ranks: Ranks | None = None
+    claimed_term: int = 0
+    """The revision of the term that it coordinates, or 0 if it has none or gives way."""
+    observed_term: int = 0
+    """The highest `claimed_term` among the reports that it receives."""
+    participant_indexes: tuple[int, ...] = ()
+    """The servers that compute the next attempt. Only a coordinator sets this and the next two."""
+    failed_attempt_count: int = 0
+    last_attempt_error: str = ""
+
+    def has_problem(self, code: ProblemCode) -> bool:
+        return any(problem.code == code for problem in self.problems)

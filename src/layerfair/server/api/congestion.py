@@ -1,0 +1,64 @@
+"""Send members to another server while this one's links are slow.
+
+A client leaves a server that refuses it or falls silent, but not one that still transfers bytes.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from layerfair._support.sockets import reset_on_close
+from layerfair.errors import UnavailableError
+from layerfair.rpc.succession import ConditionTimer
+from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
+from layerfair.server.node import Node
+
+# The routes that show why the server is congested, and those that an operator directs at it.
+_EXEMPT_PREFIXES = ("/v1/status", "/v1/admin")
+
+
+@dataclass
+class MemberConnections:
+    """The open connections of one HTTP worker that have carried a member's request."""
+
+    node: Node
+    _protocols: set[web.RequestHandler] = field(default_factory=set)
+    _monitor: asyncio.Task[None] | None = None
+
+    def is_congested(self) -> bool:
+        return self.node.table.get_health(self.node.config.server_index).has_problem("slow_network")
+
+    def add_connection(self, protocol: web.RequestHandler) -> None:
+        self._protocols.add(protocol)
+        if self._monitor is None or self._monitor.done():
+            self._monitor = asyncio.create_task(self._reset_when_congested())
+
+    async def _reset_when_congested(self) -> None:
+        """Also idle connections are reset, since a response can still be in the socket's buffer."""
+        timer = ConditionTimer()
+        while self._protocols:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+            transports = {item: item.transport for item in self._protocols if item.transport}
+            self._protocols = set(transports)
+            if timer.measure_duration(self.is_congested(), time.monotonic()) >= SETTLING_SECONDS:
+                for transport in transports.values():
+                    if connection := transport.get_extra_info("socket"):
+                        reset_on_close(connection)
+                    transport.abort()
+
+
+MEMBER_CONNECTIONS = web.AppKey("member_connections", MemberConnections)
+
+
+@web.middleware
+async def refuse_while_congested(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.path.startswith("/v1/") and not request.path.startswith(_EXEMPT_PREFIXES):
+        connections = request.app[MEMBER_CONNECTIONS]
+        if connections.is_congested():
+            name = connections.node.config.address.name
+            raise UnavailableError(f"{name} has slow links to the other servers; use one of those")
+        connections.add_connection(request.protocol)
+    return await handler(request)

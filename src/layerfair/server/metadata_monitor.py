@@ -1,0 +1,106 @@
+"""Measure this server's contact with the metadata store, and give up etcd's leadership if due."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair.config import ServerConfig
+from layerfair.errors import UnavailableError
+from layerfair.rpc import PeerTable
+from layerfair.rpc.backoff import Backoff
+from layerfair.rpc.succession import LeaderSuccession
+from layerfair.rpc.timing import (
+    HEARTBEAT_SECONDS,
+    LEADER_PAUSE_SECONDS,
+    METADATA_PROBE_SECONDS,
+    SLOW_REQUEST_SECONDS,
+    STALE_SECONDS,
+)
+from layerfair.supervisor.leadership import EtcdLeadership
+from layerfair.supervisor.stores import open_local_etcd
+
+
+class MetadataMonitor:
+    """`read_metadata` makes a linearizable read."""
+
+    def __init__(
+        self, config: ServerConfig, table: PeerTable, read_metadata: Callable[[], Awaitable[None]]
+    ) -> None:
+        self.has_contact = False
+        self.is_slow = False
+        self.leader_index: int | None = None
+        self._server_index = config.server_index
+        self._table = table
+        self._read_metadata = read_metadata
+        self._etcd: EtcdLeadership | None = None
+        if len(names := [server.name for server in config.servers]) > 1:
+            self._etcd = EtcdLeadership(open_local_etcd(config).gateway, names)
+        self._succession = LeaderSuccession()
+        self._pause_backoff = Backoff()
+        self._confirmed_state: object = None
+        self._confirmed_at = 0.0
+
+    async def run(self) -> None:
+        steps = (self._probe_contact, self._transfer_leadership_if_due)
+        try:
+            await gather_or_cancel(repeat_forever(step, HEARTBEAT_SECONDS) for step in steps)
+        finally:
+            if self._etcd:
+                await self._etcd.gateway.close()
+
+    async def _probe_contact(self) -> None:
+        loop, started_at = asyncio.get_running_loop(), time.monotonic()
+        timer = loop.call_later(SLOW_REQUEST_SECONDS, self._record_slow_read)
+        try:
+            async with asyncio.timeout(METADATA_PROBE_SECONDS):
+                self.has_contact = await self._confirm_contact()
+        except (UnavailableError, TimeoutError):
+            self.has_contact = False
+        finally:
+            timer.cancel()
+        self.is_slow &= time.monotonic() - started_at >= SLOW_REQUEST_SECONDS
+        if self.has_contact and not self.is_slow:
+            await asyncio.sleep(HEARTBEAT_SECONDS)
+
+    def _record_slow_read(self) -> None:
+        if self.leader_index is not None:
+            self.is_slow = True
+            self._table.set_probe_requested(self.leader_index, True)
+
+    async def _confirm_contact(self) -> bool:
+        """A read is a Raft entry, so it is skipped while nothing has changed since the last one."""
+        state = None
+        if self._etcd:
+            status = await self._etcd.read_status()
+            self.leader_index = status.leader_index
+            if status.leader_index is None:
+                return False
+            reports = self._table.get_reports(self._server_index)
+            state = status, {index: r.etcd_blocked_indexes for index, r in reports.items()}
+            is_recent = time.monotonic() - self._confirmed_at < STALE_SECONDS
+            if (
+                self.has_contact
+                and not self.is_slow
+                and is_recent
+                and state == self._confirmed_state
+            ):
+                return True
+        await self._read_metadata()
+        self._confirmed_state, self._confirmed_at = state, time.monotonic()
+        return True
+
+    async def _transfer_leadership_if_due(self) -> None:
+        roles = self._table.get_roles(self._server_index)
+        successor_index = self._succession.choose_successor(
+            self._server_index, self.leader_index, roles, time.monotonic()
+        )
+        if self._etcd and successor_index is not None:
+            try:
+                await self._etcd.transfer_leadership(successor_index)
+            except UnavailableError:
+                is_leader = (await self._etcd.read_status()).leader_index == self._server_index
+                if not is_leader or self._pause_backoff.is_active(time.monotonic()):
+                    raise
+                self._pause_backoff.record_failure(time.monotonic())
+                await self._etcd.force_election(LEADER_PAUSE_SECONDS)
