@@ -20,10 +20,10 @@ from faults import namespaces
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
 from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
+from faults.topology_scenarios import MAX_WAIT_SECONDS, TOPOLOGY_SCENARIOS
+from faults.training_members import TrainingWorkload
 
-from layerfair.verification import Fault, Workload, check_history, load_history
-
-MAX_STALL_SECONDS = 15
+from layerfair.verification import Fault, check_history, load_history
 
 
 def parse_arguments():
@@ -35,6 +35,7 @@ def parse_arguments():
     parser.add_argument("--kinds", nargs="+", help="default: all that this machine supports")
     parser.add_argument("--parameters", type=int, default=20_000, help="the size of the model")
     parser.add_argument("--seconds", type=float, help="start no fault after this time")
+    parser.add_argument("--hold-seconds", type=float, default=30, help="for each topology")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -70,18 +71,19 @@ def run_trial(kind, scenario, trial):
 
 
 def inject_schedule(arguments, testbed, workload):
-    """Return the number of completed faults, and the descriptions of stalls and errors."""
+    """Return the completed trials, and the descriptions of stalls and errors."""
     scenarios = list_scenarios(arguments.in_namespaces)
     kinds = arguments.kinds or sorted(scenarios)
     deadline = time.monotonic() + (arguments.seconds or float("inf"))
-    completed_count, failures = 0, []
+    trials, failures = [], []
     workload.wait_for_rounds(3)
     for index, kind in enumerate(
         draw_schedule(kinds, arguments.faults or len(kinds), arguments.seed)
     ):
         if time.monotonic() > deadline:
             break
-        trial = Trial(testbed, workload, random.Random(f"{arguments.seed} {index}"))
+        generator = random.Random(f"{arguments.seed} {index}")
+        trial = Trial(testbed, workload, generator, arguments.hold_seconds)
         try:
             run_trial(kind, scenarios[kind], trial)
         except Exception:
@@ -91,19 +93,23 @@ def inject_schedule(arguments, testbed, workload):
             break
         finally:
             failures += [f"fault {index} ({kind}): {stall}" for stall in trial.stalls]
-        completed_count += 1
-    return completed_count, failures
+        trials.append(trial)
+    return trials, failures
 
 
 def run_campaign(arguments):
     directory = arguments.directory.absolute()
     directory.mkdir(parents=True)
+    has_topologies = TOPOLOGY_SCENARIOS.keys() & (arguments.kinds or TOPOLOGY_SCENARIOS)
+    training_count = arguments.servers if has_topologies else 0
     with start_testbed(
-        directory, arguments.servers, arguments.parameters, arguments.in_namespaces
+        directory, arguments.servers, arguments.parameters, arguments.in_namespaces, training_count
     ) as testbed:
         *kits, _ = testbed.cluster.member_kits.values()  # Scenarios rotate the last credential.
-        with Workload(kits, directory / "history", arguments.seed) as workload:
-            completed_count, failures = inject_schedule(arguments, testbed, workload)
+        with TrainingWorkload(
+            kits, training_count, directory / "history", arguments.seed
+        ) as workload:
+            trials, failures = inject_schedule(arguments, testbed, workload)
         try:
             testbed.export_retained_versions(testbed.servers[0])
         except TimeoutError as error:
@@ -117,10 +123,13 @@ def run_campaign(arguments):
     failures += [
         f"fault {index} ({gap.fault.kind}): {gap.stall_seconds:.1f} s without progress"
         for index, gap in enumerate(checked.fault_gaps)
-        if gap.stall_seconds > MAX_STALL_SECONDS
+        if gap.stall_seconds > MAX_WAIT_SECONDS
     ]
     result = asdict(checked)
-    result["fault_gaps"] = result["fault_gaps"][:completed_count]
+    result["fault_gaps"] = [
+        gap | {"member_waits": trial.member_waits}
+        for gap, trial in zip(result["fault_gaps"], trials, strict=False)
+    ]
     result |= {"seed": arguments.seed, "server_count": arguments.servers, "failures": failures}
     (directory / RESULT_FILE_NAME).write_text(json.dumps(result))
     print(format_summary([result]))

@@ -11,6 +11,7 @@ import os
 import shutil
 import struct
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -29,7 +30,7 @@ def run_command(*arguments, input_text=None):
 
 
 def can_create_namespaces():
-    tools = ("unshare", "nsenter", "ip", "nft", "mkfs.ext4", "fsfreeze")
+    tools = ("unshare", "nsenter", "ip", "tc", "nft", "mkfs.ext4", "fsfreeze")
     return (
         all(map(shutil.which, tools))
         and os.access("/dev/loop-control", os.W_OK)
@@ -62,6 +63,8 @@ class Network:
         self.address = get_server_address(server_index)
         path, link = directory / f"network-{server_index}", f"veth{server_index}"
         path.touch()
+        self._link = link
+        self._limit_counts = Counter()  # By `is_incoming`.
         self.command_prefix = ["nsenter", f"--net={path}"]
         run_command("unshare", f"--net={path}", "true")
         run_command("ip", "link", "add", "name", link, "type", "veth", "peer", "name", "eth0")
@@ -70,10 +73,10 @@ class Network:
         commands = f"link set lo up\naddress add {self.address}/24 dev eth0\nlink set eth0 up\n"
         run_command(*self.command_prefix, "ip", "-batch", "-", input_text=commands)
 
-    def drop_packets(self, incoming=None, outgoing=None):
+    def drop_packets(self, incoming=None, outgoing=None, action="drop"):
         """Drop the packets that match the nftables expressions."""
         chains = [
-            f"chain {hook} {{ type filter hook {hook} priority 0; {match} counter drop; }}"
+            f"chain {hook} {{ type filter hook {hook} priority 0; {match} counter {action}; }}"
             for hook, match in (("input", incoming), ("output", outgoing))
             if match
         ]
@@ -102,7 +105,36 @@ class Network:
             e["counter"]["packets"] for rule in rules for e in rule["expr"] if "counter" in e
         )
 
+    def limit_rate(self, rate_kbit, queue_milliseconds, is_incoming, destination=None, port=None):
+        """Queue the packets to `destination` that have `port` at either end. None matches any."""
+        self._limit_counts[is_incoming] += 1
+        number = self._limit_counts[is_incoming]
+        commands = ["qdisc add {} root handle 1: htb"] if number == 1 else []
+        commands += [
+            f"class add {{}} parent 1: classid 1:{number} htb rate 10gbit quantum 65536",
+            f"qdisc add {{}} parent 1:{number} tbf rate {rate_kbit}kbit burst 16kb "
+            f"latency {queue_milliseconds}ms",
+        ]
+        for field in ("sport", "dport"):
+            match = f"match ip dst {destination or '0.0.0.0/0'}"
+            match += f" match ip {field} {port} 0xffff" if port else ""
+            commands.append(f"filter add {{}} parent 1: protocol ip u32 {match} flowid 1:{number}")
+        self._run_traffic_control(is_incoming, commands)
+
+    def count_throttled_packets(self):
+        outputs = [self._run_traffic_control(key, ["qdisc show {}"]) for key in self._limit_counts]
+        queues = [queue for output in outputs for queue in json.loads(output)]
+        return sum(queue["packets"] for queue in queues if queue["kind"] == "tbf")
+
+    def _run_traffic_control(self, is_incoming, commands):
+        """Run `tc` on the link's sending end. Each command has a placeholder for the device."""
+        prefix, device = ([], self._link) if is_incoming else (self.command_prefix, "eth0")
+        script = "".join(command.format(f"dev {device}") + "\n" for command in commands)
+        return run_command(*prefix, "tc", "-s", "-j", "-batch", "-", input_text=script)
+
     def heal(self):
+        while self._limit_counts:
+            self._run_traffic_control(self._limit_counts.popitem()[0], ["qdisc del {} root"])
         run_command(*self.command_prefix, "nft", "flush", "ruleset")
 
 

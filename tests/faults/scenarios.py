@@ -13,6 +13,7 @@ from faults.deposed_leader import depose_etcd_leader
 from faults.mismatches import inject_mismatch
 from faults.namespaces import find_libfaketime
 from faults.testbed import RECOVERY_TIMEOUT_SECONDS, Testbed, create_weights
+from faults.topology_scenarios import TOPOLOGY_SCENARIOS
 from support.cluster import wait_until
 from support.processes import PROCESS_KINDS
 from typer.testing import CliRunner
@@ -50,10 +51,12 @@ class Trial:
     testbed: Testbed
     workload: Workload
     generator: random.Random
+    hold_seconds: float
     failed_servers: list = field(default_factory=list)
     isolated_servers: list = field(default_factory=list)
     isolation_interval: tuple | None = None
     outage_interval: tuple | None = None
+    member_waits: dict | None = None
     stalls: list = field(default_factory=list)
     notes: list = field(default_factory=list)
 
@@ -403,7 +406,7 @@ def list_scenarios(use_namespaces):
         scenarios |= {
             kind: partial(fail_minority, injector) for kind, injector in NAMESPACE_INJECTORS.items()
         }
-        scenarios |= {
+        scenarios |= TOPOLOGY_SCENARIOS | {
             "partition": partition_minority,
             "partial_partition": partial(fail_one_server, injectors.inject_partial_partition),
             "link_bypassing_coordinator": cut_link_bypassing_coordinator,

@@ -37,6 +37,12 @@ def format_summary(results):
             values = [gap[field] for gap in gaps_by_kind[kind]]
             line += f"{statistics.median(values):{len(label) + 10}.1f}{max(values):6.1f}"
         lines.append(line)
+    for kind, gaps in sorted(gaps_by_kind.items()):
+        if waits := [max(gap["member_waits"].values()) for gap in gaps if gap["member_waits"]]:
+            lines.append(
+                f"{kind}: longest wait of a member, in {len(waits)} topologies with a connected "
+                f"majority: median {statistics.median(waits):.1f} s, max {max(waits):.1f} s"
+            )
     lines.append(", ".join(f"{name}: {count}" for name, count in totals.items()))
     encodings = sum((Counter(result["encoding_counts"]) for result in results), Counter())
     lines.append(", ".join(f"{name}: {count}" for name, count in sorted(encodings.items())))

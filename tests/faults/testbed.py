@@ -172,9 +172,9 @@ def get_name(server):
 
 
 @contextmanager
-def start_testbed(directory, server_count, parameter_count, use_namespaces):
+def start_testbed(directory, server_count, parameter_count, use_namespaces, training_count=0):
     weights = create_weights(parameter_count)
-    member_count = max(2 * server_count, server_count + 6) + 1
+    member_count = max(2 * server_count, server_count + 6) + training_count + 1
     if use_namespaces:
         testbed = _provision_in_namespaces(directory, weights, server_count, member_count)
     else:
