@@ -6,7 +6,11 @@ from support.cluster import wait_until
 from support.torch_models import Network, adapter, create_cluster, evaluate, nn, torch, train
 
 from layerfair import Client, Evaluation
-from layerfair.client.best_versions import keep_version, load_best_version
+from layerfair.client.best_versions import (
+    delete_discarded_versions,
+    keep_version,
+    read_best_version,
+)
 from layerfair.errors import ConfigurationError, InvalidModelError
 
 LOCAL = {"local_tensors": ["head.*"]}
@@ -74,15 +78,15 @@ def test_the_best_version_loads_offline_with_the_local_tensors_of_its_evaluation
 
 
 def test_the_kept_version_is_the_minimum_of_every_window(tmp_path):
-    kit_directory = create_cluster(tmp_path, Network()).member_kits["a"]
-    with Client(kit_directory) as client:
-        directory = client.transport.state_directory
-    losses = np.random.default_rng(0).standard_normal(40).tolist()
+    directory, losses = tmp_path, np.random.default_rng(0).standard_normal(40).tolist()
     for version, loss in enumerate(losses):
         keep_version(directory, version, loss, {"weight": np.array(loss)}, window_size=5)
-        best = load_best_version(kit_directory)
+        best = read_best_version(directory)
         assert best.loss == min(losses[: version + 1][-5:])
         assert best.weights["weight"] == losses[best.version] == best.loss
         assert len(list(directory.glob("*.safetensors"))) <= 5
     keep_version(directory, 40, 100.0, {"weight": np.ones(2)}, window_size=5)
-    assert load_best_version(kit_directory).version == 40
+    delete_discarded_versions(directory, {"published_version": 39, "replacement_version": 40})
+    assert read_best_version(directory).version < 40
+    delete_discarded_versions(directory, {"published_version": 40, "replacement_version": 40})
+    assert read_best_version(directory).version == 40

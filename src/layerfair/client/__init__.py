@@ -9,6 +9,7 @@ from layerfair.client.errors import (
     AuthenticationError,
     EvaluationWindowClosedError,
     ModelVersionError,
+    NoReleaseError,
     ProxyError,
     RequestTimeoutError,
     StaleUpdateError,
@@ -22,18 +23,22 @@ if TYPE_CHECKING:
     from layerfair.client.api import Client
     from layerfair.client.best_versions import BestVersion, load_best_version
     from layerfair.client.download import Model
+    from layerfair.client.releases import Candidate, Release
 
 __all__ = [
     "ApiError",
     "AuthenticationError",
     "BestVersion",
     "Call",
+    "Candidate",
     "Client",
     "EvaluationWindowClosedError",
     "Model",
     "ModelVersionError",
+    "NoReleaseError",
     "ProxyError",
     "Receipt",
+    "Release",
     "RequestTimeoutError",
     "StaleUpdateError",
     "TransferProgress",
@@ -45,8 +50,10 @@ __all__ = [
 # These need NumPy, which the administrator's commands should not wait for.
 _MODULE_BY_NAME = {
     "BestVersion": "best_versions",
+    "Candidate": "releases",
     "Client": "api",
     "Model": "download",
+    "Release": "releases",
     "load_best_version": "best_versions",
 }
 

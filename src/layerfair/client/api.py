@@ -23,8 +23,9 @@ from layerfair.client.errors import (
     UpdateIdConflictError,
     UpdateRefusedError,
 )
-from layerfair.client.held_model import HeldModel
+from layerfair.client.high_water_mark import HighWaterMark
 from layerfair.client.progress import ProgressCallback
+from layerfair.client.releases import Candidate, PartialDownloads, Release, ReleaseDownloads
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     Transport,
@@ -54,9 +55,13 @@ def _encode_evaluation(model: Model, evaluation: Evaluation) -> dict[str, Any]:
         raise InvalidUpdateError(
             f"model must be the result of fetch_model(), received {type(model).__name__}"
         )
+    return _encode_fields(model.digest, evaluation)
+
+
+def _encode_fields(digest: str, evaluation: Evaluation) -> dict[str, Any]:
     fields = asdict(validate_evaluation(evaluation))
     # A null loss reports a failed evaluation. Fields at their defaults are omitted.
-    return {"digest": model.digest, "loss": None} | {
+    return {"digest": digest, "loss": None} | {
         name: value for name, value in fields.items() if value is not None and value is not False
     }
 
@@ -105,6 +110,7 @@ class Client:
         self.on_progress = on_progress
         self._lock = threading.Lock()
         self._partial_download: PartialDownload | None = None
+        self._partial_releases: PartialDownloads = {}
         self._urls_refreshed_at = time.monotonic()
 
     def fetch_model(self, after_version: int | None = None, timeout: float | None = None) -> Model:
@@ -117,11 +123,13 @@ class Client:
             after_version = operator.index(after_version)
             after_version = None if after_version < 0 else after_version
         download = Download(
-            self.transport.state_file,
-            HeldModel(self.transport.state_directory),
-            after_version,
-            timeout != 0,
+            "/v1/model",
+            self.transport.state_directory,
+            ("version",),
+            HighWaterMark(self.transport.state_file, "version"),
             self.on_progress,
+            after_version,
+            should_wait=timeout != 0,
         )
         with self._lock:
             previous, self._partial_download = self._partial_download, None
@@ -131,7 +139,8 @@ class Client:
             if previous and (after_version is None or previous.version > after_version):
                 download.resume_if_latest(call, previous)
             previous = None
-            return download.attempt(call)
+            received = download.receive_model(call)
+            return received[1] if received else None
 
         description = "fetch_model" + ("()" if after_version is None else f"({after_version=})")
         is_waiting = after_version is not None and timeout is None
@@ -231,6 +240,57 @@ class Client:
             error.update_id = update_id
             raise
 
+    def fetch_release(self, timeout: float | None = None) -> Release | None:
+        """Download the current release, which is the model to deploy. None before the first."""
+        attempt = self._create_release_downloads().receive_release
+        return self.transport.execute("fetch_release()", attempt, timeout or None)
+
+    def fetch_candidate(self, timeout: float | None = None) -> Candidate | None:
+        """Download the candidate that awaits this member's evaluation, if any, and its release."""
+        attempt = self._create_release_downloads().receive_candidate
+        return self.transport.execute("fetch_candidate()", attempt, timeout or None)
+
+    def submit_candidate_evaluation(
+        self,
+        candidate: Candidate,
+        evaluation: Evaluation,
+        release_evaluation: Evaluation | None,
+        timeout: float | None = None,
+    ) -> None:
+        """Report how `candidate` and `candidate.release` perform today, on the same rows.
+
+        The first report stands. Raises EvaluationWindowClosedError if the candidate is decided.
+        """
+        if not isinstance(candidate, Candidate):
+            raise InvalidUpdateError(
+                "candidate must be the result of fetch_candidate(), "
+                f"received {type(candidate).__name__}"
+            )
+        if (candidate.release is None) != (release_evaluation is None):
+            raise InvalidUpdateError(
+                "release_evaluation must be None if and only if candidate.release is None, "
+                f"received {release_evaluation!r:.80} for {candidate.release}"
+            )
+        body = {"candidate": _encode_fields(candidate.digest, evaluation)}
+        if candidate.release is not None and release_evaluation is not None:
+            body["release"] = _encode_fields(candidate.release.digest, release_evaluation)
+        with _translate_refusals():
+            path = f"/v1/candidates/{candidate.number}/evaluation"
+            self.transport.request_json("PUT", path, body=body, timeout=timeout)
+
+    def get_release_report(
+        self, number: int | Literal["latest"] = "latest", timeout: float | None = None
+    ) -> dict[str, Any] | None:
+        """Return the members' scores of a release, or None if there is no such release."""
+        return self._get_optional(f"/v1/releases/{quote_path_segment(str(number))}", None, timeout)
+
+    def get_candidate_report(
+        self, number: int | Literal["latest"] = "latest", timeout: float | None = None
+    ) -> dict[str, Any] | None:
+        """Return why a recent candidate won or lost, or None until it is decided."""
+        path = f"/v1/candidates/{quote_path_segment(str(number))}"
+        return self._get_optional(path, None, timeout)
+
     def get_receipt(self, update_id: str, timeout: float | None = None) -> Receipt | None:
         """Return the update's current receipt, or None if it was never admitted."""
         if isinstance(update_id, str) and not is_valid_update_id(update_id):
@@ -252,6 +312,11 @@ class Client:
     def get_status(self, timeout: float | None = None) -> dict[str, Any]:
         """Return the published version, the open round and the state of the servers."""
         return self.transport.get_status(timeout)
+
+    def _create_release_downloads(self) -> ReleaseDownloads:
+        self._refresh_urls_if_due()
+        directory = self.transport.state_directory
+        return ReleaseDownloads(directory, self.on_progress, self._partial_releases)
 
     def _get_optional(
         self, path: str, query: Mapping[str, Any] | None, timeout: float | None

@@ -1,4 +1,4 @@
-"""Resumable, verified model downloads under the version high-water mark."""
+"""Resumable, verified downloads of versions, releases and candidates."""
 
 import hashlib
 import json
@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from email.message import Message
 from functools import cached_property
 from itertools import compress
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
@@ -19,14 +20,12 @@ from layerfair.client.call import Call
 from layerfair.client.connection import Connection
 from layerfair.client.errors import (
     ApiError,
-    ModelVersionError,
-    PersistentFailureError,
     ServerFailedError,
     create_proxy_failure,
 )
 from layerfair.client.held_model import HeldModel
-from layerfair.client.progress import ProgressCallback, TransferProgress
-from layerfair.client.state import StateFile
+from layerfair.client.high_water_mark import HighWaterMark
+from layerfair.client.progress import ModelKind, ProgressCallback, TransferProgress
 from layerfair.client.subnormals import preserve_subnormals
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
 from layerfair.tensors import Weights
@@ -60,11 +59,12 @@ class Model:
 
 
 class PartialDownload:
-    """The first `offset` bytes of one version's model or steps, and their running SHA-256."""
+    """The first `offset` bytes of one model or of its steps, and their running SHA-256."""
 
-    def __init__(self, headers: Message, held_digest: str | None) -> None:
-        self.held_digest = held_digest
-        self.version = int(headers["Layerfair-Version"])
+    def __init__(self, headers: Message, held_digests: list[str]) -> None:
+        self.held_digests = held_digests
+        self.base_digest = headers["Layerfair-Base-Digest"] or next(iter(held_digests), None)
+        self.number = self.version = int(headers["Layerfair-Version"])
         self.digest = headers["Layerfair-Digest"]
         # A proxy that compresses the body marks the tag as weak.
         self.entity_tag = headers.get("ETag", f'"{self.digest}"').removeprefix("W/")
@@ -92,15 +92,24 @@ def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model
 
 @dataclass
 class Download:
-    """One `fetch_model` call. `partial` survives failed attempts."""
+    """One call's download of `path`. `partial` survives failed attempts.
 
-    state_file: StateFile
-    held_model: HeldModel
-    after_version: int | None
-    should_wait: bool
+    Steps may start from the held copy of any of `held_kinds`, of which the first is downloaded.
+    """
+
+    path: str
+    state_directory: Path
+    held_kinds: tuple[ModelKind, ...]
+    high_water_mark: HighWaterMark | None
     on_progress: ProgressCallback | None
+    after_version: int | None = None
+    should_wait: bool = False
     partial: PartialDownload | None = None
     _is_held_model_usable: bool = True
+
+    @property
+    def kind(self) -> ModelKind:
+        return self.held_kinds[0]
 
     def resume_if_latest(self, call: Call, partial: PartialDownload) -> None:
         """Continue an earlier call's download, unless a newer version has been published."""
@@ -108,11 +117,11 @@ class Download:
             if connection.read_json()["published_version"] == partial.version:
                 self.partial = partial
 
-    def attempt(self, call: Call) -> Model | None:
-        """Return the model, or None if there is no newer version and `should_wait` is false."""
+    def receive_model(self, call: Call) -> tuple[int, Model] | None:
+        """Return the number and the model, or None if none is newer and `should_wait` is false."""
         while True:
             try:
-                partial = self._receive(call)
+                partial = self._receive_body(call)
             except ApiError as error:
                 if error.code != "model_superseded":
                     raise
@@ -130,34 +139,40 @@ class Download:
                 continue
             if not partial.has_steps and partial.hasher.hexdigest() != partial.digest:
                 raise ServerFailedError(
-                    f"version {partial.version}: expected SHA-256 {partial.digest}, "
+                    f"{self.kind} {partial.number}: expected SHA-256 {partial.digest}, "
                     f"received {partial.hasher.hexdigest()}"
                 )
-            with self.state_file.edit() as state:
-                if partial.version < state.get("version", 0):
-                    continue  # Another user of this kit received a newer version meanwhile.
-                self._check_version(state, partial.version, partial.digest)
-                state.update(version=partial.version, digest=partial.digest)
-            if len(partial.content):
-                self.held_model.save_content(partial.digest, content)
-            return _create_model(partial, content)
+            mark = self.high_water_mark
+            if mark and not mark.record_number(partial.number, partial.digest):
+                continue  # Another user of this kit received a newer one meanwhile.
+            held_model = HeldModel(self.state_directory, self.kind)
+            if len(partial.content) or held_model.read_digest() != partial.digest:
+                held_model.save_content(partial.digest, content)
+            return partial.number, _create_model(partial, content)
+
+    def _find_held_models(self) -> dict[str, HeldModel]:
+        """Return the held copies by digest. Of equal ones, the first of `held_kinds` is used."""
+        models = [HeldModel(self.state_directory, kind) for kind in reversed(self.held_kinds)]
+        return {digest: model for model in models if (digest := model.read_digest())}
 
     def _apply_steps(self, partial: PartialDownload) -> NDArray[np.uint8] | None:
         """Return the verified model, or None if it has to be downloaded whole."""
+        reason = "the held copy has been replaced"
         try:
-            content = self.held_model.read_content()
-            with preserve_subnormals():
-                apply_step_files(partial.content.data, content)
-            if hashlib.sha256(content.data).hexdigest() == partial.digest:
-                return content
-            reason = "the SHA-256 differs"
+            if held_model := self._find_held_models().get(partial.base_digest or ""):
+                content = held_model.read_content()
+                with preserve_subnormals():
+                    apply_step_files(partial.content.data, content)
+                if hashlib.sha256(content.data).hexdigest() == partial.digest:
+                    return content
+                reason = "the SHA-256 differs"
         except (OSError, StepFileError) as error:
             reason = str(error)
-        logger.info("version %d is downloaded whole: %s", partial.version, reason)
+        logger.info("%s %d is downloaded whole: %s", self.kind, partial.number, reason)
         self._is_held_model_usable = False
         return None
 
-    def _receive(self, call: Call) -> PartialDownload | None:
+    def _receive_body(self, call: Call) -> PartialDownload | None:
         """Send one request, and return the complete download, or None after status 204."""
         headers, wait = {}, 0.0
         query: dict[str, object] = {}
@@ -166,17 +181,18 @@ class Download:
                 return self.partial
             headers["Range"] = f"bytes={self.partial.offset}-"
             headers["If-Match"] = self.partial.entity_tag
-            held_digest = self.partial.held_digest if self.partial.has_steps else None
+            held_digests = self.partial.held_digests if self.partial.has_steps else []
         else:
-            held_digest = self.held_model.read_digest() if self._is_held_model_usable else None
+            held_digests = list(self._find_held_models()) if self._is_held_model_usable else []
             if self.after_version is not None:
                 if self.should_wait:
                     wait = min(_LONG_POLL_SECONDS, call.get_remaining_seconds())
                 query = {"after_version": self.after_version, "wait": f"{wait:.3f}"}
-        if held_digest:
-            query["held_digest"] = held_digest
-        target = f"/v1/model?{urlencode(query)}".removesuffix("?")
-        state = self.state_file.read()
+        if held_digests:
+            query["held_digest"] = ",".join(held_digests)
+        target = f"{self.path}?{urlencode(query)}".removesuffix("?")
+        # Read before the request, whose response may be older than what others record meanwhile.
+        state = self.high_water_mark.state_file.read() if self.high_water_mark else {}
         with call.open_response(
             "GET", target, headers, stall_timeout=wait + 10, is_long_poll=wait > 1
         ) as connection:
@@ -186,10 +202,15 @@ class Download:
                 return None
             if "Layerfair-Version" not in response.headers:
                 raise create_proxy_failure(response.status, connection.read_body())
+            number = int(response.headers[f"Layerfair-{self.kind.capitalize()}"])
             if response.status != 206 or self.partial is None:
-                partial = PartialDownload(response.headers, held_digest)
-                self._check_version(state, partial.version, partial.digest)
+                partial = PartialDownload(response.headers, held_digests)
+                if self.high_water_mark:
+                    self.high_water_mark.check_number(state, number, partial.digest)
                 self.partial = partial
+            # A resumed download may have a later number, since equal weights share an entity tag.
+            self.partial.version = int(response.headers["Layerfair-Version"])
+            self.partial.number = number
             self.partial.settings = json.loads(response.headers.get("Layerfair-Settings", "{}"))
             self._read_content(call, connection, self.partial)
         return self.partial
@@ -206,17 +227,7 @@ class Download:
             call.record_offset(partial.offset)
             if self.on_progress:
                 self.on_progress(
-                    TransferProgress("download", partial.version, partial.offset, len(content))
+                    TransferProgress(
+                        "download", partial.number, partial.offset, len(content), self.kind
+                    )
                 )
-
-    def _check_version(self, state: Mapping[str, Any], version: int, digest: str) -> None:
-        known_version, known_digest = state.get("version", -1), state.get("digest")
-        if version < known_version or (version == known_version and digest != known_digest):
-            raise PersistentFailureError(
-                ModelVersionError(
-                    f"the server offers version {version} with digest {digest}, but this member "
-                    f"has received version {known_version} with digest {known_digest} (recorded in "
-                    f"{self.state_file.path}); if the operator restored a backup, it needs a "
-                    "higher --last-version"
-                )
-            )

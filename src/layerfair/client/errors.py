@@ -14,7 +14,11 @@ class RequestTimeoutError(LayerfairError, TimeoutError):
 
 
 class ModelVersionError(LayerfairError):
-    """The servers contradict a model version that this member has already received."""
+    """The servers contradict a version or release that this member has already received."""
+
+
+class NoReleaseError(LayerfairError):
+    """The deployment has no release yet."""
 
 
 class ApiError(LayerfairError):
@@ -51,7 +55,7 @@ class UpdateIdConflictError(UpdateRefusedError):
 
 
 class EvaluationWindowClosedError(UpdateRefusedError):
-    """The version's report is final."""
+    """The version's report is final, or the candidate is decided."""
 
 
 class RetryableError(Exception):

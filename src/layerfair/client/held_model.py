@@ -1,4 +1,4 @@
-"""The member's copy of the last model that it received, to which downloaded steps are applied.
+"""The member's copy of its last version, release or candidate, to which steps are applied.
 
 The copy is overwritten in place and never synced. That is safe because every model built from it
 is checked against the published SHA-256, and a mismatch only causes a whole download.
@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.client.buffers import allocate_buffer
+from layerfair.client.progress import ModelKind
 
 logger = logging.getLogger("layerfair.client")
 _DIGEST_LENGTH = 64
@@ -22,8 +23,8 @@ _DIGEST_LENGTH = 64
 class HeldModel:
     """The file is the model's digest in hexadecimal, followed by the model's bytes."""
 
-    def __init__(self, state_directory: Path) -> None:
-        self.path = state_directory / "held-model-v1"
+    def __init__(self, state_directory: Path, kind: ModelKind = "version") -> None:
+        self.path = state_directory / f"held-{'model' if kind == 'version' else kind}-v1"
 
     def read_digest(self) -> str | None:
         with suppress(OSError), self.path.open("rb") as file:

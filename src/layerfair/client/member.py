@@ -11,10 +11,11 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
-from typing import Any, Protocol, TypedDict, Unpack
+from typing import Any, TypedDict, Unpack
 
 from layerfair.client.api import Client
-from layerfair.client.best_versions import keep_version
+from layerfair.client.best_versions import delete_discarded_versions, keep_version
+from layerfair.client.comparison import compare_candidate
 from layerfair.client.delta_file import UploadDtype
 from layerfair.client.download import Model
 from layerfair.client.errors import (
@@ -22,6 +23,7 @@ from layerfair.client.errors import (
     UpdateIdConflictError,
     UpdateRefusedError,
 )
+from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.loop_lock import iterate_exclusively
 from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
@@ -46,34 +48,13 @@ _FINAL_REFUSAL_CODES: set[ErrorCode] = {
 }
 
 
-class LocalModel(Protocol):
-    """A framework's model, as the loop uses it."""
-
-    def load_weights(self, model: Model) -> Model:
-        """Load `model`, and return it as loaded, which may be in a lower precision."""
-
-    def evaluate_weights(self) -> Evaluation: ...
-
-    def get_weights(self) -> Mapping[str, Any]: ...
-
-    def get_local_weights(self) -> Mapping[str, Any]:
-        """Return the tensors that stay with the member, as they were evaluated."""
-        return {}
-
-    def commit_training(self) -> None:
-        """Persist local state, after the trained update has been saved."""
-        return
-
-    def discard_training(self) -> None:
-        """Revert the local state that a diverged training changed."""
-        return
-
-
 class MemberOptions(TypedDict, total=False):
     round_count: int | None
     """Stop after this many updates, once the version that includes the last one is loaded."""
     once: bool
     """Contribute to the latest version unless already done, and never wait for a version."""
+    evaluate_candidates: bool
+    """Compare each candidate with the current release, after the round's upload."""
     keep_best_of: int | None
     """Keep on disk the version with the lowest loss among this many latest versions."""
     settings: dict[str, Any]
@@ -114,24 +95,12 @@ def iterate_versions(
             )
         settings = options.get("settings", {})
         loop = _MemberLoop(client, local_model, reporter, keep_best_of, settings, dict(settings))
-        versions = loop.run(round_count, once)
+        versions = loop.run(round_count, once, options.get("evaluate_candidates", True))
         yield from iterate_exclusively(client.transport.state_directory, versions, once)
 
 
 def _get_update_id(version: int, digest: str) -> str:
     return f"version-{version}-{digest[:12]}"
-
-
-def _describe_evaluation(evaluation: Evaluation) -> str:
-    if evaluation.sample_count == 0:
-        return "no rows to evaluate"
-    if evaluation.loss is None:
-        return "the loss is NaN or infinite; reported as a failed evaluation"
-    scores = [f"loss {evaluation.loss:.4g}"]
-    if evaluation.accuracy is not None:
-        scores.append(f"accuracy {evaluation.accuracy:.1%}")
-    scores += [f"{name} {score:.4g}" for name, score in (evaluation.metrics or {}).items()]
-    return ", ".join(scores)
 
 
 @dataclass(frozen=True)
@@ -143,7 +112,9 @@ class _MemberLoop:
     settings: dict[str, Any]
     default_settings: Mapping[str, Any]
 
-    def run(self, round_count: int | None, once: bool) -> Generator[int, None, None]:
+    def run(
+        self, round_count: int | None, once: bool, evaluate_candidates: bool
+    ) -> Generator[int, None, None]:
         self._send_saved_update()
         status = self.client.get_status()
         version = status["published_version"]
@@ -171,6 +142,9 @@ class _MemberLoop:
             del base
             if receipt := self._send_saved_update():
                 update_count, last_round_number = update_count + 1, receipt.round_number
+            if evaluate_candidates:
+                with self._explain_replacement(math.inf):
+                    compare_candidate(self.client, self.local_model, self.reporter)
             if once:
                 return
 
@@ -179,7 +153,7 @@ class _MemberLoop:
         return self.client.transport.state_directory / "update.safetensors"
 
     @contextmanager
-    def _explain_replacement(self, version: int) -> Iterator[None]:
+    def _explain_replacement(self, version: float) -> Iterator[None]:
         """Add a note to an exception of the member's model, if its definition may be outdated."""
         try:
             yield
@@ -208,10 +182,12 @@ class _MemberLoop:
         evaluation = validate_evaluation(evaluation)
         with suppress(EvaluationWindowClosedError):
             self.client.submit_evaluation(model, evaluation)
-        self.reporter.print_message(f"version {model.version}: {_describe_evaluation(evaluation)}")
+        self.reporter.print_evaluation(f"version {model.version}", evaluation)
+        directory = self.client.transport.state_directory
+        if self.keep_best_of:
+            delete_discarded_versions(directory, self.client.get_status())
         if self.keep_best_of and evaluation.loss is not None and evaluation.sample_count:
             weights = {**model.published_weights, **self.local_model.get_local_weights()}
-            directory = self.client.transport.state_directory
             keep_version(directory, model.version, evaluation.loss, weights, self.keep_best_of)
         return evaluation
 

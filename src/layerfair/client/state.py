@@ -1,4 +1,4 @@
-"""A member's state on disk: the version high-water mark and the learned server URLs."""
+"""A member's state on disk: the high-water marks and the learned server URLs."""
 
 import hashlib
 import json
@@ -53,8 +53,8 @@ def lock_file(path: Path, blocking: bool = True) -> Iterator[None]:
 class StateFile:
     """A JSON object that threads and processes sharing a kit update atomically."""
 
-    def __init__(self, directory: Path) -> None:
-        self.path = directory / "client.json"
+    def __init__(self, directory: Path, name: str = "client.json") -> None:
+        self.path = directory / name
 
     def read(self) -> dict[str, Any]:
         if sys.platform == "win32":  # It cannot replace a file that a reader has open.

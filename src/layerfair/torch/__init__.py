@@ -1,7 +1,13 @@
 """Join a federation with a PyTorch module. See docs/members.md."""
 
 from layerfair.torch.evaluation import evaluate_classifier
-from layerfair.torch.member import iterate_rounds, load_best_model, load_latest_model, run_member
+from layerfair.torch.member import (
+    iterate_rounds,
+    load_best_model,
+    load_latest_model,
+    load_released_model,
+    run_member,
+)
 from layerfair.torch.recorded_update import record_update
 from layerfair.torch.state_dict import save_initial_model
 
@@ -10,6 +16,7 @@ __all__ = [
     "iterate_rounds",
     "load_best_model",
     "load_latest_model",
+    "load_released_model",
     "record_update",
     "run_member",
     "save_initial_model",

@@ -6,13 +6,16 @@ from typing import Any, Literal
 
 from torch import distributed
 
-from layerfair.client.member import LocalModel
+from layerfair.client import Model
+from layerfair.client.local_model import LocalModel
+from layerfair.client.random_state import preserve_random_state
+from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.state_dict import convert_to_array, get_tensors, load_arrays
 
-_Command = Literal["evaluate", "train", "discard", "fail", "stop"]
+_Command = Literal["evaluate", "evaluate_other", "train", "discard", "fail", "stop"]
 # The other ranks wait through rounds and outages, which exceed the default group's timeout.
 _COMMAND_TIMEOUT = timedelta(days=365)
 
@@ -52,6 +55,10 @@ class DistributedModel(TorchModel):
         self._send_command("evaluate", arrays, self._settings)
         return super().evaluate_weights()
 
+    def evaluate_other_weights(self, model: Model, local_weights: Arrays) -> Evaluation:
+        self._send_command("evaluate_other", dict(model.published_weights), local_weights)
+        return super().evaluate_other_weights(model, local_weights)
+
     def discard_training(self) -> None:
         self._send_command("discard")
         super().discard_training()
@@ -69,6 +76,12 @@ class DistributedModel(TorchModel):
                     self._settings.clear()
                     self._settings.update(settings)
                     self.call_evaluate()
+                case ("evaluate_other", published, local_weights):
+                    with (
+                        preserve_random_state(),
+                        self.state.substitute_weights(published, local_weights),
+                    ):
+                        self.call_evaluate()
                 case ("train", version):
                     yield version
                 case ("discard",):

@@ -15,6 +15,7 @@ from torch.optim import Adagrad, Optimizer
 
 from layerfair._support.files import stage_file
 from layerfair.client import Model
+from layerfair.client.buffers import copy_weights
 from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
@@ -76,6 +77,18 @@ class ModuleState:
             for name, array in self.get_shared_weights(published).items()
         }
 
+    @contextmanager
+    def substitute_weights(self, published: Arrays, local_weights: Arrays) -> Iterator[None]:
+        """Load other values into the module, and restore its own after the block."""
+        tensors = get_tensors(self.module)
+        original = copy_weights({name: convert_to_array(name, tensors[name]) for name in tensors})
+        try:
+            self.load_shared_weights(published)
+            load_arrays(self.module, local_weights)
+            yield
+        finally:
+            load_arrays(self.module, original)
+
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
         """Return the module's values of `published`. A local tensor keeps its published value."""
         tensors = get_tensors(self.module)
@@ -130,7 +143,14 @@ class TorchModel:
         return replace(model, published_weights=self._published_weights)
 
     def evaluate_weights(self) -> Evaluation:
-        evaluation = validate_evaluation(self.call_evaluate())
+        return self._mark_local_tensors(self.call_evaluate())
+
+    def evaluate_other_weights(self, model: Model, local_weights: Arrays) -> Evaluation:
+        with self.state.substitute_weights(model.published_weights, local_weights):
+            return self._mark_local_tensors(self.call_evaluate())
+
+    def _mark_local_tensors(self, evaluation: Evaluation) -> Evaluation:
+        evaluation = validate_evaluation(evaluation)
         return replace(evaluation, uses_local_tensors=True) if self._local_weights else evaluation
 
     def call_evaluate(self) -> Evaluation:
@@ -153,6 +173,7 @@ class TorchModel:
 
     def commit_training(self) -> None:
         self.state.save_local_weights()
+        self._local_weights = self.state.get_local_weights()
 
     def discard_training(self) -> None:
         """Restore the local tensors, and reset the optimizers, whose moments would stay NaN."""

@@ -1,20 +1,23 @@
-"""The member loop for a PyTorch module, and loading of versions for inference."""
+"""The member loop for a PyTorch module, and loading of releases and versions for inference."""
 
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from os import PathLike
+from pathlib import Path
 from typing import TypeVar, Unpack
 
 from torch import nn
 
-from layerfair.client import Client
+from layerfair.client import Client, NoReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
+from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
+from layerfair.torch.state_dict import load_arrays
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -77,6 +80,33 @@ def iterate_rounds(
             yield version
 
 
+def load_released_model(
+    kit_directory: str | PathLike[str],
+    model: nn.Module,
+    timeout: float | None = None,
+    *,
+    local_tensors: Sequence[str] = (),
+    state_directory: str | PathLike[str] | None = None,
+) -> int:
+    """Load the current release and return its number, or raise NoReleaseError before the first.
+
+    `local_tensors` get the values with which the member loop evaluated the release as a candidate,
+    or else their latest values.
+    """
+    with Client(kit_directory, state_directory=state_directory) as client:
+        release, directory = client.fetch_release(timeout), client.transport.state_directory
+    if release is None:
+        raise NoReleaseError(
+            "there is no release yet; the first follows once members have evaluated a candidate, "
+            "or an administrator has run `layerfair model release VERSION`"
+        )
+    state = _restore_local_tensors(model, local_tensors, directory)
+    state.load_shared_weights(release.published_weights)
+    if saved := find_release_tensors(directory, release.digest, state.get_local_weights()):
+        load_arrays(model, saved)
+    return release.number
+
+
 def load_latest_model(
     kit_directory: str | PathLike[str],
     model: nn.Module,
@@ -87,12 +117,7 @@ def load_latest_model(
 ) -> int:
     """Load the latest published weights and the saved `local_tensors`, and return the version."""
     with Client(kit_directory, state_directory=state_directory) as client:
-        state = ModuleState(model, local_tensors, client.transport.state_directory)
-        if missing_names := state.restore_local_weights():
-            raise ConfigurationError(
-                f"local tensor {min(missing_names)!r} is not saved in "
-                f"{client.transport.state_directory}; pass the member loop's state_directory"
-            )
+        state = _restore_local_tensors(model, local_tensors, client.transport.state_directory)
         latest = client.fetch_model(timeout=timeout)
     state.load_shared_weights(latest.published_weights)
     return latest.version
@@ -109,3 +134,15 @@ def load_best_model(
     state = ModuleState(model, (), find_state_directory(kit_directory, state_directory))
     state.load_shared_weights(best.weights)
     return best.version
+
+
+def _restore_local_tensors(
+    model: nn.Module, local_tensors: Sequence[str], state_directory: Path
+) -> ModuleState:
+    state = ModuleState(model, local_tensors, state_directory)
+    if missing_names := state.restore_local_weights():
+        raise ConfigurationError(
+            f"local tensor {min(missing_names)!r} is not saved in {state_directory}; "
+            "pass the member loop's state_directory"
+        )
+    return state

@@ -1,0 +1,35 @@
+"""The interface between the member loop and a framework's model."""
+
+from collections.abc import Mapping
+from typing import Any, Protocol
+
+from layerfair.client.download import Model
+from layerfair.protocol.evaluation import Evaluation
+
+
+class LocalModel(Protocol):
+    """A framework's model, as the loop uses it."""
+
+    def load_weights(self, model: Model) -> Model:
+        """Load `model`, and return it as loaded, which may be in a lower precision."""
+
+    def evaluate_weights(self) -> Evaluation: ...
+
+    def evaluate_other_weights(self, model: Model, local_weights: Mapping[str, Any]) -> Evaluation:
+        """Evaluate a release or a candidate, between an upload and the next `load_weights`."""
+        self.load_weights(model)
+        return self.evaluate_weights()
+
+    def get_weights(self) -> Mapping[str, Any]: ...
+
+    def get_local_weights(self) -> Mapping[str, Any]:
+        """Return the tensors that stay with the member, as they were evaluated."""
+        return {}
+
+    def commit_training(self) -> None:
+        """Persist local state, after the trained update has been saved."""
+        return
+
+    def discard_training(self) -> None:
+        """Revert the local state that a diverged training changed."""
+        return

@@ -1,0 +1,100 @@
+"""Releases and candidates, as a member receives them. Neither can be the base of an update."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from numpy.typing import NDArray
+
+from layerfair.client.buffers import copy_weights
+from layerfair.client.call import Call
+from layerfair.client.download import Download, Model, PartialDownload
+from layerfair.client.errors import ApiError
+from layerfair.client.high_water_mark import HighWaterMark
+from layerfair.client.progress import ModelKind, ProgressCallback
+from layerfair.client.state import StateFile
+from layerfair.tensors import Weights
+
+
+@dataclass(frozen=True, eq=False)
+class NumberedWeights:
+    number: int
+    digest: str
+    version: int
+    """The newest version that the weights include."""
+    published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
+
+    @cached_property
+    def weights(self) -> Weights:
+        """A writable copy of the read-only `published_weights`, made on first access."""
+        return copy_weights(self.published_weights)
+
+
+@dataclass(frozen=True, eq=False)
+class Release(NumberedWeights):
+    """The model that members deploy."""
+
+
+@dataclass(frozen=True, eq=False)
+class Candidate(NumberedWeights):
+    """A proposed release."""
+
+    release: Release | None
+    """The release to compare it with, or None if there is none with the same tensors."""
+
+
+# By kind: the path and the received part of a download that failed or timed out.
+PartialDownloads = dict[ModelKind, tuple[str, PartialDownload]]
+
+
+@dataclass(frozen=True)
+class ReleaseDownloads:
+    """The attempts of `fetch_release` and `fetch_candidate`, which resume `partial_downloads`."""
+
+    state_directory: Path
+    on_progress: ProgressCallback | None
+    partial_downloads: PartialDownloads
+
+    def receive_release(self, call: Call) -> Release | None:
+        mark = HighWaterMark(StateFile(self.state_directory, "release.json"), "release")
+        received = self._receive_model(call, "/v1/release", ("release", "candidate"), mark)
+        if received is None:
+            return None
+        number, model = received
+        return Release(number, model.digest, model.version, model.published_weights)
+
+    def receive_candidate(self, call: Call) -> Candidate | None:
+        with call.open_response("GET", "/v1/status") as connection:
+            pending = (connection.read_json().get("releases") or {}).get("pending_candidate")
+        if pending is None:
+            return None
+        # The release comes first, because the candidate is one step from it.
+        release = self.receive_release(call) if pending.get("release_digest") else None
+        if pending.get("release_digest") != (release and release.digest):
+            return None  # A new release has closed the candidate.
+        path = f"/v1/candidates/{pending['number']}/model"
+        if (received := self._receive_model(call, path, ("candidate", "release"), None)) is None:
+            return None
+        number, model = received
+        return Candidate(number, model.digest, model.version, model.published_weights, release)
+
+    def _receive_model(
+        self, call: Call, path: str, kinds: tuple[ModelKind, ...], mark: HighWaterMark | None
+    ) -> tuple[int, Model] | None:
+        download = Download(path, self.state_directory, (*kinds, "version"), mark, self.on_progress)
+        previous = self.partial_downloads.pop(download.kind, None)
+        if previous and previous[0] == path:
+            download.partial = previous[1]
+        try:
+            return download.receive_model(call)
+        except ApiError as error:
+            download.partial = None
+            if error.code in ("not_found", "evaluation_window_closed"):
+                return None
+            raise
+        finally:
+            # A complete one would be returned without asking whether it is still current.
+            if download.partial and download.partial.offset < len(download.partial.content):
+                self.partial_downloads[download.kind] = path, download.partial
