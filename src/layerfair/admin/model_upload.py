@@ -10,7 +10,8 @@ from typing import Any
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.errors import InvalidModelError
-from layerfair.tensors.model_file import get_schema_path, map_checkpoint, write_model
+from layerfair.tensors.model_file import map_checkpoint, write_model
+from layerfair.tensors.schema_file import get_schema_path
 
 _BLOCK_BYTES = 1 << 20
 # The server validates and stores the whole model before it responds.
