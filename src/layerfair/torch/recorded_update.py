@@ -70,10 +70,11 @@ class _BaseWeights:
         if name in self.arrays:
             trained = convert_to_array(name, tensor)
             base = self.arrays.pop(name).astype(trained.dtype, copy=False)
-            is_changed = (trained != base) & ~(np.isnan(trained) & np.isnan(base))
             dtype = np.result_type(trained.dtype, np.float32)
             with np.errstate(over="ignore", invalid="ignore"):
-                np.subtract(trained, base, out=change, where=is_changed, dtype=dtype)
+                np.subtract(trained, base, out=change, dtype=dtype)
+            if np.isnan(change).any():  # An unchanged non-finite value minus itself.
+                change[(trained == base) | (np.isnan(trained) & np.isnan(base))] = 0
         elif not self._is_intact(name, tensor):
             raise InvalidUpdateError(
                 f"parameter {name!r} had requires_grad=False when record_update began, but was "

@@ -28,10 +28,12 @@ _DECOUPLED_DECAY_CLASS_NAMES = {"Adafactor", "AdamW", "Muon"}
 class _ParameterRecord:
     """A parameter's gradient sum, and its checksums before the first step and after the last."""
 
-    def __init__(self, parameter: torch.Tensor, optimizer_class: type) -> None:
+    def __init__(
+        self, parameter: torch.Tensor, gradient_sum: torch.Tensor, optimizer_class: type
+    ) -> None:
         self.parameter, self.optimizer_class = parameter, optimizer_class
         self.dtype, self.device = parameter.dtype, parameter.device
-        self.gradient_sum = torch.zeros(parameter.shape, dtype=torch.float32, device=self.device)
+        self.gradient_sum = gradient_sum
         self.peak_rate = 0.0
         self.is_modified: bool | torch.Tensor = False
         self._address: int | None = None
@@ -83,10 +85,14 @@ class GradientRecorder:
     """Records one training of the named `parameters`.
 
     Without them, it records every parameter that this thread trains, and finds their names by
-    their values: a Flower client may create its module inside `fit`.
+    their values: a Flower client may create its module inside `fit`. `value_count` is then the
+    expected number of trained values.
     """
 
-    def __init__(self, parameters: Mapping[str, torch.Tensor] | None = None) -> None:
+    def __init__(self, parameters: Mapping[str, torch.Tensor] | None, value_count: int = 0) -> None:
+        value_count += sum(p.numel() for p in set((parameters or {}).values()) if p.requires_grad)
+        # Faulting in new pages for the sums would cost as much as recording three steps.
+        self._free_values = allocate_buffer(4 * value_count).view(np.float32)
         self._parameters = parameters
         self._parameter_ids = None if parameters is None else set(map(id, parameters.values()))
         self._records: dict[int, _ParameterRecord] = {}
@@ -121,7 +127,9 @@ class GradientRecorder:
                 if record := self._records.get(id(parameter)):
                     record.is_modified |= record.compute_checksum() != record.last_checksum
                 elif self._is_recordable(parameter):
-                    record = _ParameterRecord(parameter, type(optimizer))
+                    record = _ParameterRecord(
+                        parameter, self._allocate_sum(parameter), type(optimizer)
+                    )
                     self._records[id(parameter)] = record
                 else:
                     continue
@@ -135,6 +143,13 @@ class GradientRecorder:
     def end_step(self, optimizer: Optimizer) -> None:
         for record in self._records_in_step.pop(id(optimizer), ()):
             record.last_checksum = record.compute_checksum()
+
+    def _allocate_sum(self, parameter: torch.Tensor) -> torch.Tensor:
+        if not parameter.is_cpu or (count := parameter.numel()) > len(self._free_values):
+            return torch.zeros(parameter.shape, dtype=torch.float32, device=parameter.device)
+        values, self._free_values = self._free_values[:count], self._free_values[count:]
+        values.fill(0)
+        return torch.from_numpy(values.reshape(parameter.shape))
 
     def _is_recordable(self, parameter: torch.Tensor) -> bool:
         return (

@@ -25,6 +25,7 @@ from layerfair.tensors.model_file import (
     write_model,
 )
 from layerfair.tensors.schema import DTYPE_BY_CODE
+from layerfair.torch.checksums import compute_checksum
 
 # torch.compile and Opacus insert these components into the names of the module that they wrap.
 _WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
@@ -115,9 +116,10 @@ def load_arrays(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
 
 def has_values(tensor: torch.Tensor, array: NDArray[Any]) -> bool:
     """Return whether `tensor` equals `array` after rounding to its dtype. NaN equals NaN."""
-    expected = view_as_tensor(array).to(tensor.device, tensor.dtype)
-    return torch.equal(tensor, expected) or (
-        tensor.shape == expected.shape and torch.allclose(tensor, expected, 0, 0, equal_nan=True)
+    expected, device = view_as_tensor(array).to(tensor.dtype), tensor.device
+    return tensor.shape == expected.shape and (
+        not array.size
+        or bool(compute_checksum(tensor, device) == compute_checksum(expected, device))
     )
 
 
