@@ -167,9 +167,18 @@ class InProcessGrid:
     def get_node_ids(self):
         return list(self.apps)
 
+    def push_messages(self, messages):
+        context, self.replies = flwr.app.Context(1, 1, {}, flwr.app.RecordDict(), {}), {}
+        for message in messages:
+            message.metadata.__dict__["_message_id"] = message_id = message.object_id
+            self.replies[message_id] = self.apps[message.metadata.dst_node_id](message, context)
+        return list(self.replies)
+
+    def pull_messages(self, message_ids):
+        return [self.replies.pop(message_id) for message_id in message_ids]
+
     def send_and_receive(self, messages, *, timeout=None):
-        context = flwr.app.Context(1, 1, {}, flwr.app.RecordDict(), {})
-        return [self.apps[message.metadata.dst_node_id](message, context) for message in messages]
+        return self.pull_messages(self.push_messages(messages))
 
 
 def create_client_app(client):
