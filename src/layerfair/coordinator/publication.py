@@ -139,6 +139,7 @@ def _build_publication(
                 u.loss,
                 u.sample_count,
                 encoding=u.encoding,
+                update_direction=u.update_direction,
             )
             for u in updates
         ),

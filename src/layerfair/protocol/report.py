@@ -10,6 +10,7 @@ from pydantic import Field
 from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
 
 from layerfair.protocol.encodings import Encoding, StepEncoding
+from layerfair.protocol.update_direction import UpdateDirection
 
 Count = Annotated[int, Field(ge=0)]
 Fraction = Annotated[float, Field(ge=0, le=1)]
@@ -148,6 +149,7 @@ class ReportedUpdate(TypedDict):
     update_id: str
     base_version: Count
     encoding: Encoding
+    update_direction: UpdateDirection
     loss: float | None
     sample_count: Count
 

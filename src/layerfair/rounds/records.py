@@ -11,6 +11,7 @@ from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import Encoding, StepEncoding
 from layerfair.protocol.policy import Strategy
 from layerfair.protocol.report import EvaluationState
+from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
 from layerfair.storage.layout import ObjectReference, StoredModel
 
@@ -97,6 +98,7 @@ class UpdateInput:
     loss: float | None
     sample_count: int
     encoding: Encoding = field(default="float32", kw_only=True)
+    update_direction: UpdateDirection = field(default="weights", kw_only=True)
 
 
 @dataclass(frozen=True)

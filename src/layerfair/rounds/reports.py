@@ -202,6 +202,7 @@ def _describe_update(update: UpdateInput) -> ReportedUpdate:
         "update_id": update.update_id,
         "base_version": update.base_version,
         "encoding": update.encoding,
+        "update_direction": update.update_direction,
         "loss": update.loss,
         "sample_count": update.sample_count,
     }

@@ -9,6 +9,7 @@ from layerfair.compute.row_objects import get_row_encoding
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.receipts import Receipt
+from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
 from layerfair.rounds.members import create_authentication_error
@@ -34,6 +35,7 @@ class Submission:
     update_id: str
     base: BoundEvaluation
     credential_key: str
+    update_direction: UpdateDirection = "weights"
 
     def list_keys(self) -> list[str]:
         return [
@@ -86,6 +88,7 @@ def plan_admission(
         content_digest=content_digest,
         reference=reference,
         encoding=get_row_encoding(reference.object_id) or "float32",
+        update_direction=submission.update_direction,
     )
     update_key = keys.build_key(keys.UPDATES, base.member_id, submission.update_id)
     admission_key = submission.get_admission_key(snapshot)

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import nullcontext
+from dataclasses import replace
 
 from xxhash import xxh3_64_intdigest
 
@@ -116,6 +117,8 @@ async def ingest_update(
     stream: UpdateStream,
     is_resumed: bool,
 ) -> Receipt:
+    submission = replace(submission, update_direction=stream.file.direction)
+
     async def store_and_admit() -> Receipt:
         reference = create_row_reference("update", node.schema, stream.file.encoding)
         async with declare_intent(node.metadata, reference) as intent:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.encodings import ALIASES_METADATA_KEY, ENCODING_METADATA_KEY
+from layerfair.protocol.update_direction import DIRECTION_METADATA_KEY, parse_update_direction
 from layerfair.tensors.deltas import check_delta_layout, check_delta_values, copy_delta_values
 from layerfair.tensors.header import Header, TensorLocation
 from layerfair.tensors.quantization import (
@@ -72,6 +73,10 @@ class UpdateFile:
 
     def __init__(self, schema: ModelSchema, header: Header, descriptor: int) -> None:
         self.encoding = _parse_encoding(header)
+        self.direction = parse_update_direction(
+            header.metadata.get(DIRECTION_METADATA_KEY, "weights"),
+            f"metadata {DIRECTION_METADATA_KEY!r}",
+        )
         self._tiling = get_tiling(schema)
         self.tile_size = self._tiling.tile_sizes[self.encoding]
         self._descriptor = descriptor

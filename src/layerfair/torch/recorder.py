@@ -14,6 +14,7 @@ import torch
 from numpy.typing import NDArray
 from torch.optim.optimizer import Optimizer
 
+from layerfair.client.buffers import allocate_buffer
 from layerfair.client.update_builder import CHECKPOINT_HINT, Arrays, NoGradientError
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import scale_gradient_sums, split_into_runs
