@@ -1,19 +1,20 @@
 """Members that train a PyTorch model on a real table. Results depend only on the task and seed."""
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import count, cycle
 from typing import Literal
 
 import numpy as np
 import torch
-from sklearn.metrics import roc_auc_score
+from scipy.stats import rankdata
 from torch import nn
 
 from fairness_support.models import LoraEncoder, Perceptron, Transformer
 from fairness_support.tables import load_table
 from layerfair.simulation.attacks import NO_ATTACK, Attack
 from layerfair.simulation.attendance import Attendance, Outage
+from layerfair.simulation.federation import evaluate_binary_predictions
 from layerfair.simulation.weights import flatten_weights, unflatten_weights
 from layerfair.torch import record_update
 
@@ -61,7 +62,7 @@ class TorchFederation:
 
     def __init__(self, task, seed):
         self.task, self.seed = task, seed
-        self.score_name = task.metric
+        self.validation_results = {}
         self._table = load_table(task.table_name)
         self._rows = split_members(self._table, task, np.random.default_rng(seed))
         self.member_ids = [f"member-{index + 1:03d}" for index in range(len(self._rows))]
@@ -133,9 +134,19 @@ class TorchFederation:
         labels = self._labels[rows]
         losses = np.array([float(x.mean()) for x in compute_losses(logits, labels).split(sizes)])
         self.task.attack.corrupt_losses(losses, self.is_attacker[member_indices])
-        if split != "validation" and self.task.metric == "auc":
-            pairs = zip(labels.split(sizes), logits[:, 0].nan_to_num().split(sizes), strict=True)
-            return losses, np.array([compute_auc(*pair) for pair in pairs])
+        if self.task.metric == "auc":
+            pairs = [
+                (y.numpy(), x.numpy())
+                for y, x in zip(labels.split(sizes), logits[:, 0].split(sizes), strict=True)
+            ]
+            aucs = np.array([compute_auc(*pair) for pair in pairs])
+            if split == "validation":
+                for index, loss, auc, (y, x) in zip(
+                    member_indices, losses, aucs, pairs, strict=True
+                ):
+                    evaluation = evaluate_binary_predictions(loss, y, x > 0)
+                    self.validation_results[int(index)] = replace(evaluation, metrics={"auc": auc})
+            return losses, np.nan_to_num(aucs, nan=0.5)
         predictions = logits[:, 0] > 0 if logits.shape[1] == 1 else logits.argmax(1)
         scores = [float(part.mean()) for part in (predictions == labels).float().split(sizes)]
         return losses, np.array(scores)
@@ -209,8 +220,11 @@ def split_members(table, task, generator):
 
 
 def compute_auc(labels, scores):
-    """Return the area under the ROC curve, or 0.5 if `labels` has only one class."""
-    return roc_auc_score(labels, scores) if labels.min() < labels.max() else 0.5
+    """Return the area under the ROC curve, or NaN if `labels` has only one class."""
+    ranks = rankdata(np.nan_to_num(scores))[labels == 1]
+    if not 0 < len(ranks) < len(labels):
+        return math.nan
+    return (ranks.mean() - (len(ranks) + 1) / 2) / (len(labels) - len(ranks))
 
 
 def compute_losses(logits, labels, positive_weight=None):

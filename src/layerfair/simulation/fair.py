@@ -126,17 +126,11 @@ class AggregatorStrategy:
         self, indices: IndexArray, losses: FloatArray, scores: FloatArray
     ) -> dict[str, Evaluation]:
         federation = self._federation
-        name = getattr(federation, "score_name", "accuracy")
         row_counts = federation.validation_row_counts.tolist()
         whole_results = getattr(federation, "validation_results", {})
         return {
             federation.member_ids[index]: whole_results.get(index)
-            or Evaluation(
-                loss,
-                score if name == "accuracy" else None,
-                row_counts[index],
-                metrics=None if name == "accuracy" else {name: score},
-            )
+            or Evaluation(loss, score, row_counts[index])
             for index, loss, score in zip(
                 indices.tolist(), losses.tolist(), scores.tolist(), strict=True
             )

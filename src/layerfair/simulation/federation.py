@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.simulation.interfaces import FloatArray, Split
 from layerfair.simulation.network import Float32Array, IndexArray, Network
 from layerfair.simulation.scenarios import Scenario, get_scenario
@@ -38,6 +39,7 @@ class ScenarioFederation:
         self.is_attacker = scenario.attack.select_attackers(len(self.row_counts))
         directions = np.resize(scenario.update_directions, len(self.row_counts))
         self._sends_gradient = directions == "gradient"
+        self.validation_results: dict[int, Evaluation] = {}
         self._row_offsets = np.cumsum(self.row_counts) - self.row_counts
         self._presence = self._draw_presence(scenario.round_count)
 
@@ -102,7 +104,12 @@ class ScenarioFederation:
         shape = (len(member_indices), -1)
         losses = self.network.compute_losses(logits, labels).reshape(shape).mean(1, np.float64)
         self.scenario.attack.corrupt_losses(losses, self.is_attacker[member_indices])
-        return losses, (self.network.predict_labels(logits) == labels).reshape(shape).mean(1)
+        predictions = self.network.predict_labels(logits).reshape(shape)
+        labels = labels.reshape(shape)
+        if split == "validation" and self.scenario.positive_weight != 1:
+            for index, *results in zip(member_indices, losses, labels, predictions, strict=True):
+                self.validation_results[int(index)] = evaluate_binary_predictions(*results)
+        return losses, (predictions == labels).mean(1)
 
     def select_training_rows(
         self, member_indices: IndexArray, quantiles: FloatArray, round_number: int
@@ -152,6 +159,14 @@ class ScenarioFederation:
     def _draw_presence(self, round_count: int) -> NDArray[np.bool_]:
         generator = np.random.default_rng((self.seed, 2))
         return self.scenario.attendance.draw_presence(generator, self.dataset.groups, round_count)
+
+
+def evaluate_binary_predictions(
+    loss: float, labels: NDArray[Any], predictions: NDArray[Any]
+) -> Evaluation:
+    """Return an evaluation with a confusion matrix, as members with a rare class report it."""
+    matrix = np.bincount(2 * labels + predictions, minlength=4).reshape(2, 2)
+    return Evaluation(loss, matrix.trace() / len(labels), len(labels), matrix.tolist())
 
 
 def build_federation(scenario: str | Scenario, seed: int = 0) -> ScenarioFederation:

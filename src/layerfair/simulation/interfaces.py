@@ -17,9 +17,8 @@ FloatArray = NDArray[np.float64]
 class Federation(Protocol):
     """Members, addressed by index. Round r trains on version r - 1, starting from round 1.
 
-    Two attributes are optional. `score_name` is "auc" or "balanced_accuracy" if `evaluate_members`
-    returns that as the accuracy. `validation_results` has, by index, each member's latest whole
-    `Evaluation` of its validation rows.
+    Members report only a loss and an accuracy, unless the optional attribute `validation_results`
+    has, by index, the whole `Evaluation` from their latest evaluation on validation rows.
     """
 
     member_ids: list[str]
