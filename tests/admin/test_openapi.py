@@ -167,6 +167,10 @@ def test_responses_of_every_route_match_the_description(cluster):
     object_id = admin.request("PUT", "/v1/admin/backups/b").json["objects"][0]["object_id"]
     admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}?offset=1")
     admin.request("DELETE", "/v1/admin/backups/b")
+    for state in ("copying", "abandoned"):
+        change = {"state": state, "server_urls": admin.kit.server_urls}
+        admin.send_json("PUT", "/v1/admin/moves/m", change)
+        admin.request("GET", "/v1/status")
     admin.send_json("POST", "/v1/admin/rollback?request_id=c", {"version": 0})
     admin.send_json("PATCH", "/v1/admin/member-settings", {"rate": 0.1, "seed": None})
     admin.request("GET", "/v1/admin/member-settings")

@@ -1,11 +1,20 @@
 """Format counts and durations for messages."""
 
+from collections.abc import Iterable
+
 _DURATION_UNITS = ((86400, "d", 3600, "h"), (3600, "h", 60, "min"), (60, "min", 1, "s"))
 
 
 def format_count(count: int, noun: str) -> str:
     """Return "1 update" or "2 updates". `noun` must have a regular plural."""
     return f"{count} {noun}" if count == 1 else f"{count} {noun}s"
+
+
+def format_ranges(ranges: Iterable[tuple[int, int]]) -> str:
+    """Return "1 to 8, 12" for the inclusive ranges (1, 8) and (12, 12)."""
+    return ", ".join(
+        str(first) if first == last else f"{first} to {last}" for first, last in ranges
+    )
 
 
 def format_duration(seconds: float) -> str:

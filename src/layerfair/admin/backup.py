@@ -1,15 +1,17 @@
 """Copy a running deployment's state into a backup directory, and verify such a directory."""
 
 import shutil
+import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 
 from layerfair._support.files import create_directory, sync_path
-from layerfair._support.serialization import decode_json
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.admin.downloads import download_file
 from layerfair.admin.session import AdminSession
 from layerfair.backup.manifest import (
@@ -23,7 +25,10 @@ from layerfair.backup.manifest import (
     open_backup,
 )
 from layerfair.client.call import Call
+from layerfair.client.errors import ApiError
 from layerfair.errors import ConfigurationError, LayerfairError
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, get_record
 from layerfair.storage.layout import ObjectReference
 
 Result = TypeVar("Result")
@@ -34,20 +39,22 @@ _INCOMPLETE_NAME = "INCOMPLETE"
 _THREAD_COUNT = 4  # Below the default of member_concurrency, which also limits the administrator.
 _SNAPSHOT_TIMEOUT_SECONDS = 120.0
 _RELEASE_TIMEOUT_SECONDS = 10.0
+# In seconds. They confirm a loss, and give the coordinator time to rebuild an archive segment.
+_LOSS_RETRY_DELAYS = (0, 3, 7)
 
 
 def _map_objects(
     process: Callable[[ObjectReference], Result],
     references: Iterable[ObjectReference],
     on_progress: ProgressCallback,
-) -> Iterator[tuple[str, Result]]:
+) -> Iterator[Result]:
     references = list(references)
     processed_bytes, total_bytes = 0, sum(reference.size for reference in references)
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         for reference, result in zip(references, executor.map(process, references), strict=True):
             processed_bytes += reference.size
             on_progress(processed_bytes, total_bytes)
-            yield get_object_name(reference), result
+            yield result
 
 
 def _prepare_directory(directory: Path) -> None:
@@ -74,41 +81,111 @@ def _reserve_space(directory: Path, manifest: Manifest) -> None:
         )
 
 
+@dataclass(frozen=True)
+class CopiedSnapshot:
+    manifest: Manifest
+    """Without the lost objects."""
+    lost_object_ids: list[str]
+    """The objects that the deployment itself can no longer read."""
+
+
+@dataclass(frozen=True)
+class SnapshotSource:
+    """The snapshots of one backup or move. The servers hold the objects of the latest one."""
+
+    session: AdminSession
+    backup_id: str
+
+    @property
+    def _target(self) -> str:
+        return f"/v1/admin/backups/{self.backup_id}"
+
+    def download_object(self, reference: ObjectReference, path: Path) -> str:
+        source = f"{self._target}/objects/{reference.object_id}"
+        return download_file(self.session, source, reference.size, path)
+
+    def copy_snapshot(
+        self,
+        select_objects: Callable[[Manifest], Iterable[ObjectReference]],
+        copy_object: Callable[[ObjectReference], None],
+        on_progress: ProgressCallback,
+    ) -> CopiedSnapshot:
+        """Take a snapshot, and pass its selected objects to `copy_object`, on several threads."""
+
+        def copy_unless_lost(reference: ObjectReference) -> ObjectReference | None:
+            try:
+                copy_object(reference)
+            except ApiError as error:
+                if error.code != "object_lost":
+                    raise
+                return reference
+            return None
+
+        for delay in _LOSS_RETRY_DELAYS:
+            time.sleep(delay)
+            manifest = self.take_snapshot()
+            results = _map_objects(copy_unless_lost, select_objects(manifest), on_progress)
+            if not (lost := set(filter(None, results))):
+                return CopiedSnapshot(manifest, [])
+        published = get_record(manifest.build_snapshot(), keys.PUBLISHED, Published)
+        for reference in lost:
+            if reference in (published.model.reference, published.checkpoint):
+                raise LayerfairError(
+                    f"version {published.version} cannot be copied: object {reference.object_id} "
+                    "is lost or corrupt on more than a minority of servers"
+                )
+        objects = tuple(reference for reference in manifest.objects if reference not in lost)
+        return CopiedSnapshot(replace(manifest, objects=objects), sorted(r.object_id for r in lost))
+
+    def release_hold(self) -> None:
+        with suppress(LayerfairError):  # The hold also expires by itself.
+            transport = self.session.transport
+            transport.request_bytes("DELETE", self._target, timeout=_RELEASE_TIMEOUT_SECONDS)
+
+    def take_snapshot(self) -> Manifest:
+        def attempt(call: Call) -> Manifest:
+            timeout = _SNAPSHOT_TIMEOUT_SECONDS
+            with call.open_response("PUT", self._target, stall_timeout=timeout) as connection:
+                return decode_json(Manifest, connection.read_body())
+
+        return self.session.transport.execute(f"PUT {self._target}", attempt, timeout=None)
+
+
 def create_backup(
     session: AdminSession, directory: Path, on_progress: ProgressCallback
-) -> Manifest:
+) -> CopiedSnapshot:
     """Copy a snapshot and its objects into the backup directory.
 
     Objects are immutable, so those that an interrupted attempt has copied are reused.
     """
     _prepare_directory(directory)
-    target = f"/v1/admin/backups/{uuid.uuid4().hex}"
+    source, digests = SnapshotSource(session, uuid.uuid4().hex), dict[str, str]()
 
-    def take_snapshot(call: Call) -> bytes:
-        with call.open_response("PUT", target, stall_timeout=_SNAPSHOT_TIMEOUT_SECONDS) as reply:
-            return reply.read_body()
-
-    def copy_object(reference: ObjectReference) -> str:
-        path = directory / get_object_name(reference)
-        if path.exists():
-            return compute_file_digest(path)
-        source, partial_path = f"{target}/objects/{reference.object_id}", path.with_suffix(".part")
-        digest = download_file(session, source, reference.size, partial_path)
-        partial_path.rename(path)
-        return digest
-
-    content = session.transport.execute(f"PUT {target}", take_snapshot, timeout=None)
-    try:
-        manifest = decode_json(Manifest, content)
+    def select_objects(manifest: Manifest) -> list[ObjectReference]:
         _reserve_space(directory, manifest)
-        digests = dict(_map_objects(copy_object, manifest.objects, on_progress))
+        return [r for r in manifest.objects if get_object_name(r) not in digests]
+
+    def copy_object(reference: ObjectReference) -> None:
+        path = directory / (name := get_object_name(reference))
+        if path.exists():
+            digests[name] = compute_file_digest(path)
+        else:
+            partial_path = path.with_suffix(".part")
+            try:
+                digests[name] = source.download_object(reference, partial_path)
+                partial_path.rename(path)
+            finally:
+                partial_path.unlink(missing_ok=True)
+
+    try:
+        copied = source.copy_snapshot(select_objects, copy_object, on_progress)
     finally:
-        with suppress(LayerfairError):  # The hold also expires by itself.
-            session.transport.request_bytes("DELETE", target, timeout=_RELEASE_TIMEOUT_SECONDS)
+        source.release_hold()
     sync_path(directory / OBJECTS_NAME)
-    complete_backup(directory, content, digests)
+    names = map(get_object_name, copied.manifest.objects)
+    complete_backup(directory, encode_json(copied.manifest), {n: digests[n] for n in names})
     (directory / _INCOMPLETE_NAME).unlink()
-    return manifest
+    return copied
 
 
 def verify_backup(directory: Path, on_progress: ProgressCallback) -> Backup:

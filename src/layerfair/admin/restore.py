@@ -1,13 +1,11 @@
 """Provision a new deployment that starts from a backup, with the old authority and credentials."""
 
 import math
-import shutil
 import time
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
@@ -17,8 +15,8 @@ from layerfair.admin.restored_access import (
     RestoredAccess,
     choose_access,
     find_latest_servers,
-    list_old_serials,
 )
+from layerfair.admin.successor import copy_kits, write_successor
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.backup.manifest import (
     Backup,
@@ -30,18 +28,14 @@ from layerfair.backup.renumbering import renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
 from layerfair.cluster.provisioning import (
     Deployment,
-    DeploymentPlan,
     link_file,
     stage_deployment,
-    write_deployment,
-    write_identity,
-    write_schema,
 )
-from layerfair.config import RoundSettings, ServerAddress, ServerConfig
+from layerfair.config import RoundSettings, ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot, Transaction
-from layerfair.protocol.kit import is_same_certificate, write_kit
+from layerfair.protocol.kit import is_same_certificate
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -53,13 +47,6 @@ from layerfair.tls.certificates import load_authority
 
 # More than any usual max_staleness, so that an update trained on a lost version is stale.
 _VERSION_MARGIN = 100
-_COPIED_SETTINGS = (
-    "etcd_executable",
-    "etcd_quota_bytes",
-    "cpu_count",
-    "http_worker_count",
-    "compute_worker_count",
-)
 
 
 @dataclass(frozen=True)
@@ -137,27 +124,6 @@ def _write_renumbered_backup(
     complete_backup(directory, encode_json(renumbered), digests)
 
 
-def _adopt_identity(
-    deployment: Deployment, source: Deployment, backup: Backup, access: RestoredAccess
-) -> None:
-    """Replace the new authority, kits and initial members by the source's."""
-    shutil.copytree(source.authority_directory, deployment.authority_directory, dirs_exist_ok=True)
-    authority = load_authority(deployment.authority_directory)
-    configs, certificate = deployment.load_server_configs(), authority.certificate_pem
-    bootstrap = BootstrapFile(1, "", {}, restoring_server=configs[0].address.name)
-    for config in configs:
-        config.ca_path.write_bytes(certificate)
-        write_identity(config, authority)
-        write_schema(config, backup.manifest.model_schema.encode())
-        config.bootstrap_path.write_bytes(encode_json(bootstrap))
-    urls = [config.address.url for config in configs]
-    write_kit(deployment.admin_kit, None, urls, certificate, access.kit_credential)
-    replace_file(deployment.admin_kit / ACCESS_LIST_FILE_NAME, encode_json(access.access_list))
-    for kit in source.load_member_kits():
-        directory = deployment.members_directory / kit.directory.name
-        write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
-
-
 def _check_source(source: Deployment, backup: Backup) -> None:
     certificate = load_authority(source.authority_directory).certificate_pem
     if not is_same_certificate(certificate, backup.manifest.ca_certificate.encode()):
@@ -166,46 +132,22 @@ def _check_source(source: Deployment, backup: Backup) -> None:
         )
 
 
-def _revoke_old_machines(
-    source: Deployment, backup: Backup, servers: Sequence[ServerAddress]
-) -> list[ServerAddress]:
-    """Return `servers` as a first generation, of which the first revokes all earlier machines."""
-    serials = tuple(sorted(list_old_serials(source, backup.manifest)))
-    return [
-        server.model_copy(update={"generation": 0, "revoked_serials": () if index else serials})
-        for index, server in enumerate(servers)
-    ]
-
-
-def _copy_settings(config: ServerConfig, backup: Backup, has_same_hosts: bool) -> dict[str, Any]:
-    settings = {name: getattr(config, name) for name in (*_COPIED_SETTINGS, "limits")}
-    settings["rounds"] = backup.manifest.configured_settings
-    return settings | ({"listen_host": config.listen_host} if has_same_hosts else {})
-
-
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
     """Write a deployment that starts from the verified `backup`. An error leaves no files."""
     deployment, snapshot = Deployment(directory.absolute()), backup.manifest.build_snapshot()
-    config = plan.source.load_server_configs()[0]
     _check_source(plan.source, backup)
     old_servers = find_latest_servers(plan.source, backup.manifest)
     servers = plan.servers or old_servers
-    has_same_hosts = {server.host for server in servers} == {
-        server.host for server in config.servers
-    }
     access = choose_access(plan.source, snapshot, backup.manifest.published_version)
     first_version = _choose_first_version(backup, snapshot, plan.last_version, access.access_list)
     identities = access.access_list.encode_records()
     model = get_record(snapshot, keys.PUBLISHED, Published).model
-    deployment_plan = DeploymentPlan(
-        model_path=backup.directory / get_object_name(model.reference),
-        servers=_revoke_old_machines(plan.source, backup, servers),
-        member_ids=(),
-        settings=_copy_settings(config, backup, has_same_hosts),
-    )
+    model_path = backup.directory / get_object_name(model.reference)
+    bootstrap = BootstrapFile(1, "", {}, restoring_server=servers[0].name)
     with stage_deployment(deployment) as staged:
-        write_deployment(staged, deployment_plan)
-        _adopt_identity(staged, plan.source, backup, access)
+        write_successor(staged, plan.source, backup.manifest, servers, model_path, bootstrap)
+        copy_kits(staged, plan.source, access.kit_credential)
+        replace_file(staged.admin_kit / ACCESS_LIST_FILE_NAME, encode_json(access.access_list))
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, identities)
     has_new_addresses = not {server.url for server in servers} & {

@@ -1,7 +1,10 @@
 """An archive segment is a sequence of frames, one per round, so segments merge by concatenation."""
 
+import re
 import struct
 import zlib
+from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
 
@@ -12,6 +15,7 @@ from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import CommittedRound
 
 _FRAME_HEADER = struct.Struct("<QI")  # Round number, then the length of the compressed JSON.
+_ZLIB_HEADER = re.compile(b"\x78\x9c")  # Of the default compression level.
 
 
 @dataclass(frozen=True)
@@ -23,8 +27,27 @@ class ArchivedRound:
 
 
 def encode_frame(archived: ArchivedRound) -> bytes:
-    compressed = zlib.compress(encode_json(archived))
-    return _FRAME_HEADER.pack(archived.committed.record.number, len(compressed)) + compressed
+    return join_frames({archived.committed.record.number: zlib.compress(encode_json(archived))})
+
+
+def join_frames(contents: Mapping[int, bytes]) -> bytes:
+    return b"".join(
+        _FRAME_HEADER.pack(number, len(content)) + content
+        for number, content in sorted(contents.items())
+    )
+
+
+def find_intact_frames(damaged_segment: bytes, numbers: range) -> dict[int, bytes]:
+    """Like `split_frames`, but search for the frames, and keep those with a valid zlib checksum."""
+    contents = {}
+    for match in _ZLIB_HEADER.finditer(damaged_segment, _FRAME_HEADER.size):
+        start = match.start()
+        number, length = _FRAME_HEADER.unpack_from(damaged_segment, start - _FRAME_HEADER.size)
+        if number in numbers:
+            with suppress(zlib.error):
+                zlib.decompress(content := damaged_segment[start : start + length])
+                contents[number] = content
+    return contents
 
 
 def split_frames(segment: bytes, after_round: int) -> dict[int, bytes]:

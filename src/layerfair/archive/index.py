@@ -16,8 +16,14 @@ from typing import Any
 from pydantic_core import from_json, to_json
 from xxhash import xxh3_64_intdigest
 
-from layerfair._support.serialization import decode_json
-from layerfair.archive.frames import decode_content, decode_outcomes, list_update_ids, split_frames
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.archive.frames import (
+    ArchivedRound,
+    decode_content,
+    decode_outcomes,
+    list_update_ids,
+    split_frames,
+)
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore
 from layerfair.protocol.receipts import Receipt
@@ -95,6 +101,16 @@ def _read_round(connection: sqlite3.Connection, number: int) -> CommittedRound:
     return decode_content(content).committed
 
 
+def _encode_format_1_round(connection: sqlite3.Connection, number: int) -> bytes:
+    rows = connection.execute(
+        "SELECT member_id, content_digest, update_id, state, round_number, reason FROM updates"
+        " WHERE round_number = ?",
+        (number,),
+    )
+    outcomes = tuple(UpdateOutcome(row[0], row[1], Receipt(*row[2:])) for row in rows)
+    return zlib.compress(encode_json(ArchivedRound(_read_round(connection, number), outcomes)))
+
+
 def _hash_update(member_id: str, update_id: str) -> int:
     """Return 63 bits, which fit an SQLite integer. A collision costs one more decoded frame."""
     return xxh3_64_intdigest(f"{member_id}/{update_id}".encode()) >> 1
@@ -151,6 +167,23 @@ class ArchiveIndex:
 
     def get_round(self, number: int) -> CommittedRound:
         return _read_round(self._connection, number)
+
+    def read_contents(self, numbers: range) -> tuple[bool, dict[int, bytes]]:
+        """Return whether all of `numbers` are indexed, and their frames' contents by round.
+
+        Safe to call from any thread.
+        """
+        with closing(sqlite3.connect(self._path)) as connection:
+            statement = "SELECT 1 FROM watermarks WHERE last_round >= ?"
+            is_indexed = connection.execute(statement, (numbers[-1],)).fetchone() is not None
+            rows = connection.execute(
+                "SELECT number, summary != '', content FROM rounds WHERE number BETWEEN ? AND ?",
+                (numbers[0], numbers[-1]),
+            )
+            return is_indexed, {
+                number: _encode_format_1_round(connection, number) if is_format_1 else content
+                for number, is_format_1, content in rows
+            }
 
     def list_summaries(
         self, numbers: range, member_id: str | None

@@ -102,9 +102,12 @@ class RoundLookup:
     async def get_round(self, number: int) -> CommittedRound:
         """Return the record and evaluations of the committed round `number`."""
         round_key = keys.build_key(keys.ROUNDS, number)
-        snapshot = await self.metadata.read(round_key, keys.build_range(keys.EVALUATIONS, number))
+        evaluations = keys.build_range(keys.EVALUATIONS, number)
+        snapshot = await self.metadata.read(round_key, evaluations, keys.ARCHIVE)
         if record := find_record(snapshot, round_key, RoundRecord):
             return CommittedRound(record, list_evaluations(snapshot, number))
+        if any(first <= number <= last for first, last in get_archive(snapshot).lost_rounds):
+            raise RequestError("report_not_found", f"round {number} is lost: disks were damaged")
         await self._wait_for_index(number)
         return self.index.get_round(number)
 

@@ -1,18 +1,20 @@
-"""Load the backup in a server's directory into an empty deployment.
+"""Load a snapshot into an empty deployment: the backup in a server's directory, or that of a move.
 
-Only one server has that backup, so this does not depend on who coordinates. Every transaction
-requires that no version is published, and the last one publishes. An interrupted load resumes.
+This does not depend on who coordinates. Every transaction requires that no version is published,
+and the last one publishes. An interrupted load resumes.
 """
 
 import asyncio
 import logging
 import os
 import shutil
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import IO
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.text import format_count
-from layerfair.backup.manifest import Backup, open_backup
+from layerfair.backup.manifest import Backup, Manifest, open_backup
 from layerfair.config import ServerConfig
 from layerfair.coordinator.bootstrap import wait_for_peers
 from layerfair.errors import ConfigurationError, UnavailableError
@@ -44,62 +46,94 @@ async def load_backup(config: ServerConfig, metadata: MetadataStore, network: Sh
             await _load_objects(backup, metadata, network)
         except ConfigurationError as error:
             raise UnavailableError(f"{error}; copy {directory} again") from None
-        await _load_metadata(backup, metadata)
+        await metadata.commit(plan_opening(await load_metadata(backup.manifest, metadata)))
         logger.info("the backup is restored as version %d", backup.manifest.published_version)
     await asyncio.to_thread(shutil.rmtree, directory)
 
 
-async def _commit_while_unpublished(
-    metadata: MetadataStore, puts: dict[str, bytes], delete_prefixes: Sequence[str] = ()
-) -> None:
-    transaction = Transaction({keys.PUBLISHED: 0}, puts, delete_prefixes=delete_prefixes)
-    if not await metadata.commit(transaction):
-        raise UnavailableError("a version was published while the backup was being loaded")
+async def commit_while_unpublished(metadata: MetadataStore, puts: dict[str, bytes]) -> None:
+    if not await metadata.commit(Transaction({keys.PUBLISHED: 0}, puts)):
+        raise UnavailableError("a version was published while the snapshot was being loaded")
+
+
+async def list_loaded_ids(metadata: MetadataStore) -> set[str]:
+    snapshot = await metadata.read(keys.build_range(keys.LOADED_OBJECTS, keys_only=True))
+    return {e.key.removeprefix(keys.LOADED_OBJECTS) for e in snapshot.list(keys.LOADED_OBJECTS)}
 
 
 async def _load_objects(backup: Backup, metadata: MetadataStore, network: ShardNetwork) -> None:
-    loaded = await metadata.read(keys.build_range(keys.LOADED_OBJECTS))
-    remaining = [
-        r for r in backup.manifest.objects if not loaded.get(keys.LOADED_OBJECTS + r.object_id)
-    ]
+    loaded_ids = await list_loaded_ids(metadata)
+    remaining = [r for r in backup.manifest.objects if r.object_id not in loaded_ids]
 
     async def load_next() -> None:
         while remaining:
             if len(remaining) % _PROGRESS_OBJECT_COUNT == 0:
                 logger.info("loading the backup: %s left", format_count(len(remaining), "object"))
-            await _load_object(backup, remaining.pop(), metadata, network)
+            path = await asyncio.to_thread(backup.get_verified_path, reference := remaining.pop())
+            with path.open("rb") as file:
+                await load_object(file, reference, metadata, network)
 
     await gather_or_cancel(load_next() for _ in range(_CONCURRENCY))
 
 
-async def _load_object(
-    backup: Backup, reference: ObjectReference, metadata: MetadataStore, network: ShardNetwork
+async def load_object(
+    file: IO[bytes], reference: ObjectReference, metadata: MetadataStore, network: ShardNetwork
 ) -> None:
-    path = await asyncio.to_thread(backup.get_verified_path, reference)
+    async def read_range(start: int, stop: int) -> bytes:
+        return await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
+
     # The object keeps its ID across attempts. The collection of an aborted intent could therefore
     # delete a later attempt's shards, so the object is recorded first and has no intent.
-    await _commit_while_unpublished(metadata, encode_object_records(reference))
-    with path.open("rb") as file:
-
-        async def read_range(start: int, stop: int) -> bytes:
-            return await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
-
-        await write_object(network, reference, read_range)
-    await _commit_while_unpublished(metadata, {keys.LOADED_OBJECTS + reference.object_id: b""})
+    await commit_while_unpublished(metadata, encode_object_records(reference))
+    await write_object(network, reference, read_range)
+    await commit_while_unpublished(metadata, {keys.LOADED_OBJECTS + reference.object_id: b""})
 
 
-async def _load_metadata(backup: Backup, metadata: MetadataStore) -> None:
-    """Write the backup's metadata, credentials last, so that no request sees a part of it."""
-    last: dict[str, bytes] = {}
-    batch: dict[str, bytes] = {}
-    batch_bytes = 0
-    for key, value, _ in backup.manifest.entries:
-        if key == keys.PUBLISHED or key.startswith(keys.CREDENTIALS):
-            last[key] = value.encode()
-            continue
-        batch[key] = value.encode()
-        batch_bytes += len(key) + len(value)
-        if len(batch) >= _BATCH_KEY_COUNT or batch_bytes >= _BATCH_BYTES:
-            await _commit_while_unpublished(metadata, batch)
-            batch, batch_bytes = {}, 0
-    await _commit_while_unpublished(metadata, batch | last, [keys.LOADED_OBJECTS])
+def get_batch_key(batch_index: int) -> str:
+    """Return the key that exists once that batch of `load_metadata` is written."""
+    return f"{keys.LOADED_OBJECTS}/batch-{batch_index}"
+
+
+def _is_final_entry(key: str) -> bool:
+    """Return whether requests or the coordinator's tasks start once `key` exists."""
+    return key in (keys.PUBLISHED, keys.COMMITTED) or key.startswith(keys.CREDENTIALS)
+
+
+def _iterate_batches(manifest: Manifest) -> Iterator[dict[str, bytes]]:
+    """Split the entries such that each version's evaluations keep the order of their revisions."""
+    entries_by_rank: dict[int, dict[str, str]] = defaultdict(dict)
+    revisions_by_version: dict[str, set[int]] = defaultdict(set)
+    for key, value, revision in sorted(manifest.entries, key=lambda entry: entry[2]):
+        if key.startswith(keys.EVALUATIONS):
+            (revisions := revisions_by_version[key.rpartition("/")[0]]).add(revision)
+            entries_by_rank[len(revisions)][key] = value
+        elif not _is_final_entry(key):
+            entries_by_rank[0][key] = value
+    for _, entries in sorted(entries_by_rank.items()):
+        batch: dict[str, bytes] = {}
+        batch_bytes = 0
+        for key, value in entries.items():
+            if len(batch) >= _BATCH_KEY_COUNT or batch_bytes >= _BATCH_BYTES:
+                yield batch
+                batch, batch_bytes = {}, 0
+            batch[key] = value.encode()
+            batch_bytes += len(key) + len(value)
+        yield batch
+
+
+async def load_metadata(manifest: Manifest, metadata: MetadataStore) -> dict[str, bytes]:
+    """Write most entries, and return the rest for `plan_opening`.
+
+    Each batch is written at most once, so that a delayed attempt cannot reorder evaluations.
+    """
+    for index, batch in enumerate(_iterate_batches(manifest)):
+        guards = {keys.PUBLISHED: 0, get_batch_key(index): 0}
+        while not await metadata.commit(Transaction(guards, batch | {get_batch_key(index): b""})):
+            snapshot = await metadata.read(*guards)
+            if any(map(snapshot.get, guards)):
+                break  # Otherwise the intent of a large value was aborted.
+    return {key: value.encode() for key, value, _ in manifest.entries if _is_final_entry(key)}
+
+
+def plan_opening(final_entries: dict[str, bytes]) -> Transaction:
+    return Transaction({keys.PUBLISHED: 0}, final_entries, delete_prefixes=[keys.LOADED_OBJECTS])

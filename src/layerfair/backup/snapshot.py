@@ -17,7 +17,7 @@ from layerfair.storage.large_values import OWNER_PREFIX
 from layerfair.storage.network import ShardNetwork
 
 # These describe the machines and the writes in progress, not the training.
-_EXCLUDED_PREFIXES = (
+EXCLUDED_PREFIXES = (
     "cluster/",
     INTENT_PREFIX,
     OBJECT_PREFIX,
@@ -66,7 +66,7 @@ async def start_backup(
         entries=tuple(
             (entry.key, entry.value.decode(), entry.revision)
             for entry in snapshot.list("")
-            if not entry.key.startswith(_EXCLUDED_PREFIXES)
+            if not entry.key.startswith(EXCLUDED_PREFIXES)
         ),
         servers=config.servers,
     )

@@ -11,8 +11,10 @@ from layerfair._support.text import format_count
 from layerfair.cli import provisioning_options as options
 from layerfair.cli.output import format_size, format_time
 from layerfair.cli.session_options import KitDirectory, Timeout, connect
+from layerfair.cli.status import describe_lost_rounds
 
 if TYPE_CHECKING:
+    from layerfair.admin.backup import CopiedSnapshot
     from layerfair.backup.manifest import Manifest
 
 app = typer.Typer(no_args_is_help=True, help="Create, verify and restore backups.")
@@ -22,7 +24,7 @@ BackupDirectory = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY", fil
 
 
 @contextmanager
-def _show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
+def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
     from rich.console import Console
     from rich.progress import Progress
 
@@ -40,6 +42,15 @@ def _describe_backup(manifest: "Manifest") -> str:
     )
 
 
+def report_losses(copied: "CopiedSnapshot") -> None:
+    from layerfair.rounds.records import get_archive
+
+    if lost_rounds := get_archive(copied.manifest.build_snapshot()).lost_rounds:
+        typer.echo(describe_lost_rounds(lost_rounds))
+    if object_ids := copied.lost_object_ids:
+        typer.echo(f"These objects are lost on the servers, and omitted: {', '.join(object_ids)}.")
+
+
 @app.command("create")
 def create_backup(
     directory: BackupDirectory, kit: KitDirectory = None, timeout: Timeout = _BACKUP_TIMEOUT_SECONDS
@@ -47,13 +58,14 @@ def create_backup(
     """Back up a running deployment. If it is interrupted, the same command resumes."""
     from layerfair.admin import backup
 
-    with connect(kit, timeout) as session, _show_progress("Copying") as on_progress:
-        manifest = backup.create_backup(session, directory, on_progress)
+    with connect(kit, timeout) as session, show_progress("Copying") as on_progress:
+        copied = backup.create_backup(session, directory, on_progress)
     typer.echo(
-        f"Backed up {_describe_backup(manifest)}.\n"
+        f"Backed up {_describe_backup(copied.manifest)}.\n"
         f"{directory} holds members' individual updates: keep it secret. "
         "A restore also needs the directory that `layerfair init` wrote."
     )
+    report_losses(copied)
 
 
 @app.command("verify")
@@ -61,7 +73,7 @@ def verify_backup(directory: BackupDirectory) -> None:
     """Check every file of a backup against its checksum."""
     from layerfair.admin import backup
 
-    with _show_progress("Verifying") as on_progress:
+    with show_progress("Verifying") as on_progress:
         manifest = backup.verify_backup(directory, on_progress).manifest
     typer.echo(f"The backup is intact: {_describe_backup(manifest)}.")
 
@@ -92,7 +104,7 @@ def restore_backup(
 
     addresses = options.parse_servers(servers or [])
     plan = restore.RestorePlan(Deployment(source_directory), addresses, last_version)
-    with _show_progress("Verifying") as on_progress:
+    with show_progress("Verifying") as on_progress:
         verified = backup.verify_backup(backup_directory, on_progress)
     result = restore.provision_restore(directory, verified, plan)
     typer.echo(

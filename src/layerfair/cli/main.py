@@ -15,6 +15,7 @@ from layerfair.cli import (
     local_cluster,
     member,
     model,
+    move,
     report,
     server,
     simulate,
@@ -24,7 +25,7 @@ from layerfair.cli import (
 from layerfair.errors import LayerfairError
 
 # These import the servers' code.
-_LINUX_COMMANDS = {"backup", "demo", "init", "local-cluster", "server"}
+_LINUX_COMMANDS = {"backup", "demo", "init", "local-cluster", "move", "server"}
 
 # Plain tracebacks: rich ones can print local variables, which include credentials.
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -43,6 +44,7 @@ app.add_typer(credential.app, name="credential")
 app.add_typer(model.app, name="model")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(backup.app, name="backup")
+app.add_typer(move.app, name="move")
 
 
 def _print_version(is_requested: bool) -> None:

@@ -1,11 +1,12 @@
 """`layerfair status`."""
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 import typer
 
 from layerfair._support.quorum import get_majority_count
-from layerfair._support.text import format_count
+from layerfair._support.text import format_count, format_ranges
 from layerfair.cli.output import format_size, print_json, print_table
 from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
 
@@ -13,6 +14,18 @@ if TYPE_CHECKING:
     from layerfair.protocol.status import ServerStatus
 
 _STATUS_TIMEOUT_SECONDS = 5.0
+_MOVE_TEXTS = {
+    "copying": "A move to {} is prepared, and training continues. "
+    "`layerfair move finish` completes it, and `layerfair move abandon` cancels it.",
+    "sealed": "Sealed for a move to {}. "
+    "Unless `layerfair move finish` is running, run it again, or run `layerfair move abandon`.",
+    "activated": "The deployment has moved to {}, and an old server forwarded this request. "
+    "Use the kit in the new deployment's directory.",
+}
+
+
+def describe_lost_rounds(ranges: Iterable[tuple[int, int]]) -> str:
+    return f"Reports and receipts of rounds {format_ranges(ranges)} are lost: disks were damaged."
 
 
 def show_status(
@@ -45,6 +58,12 @@ def show_status(
     problem_lines = [
         f"{server.name}: {problem.detail}." for server in servers for problem in server.problems
     ]
+    if status.lost_rounds:
+        problem_lines.append(describe_lost_rounds(status.lost_rounds))
+    if status.move:
+        problem_lines.append(
+            _MOVE_TEXTS[status.move.state].format(", ".join(status.move.server_urls))
+        )
     if problem_lines:
         typer.echo("\n" + "\n".join(problem_lines))
 

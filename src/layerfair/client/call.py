@@ -20,6 +20,7 @@ from layerfair.client.failover import (
     StallMonitor,
 )
 from layerfair.client.pool import ServerPool
+from layerfair.protocol.moves import SERVERS_HEADER
 
 logger = logging.getLogger("layerfair.client")
 
@@ -157,6 +158,8 @@ class Call:
             connection.send_request(method, target, headers, iterate_body(), check_stall)
             monitor.probe_interval = PROBE_INTERVAL_SECONDS
             response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS
+            if (urls := response.headers.get(SERVERS_HEADER)) and self._pool.on_announced_urls:
+                self._pool.on_announced_urls(urls.split())
             if response.status >= 300:
                 retry_after = response.headers.get("Retry-After", "")
                 raise parse_problem(response.status, connection.read_body(), retry_after)

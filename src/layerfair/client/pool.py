@@ -6,7 +6,7 @@ import ssl
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
@@ -56,6 +56,8 @@ class ServerPool:
         # Keyed by process ID too, because a forked child must not use its parent's TLS sessions.
         self._idle: dict[tuple[int, str], list[tuple[float, Connection]]] = defaultdict(list)
         self._is_closed = False
+        self.probe_path = "/readyz"
+        self.on_announced_urls: Callable[[Iterable[str]], None] | None = None
         self.probe_headers: dict[str, str] = {}
         self.revoked_serials: frozenset[str] = frozenset()
         self.set_urls(urls)
@@ -102,11 +104,11 @@ class ServerPool:
     def _run_probe(self, probe: Probe) -> None:
         def check_stall(active_at: float) -> None:
             if self._is_closed or time.monotonic() - active_at > PROBE_TIMEOUT_SECONDS:
-                raise RetryableError("no response to GET /readyz")
+                raise RetryableError(f"no response to GET {self.probe_path}")
 
         try:
             with self.open_connection(probe.url, PROBE_TIMEOUT_SECONDS) as connection:
-                connection.send_request("GET", "/readyz", self.probe_headers, (), check_stall)
+                connection.send_request("GET", self.probe_path, self.probe_headers, (), check_stall)
                 response, body = connection.response, connection.read_body()
             if response.status >= 500:
                 raise parse_problem(response.status, body, "")

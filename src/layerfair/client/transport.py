@@ -4,7 +4,7 @@ import json
 import math
 import random
 import ssl
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from os import PathLike
 from pathlib import Path
@@ -69,6 +69,9 @@ class Transport:
         self.pool.revoked_serials = frozenset(state.get("revoked_serials", ()))
         # Servers close a connection that has presented no credential after one response.
         self.pool.probe_headers = {"Authorization": f"Bearer {self.kit.credential}"}
+        # The administrator's commands must keep addressing the old deployment during a move.
+        if self.kit.member_id is not None:
+            self.pool.on_announced_urls = self._adopt_urls
         self.failure_count = 0
 
     def execute(
@@ -198,13 +201,19 @@ class Transport:
             self.pool.revoked_serials |= serials
             with suppress(ConfigurationError), self.state_file.edit() as state:
                 state["revoked_serials"] = sorted(serials.union(state.get("revoked_serials", ())))
-        urls = sorted({server["url"] for server in status["servers"]})
+        urls = [server["url"] for server in status["servers"]]
+        if status.get("move") and self.pool.on_announced_urls:
+            urls += status["move"]["server_urls"]
+        self._adopt_urls(urls)
+        return status
+
+    def _adopt_urls(self, listed_urls: Iterable[str]) -> None:
+        urls = sorted(set(listed_urls))
         # With no URL in common, this kit reaches the servers through a gateway or a tunnel.
         if urls != sorted(self.pool.urls) and set(urls) & set(self.pool.urls):
             self.pool.set_urls(urls)
             with suppress(ConfigurationError), self.state_file.edit() as state:
                 state.update(kit_urls=list(self.kit.server_urls), server_urls=urls)
-        return status
 
     def close(self) -> None:
         self.pool.close()

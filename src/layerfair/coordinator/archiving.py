@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.archive.frames import ArchivedRound, encode_frame
@@ -10,7 +11,6 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import derive_outcome
 from layerfair.rounds.records import (
-    Archive,
     ArchiveSegment,
     CommittedRound,
     RoundRecord,
@@ -68,7 +68,7 @@ async def archive_rounds(term: Term) -> None:
             get_revisions(guard_snapshot, keys.ARCHIVE),
             {
                 keys.ARCHIVE: encode_json(
-                    Archive((*segments, ArchiveSegment(numbers[-1], reference)))
+                    replace(archive, segments=(*segments, ArchiveSegment(numbers[-1], reference)))
                 )
             },
             deletes=round_keys + update_keys[:_MAX_DELETES],

@@ -32,6 +32,8 @@ class BootstrapFile:
     members: dict[str, str]
     restoring_server: str | None = None
     """The server that loads a backup instead."""
+    move_credential_hash: str | None = None
+    """Of the credential with which `layerfair move finish` loads the deployment instead."""
 
 
 async def wait_for_peers(table: PeerTable) -> None:
@@ -47,6 +49,8 @@ async def bootstrap_deployment(term: Term) -> None:
     bootstrap = decode_json(BootstrapFile, term.config.bootstrap_path.read_bytes())
     if bootstrap.restoring_server:
         raise UnavailableError(f"{bootstrap.restoring_server} has not loaded the backup yet")
+    if bootstrap.move_credential_hash:
+        raise UnavailableError("`layerfair move finish` has not opened this deployment yet")
     await wait_for_peers(term.network.table)
     with term.config.initial_model_path.open("rb") as file:
         content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))

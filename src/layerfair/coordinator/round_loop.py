@@ -13,6 +13,7 @@ from layerfair._support.concurrency import (
 )
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
+from layerfair.coordinator.archive_repair import repair_archive
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.best_version import BestVersionCache
@@ -92,6 +93,7 @@ class Coordinator:
             await expire_versions(self.term, self._best_version)
 
         async def archive_metadata() -> None:
+            await repair_archive(self.term, self._lookup.index)
             await archive_rounds(self.term)
 
         try:

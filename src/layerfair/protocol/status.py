@@ -4,6 +4,8 @@ from typing import Any, Literal
 
 from pydantic import BaseModel, ConfigDict
 
+from layerfair.protocol.moves import Move
+
 ProblemCode = Literal[
     "unreachable",
     "no_majority",
@@ -73,8 +75,12 @@ class Status(_Document):
     waiting_reason: str
     """Everything that the next version waits for, separated by semicolons."""
     pending_rollback: PendingRollback | None = None
+    move: Move | None = None
+    """A move in progress. Its state is "activated" if an old server forwarded this request."""
+    lost_rounds: tuple[tuple[int, int], ...] = ()
+    """Inclusive ranges of rounds whose reports and receipts were lost to damaged disks."""
     is_accepting_updates: bool = True
-    """False while too few servers have disk space for an update, or etcd refuses writes."""
+    """False during a move's seal, without enough disk space, or while etcd refuses writes."""
     failed_attempt_count: int = 0
     """The coordinator's consecutive failures to compute the closed round."""
     member_id: str | None

@@ -14,6 +14,8 @@ SETTINGS = "settings"  # The administrator's overrides of the configured round s
 CONFIGURED_SETTINGS = "cluster/configured-settings"  # RoundSettings, agreed from SETTINGS_FILES
 SETTINGS_FILES = "cluster/settings-files"  # The RoundSettings in each server's file, by name
 SETTINGS_KEYS = (SETTINGS, CONFIGURED_SETTINGS)  # What `records.get_settings` reads
+MOVE = "cluster/move"  # protocol.moves.Move, unless it was abandoned
+SEAL = "cluster/seal"  # Empty, while the move is sealed or activated
 MEMBER_SETTINGS = "member-settings"  # A JSON object that members receive with each download
 ROLLBACK = "rollback"  # The version whose weights the next round restores
 REPLACEMENT = "replacement"  # Replacement, until it is published
@@ -33,7 +35,7 @@ ADMISSIONS = "admission/"  # Update, by round and member, until the round is pub
 AUDIT_ENTRIES = "audit/"  # audit.AuditEntry, by number
 AUDIT_REQUESTS = "audit-request/"  # The requests that were applied, by request ID
 HOLDS = "hold/"  # holds.Hold, by backup ID
-LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a backup is being restored
+LOADED_OBJECTS = "loaded-object/"  # Empty, by object ID, while a restore or a move loads them
 
 # These are deleted when their round is archived.
 UPDATES = "update/"  # Update, by member and update ID

@@ -221,6 +221,8 @@ class ArchiveSegment:
 @dataclass(frozen=True)
 class Archive:
     segments: tuple[ArchiveSegment, ...] = ()
+    lost_rounds: tuple[tuple[int, int], ...] = ()
+    """Inclusive ranges of the rounds that no segment holds any more, because of damage."""
 
     @property
     def watermark(self) -> int:

@@ -6,6 +6,11 @@ from typing import Literal
 from layerfair._support.text import format_count, format_duration
 from layerfair.rounds.records import LiveSettings, OpenRound, Published
 
+SEALED_REASON = (
+    "the deployment is sealed for a move, and accepts no changes until an administrator "
+    "finishes or abandons the move"
+)
+
 
 @dataclass(frozen=True)
 class RoundState:
@@ -21,6 +26,7 @@ class RoundState:
     rollback_version: int | None
     replacement_version: int | None = None
     """The unpublished round that replaces the model."""
+    is_sealed: bool = False
 
     @property
     def has_closed_round(self) -> bool:
@@ -42,6 +48,8 @@ class Decision:
 
 def decide_action(state: RoundState, open_seconds: float, published_seconds: float) -> Decision:
     """The two durations are the ages of the open round and of the published version."""
+    if state.is_sealed:
+        return Decision("wait", SEALED_REASON)
     version, number, settings = state.published.version, state.open_round.number, state.settings
     evaluation_wait = None
     if state.committed_version < version:

@@ -34,7 +34,7 @@ async def read_round_state(
         number, version = previous.open_round.number, previous.published.version
         prefetched += _list_count_ranges(number, version)
         prefetched += _list_count_ranges(number + 1, version + 1)
-    guard_snapshot = counts = await metadata.read(*STATE_KEYS, *prefetched)
+    guard_snapshot = counts = await metadata.read(*STATE_KEYS, keys.SEAL, *prefetched)
     open_round = get_record(guard_snapshot, keys.OPEN_ROUND, OpenRound)
     published = get_record(guard_snapshot, keys.PUBLISHED, Published)
     committed_version = get_record(guard_snapshot, keys.COMMITTED, int)
@@ -59,6 +59,7 @@ async def read_round_state(
         have_participants_evaluated=have_participants_evaluated,
         rollback_version=find_record(guard_snapshot, keys.ROLLBACK, int),
         replacement_version=replacement.version if replacement else None,
+        is_sealed=guard_snapshot.get(keys.SEAL) is not None,
     )
     return state, guard_snapshot
 

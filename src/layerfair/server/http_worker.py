@@ -16,8 +16,10 @@ from layerfair.server.api import (
     admin,
     admin_backups,
     admin_model,
+    admin_moves,
     downloads,
     metrics,
+    move_target,
     openapi,
     reports,
     status,
@@ -51,6 +53,7 @@ API_MODULES = (
     admin,
     admin_backups,
     admin_model,
+    admin_moves,
     metrics,
     openapi,
 )
@@ -75,14 +78,14 @@ def create_api_application(node: Node) -> web.Application:
     application[MEMBER_CONNECTIONS] = MemberConnections(node)
     application[COUNTERS] = RequestCounters(node.scratch.root)
     application[LIMITER] = MemberLimiter(node.config.limits, node.scratch.root)
-    application.on_response_prepare.append(close_unauthenticated)
+    application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
     application[updates.INGEST_SLOTS] = PrioritySemaphore(
         min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
     )
     application[downloads.WATCHER] = downloads.VersionWatcher(node.metadata)
     application[downloads.SEND_LOCK] = asyncio.Lock()
     application[reports.REPORTS] = reports.ReportCache()
-    for module in (*API_MODULES, dashboard):
+    for module in (*API_MODULES, move_target, dashboard):
         application.add_routes(module.routes)
     return application
 

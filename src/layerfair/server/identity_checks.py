@@ -133,7 +133,8 @@ class IdentityMonitor:
 
     async def _record_certificate(self) -> None:
         """Let a restore revoke the certificate, which an older deployment directory lacks."""
-        with suppress(OSError, ValueError):  # The file is being replaced.
+        # The file may be being replaced, or the deployment sealed. The next check tries again.
+        with suppress(OSError, ValueError, UnavailableError):
             key = f"{keys.CERTIFICATES}{read_serial(self._node.config.identity_path):x}"
             if key != self._certificate_key:
                 await self._node.metadata.commit(Transaction(puts={key: b""}))

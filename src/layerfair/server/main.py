@@ -9,10 +9,12 @@ import signal
 from collections.abc import Awaitable
 from contextlib import suppress
 from functools import partial
+from typing import NoReturn
 
 import uvloop
 
 from layerfair._support.channel import Channel
+from layerfair._support.concurrency import get_first_result
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
 from layerfair._support.watchdog import count_ticks
@@ -24,6 +26,7 @@ from layerfair.processes import initialize_process
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.control import ControlPlane
+from layerfair.server.forwarding import forward_requests, read_saved_move, wait_for_activation
 from layerfair.server.http_worker import serve_http
 from layerfair.server.identity_checks import ModelReplacedError, wait_for_confirmation
 from layerfair.server.node import open_node
@@ -89,14 +92,21 @@ async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
         await supervise_metadata(config)
 
     await _run_until_failure(
-        _serve_each_schema(config, table),
+        _serve_until_moved(config, table),
         run_supervisor(),
         count_ticks(ticks),
         reload_certificates(config),
     )
 
 
-async def _serve_each_schema(config: ServerConfig, table: PeerTable) -> None:
+async def _serve_until_moved(config: ServerConfig, table: PeerTable) -> None:
+    move = read_saved_move(config) or await get_first_result(
+        [_serve_each_schema(config, table), wait_for_activation(config)]
+    )
+    await forward_requests(config, move)
+
+
+async def _serve_each_schema(config: ServerConfig, table: PeerTable) -> NoReturn:
     """Start with the provisioned schema, and start again whenever the metadata has another."""
     schema, schema_version = decode_json(ModelSchema, config.schema_path.read_bytes()), 0
     while True:

@@ -6,12 +6,11 @@ from aiohttp import web
 
 from layerfair.archive.index import ArchiveIndex
 from layerfair.archive.lookup import RoundLookup
+from layerfair.backup.seal import SealableStore
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
-from layerfair.metadata import MetadataStore
 from layerfair.rounds.schemas import find_schema_version, read_schema
 from layerfair.rpc import PeerTable
-from layerfair.storage.large_values import LargeValueStore
 from layerfair.storage.network import ShardNetwork, open_shard_network
 from layerfair.storage.scratch import Scratch
 from layerfair.supervisor.stores import open_metadata_store
@@ -23,7 +22,7 @@ class Node:
     config: ServerConfig
     schema: ModelSchema
     table: PeerTable
-    metadata: MetadataStore
+    metadata: SealableStore
     network: ShardNetwork
     lookup: RoundLookup
     scratch: Scratch
@@ -46,7 +45,7 @@ def open_node(
     config: ServerConfig, schema: ModelSchema, schema_version: int, table: PeerTable
 ) -> Node:
     network = open_shard_network(config, table)
-    metadata = LargeValueStore(open_metadata_store(config), network)
+    metadata = SealableStore(open_metadata_store(config), network)
     return Node(
         config=config,
         schema=schema,

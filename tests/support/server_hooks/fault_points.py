@@ -27,6 +27,7 @@ from layerfair.storage.shards import ShardStore
 CONTROL_DIRECTORY = Path(os.environ["LAYERFAIR_TEST_CONTROL"])
 # The first entry that matches a key of the transaction names it.
 STEP_BY_PUT_PREFIX = {
+    "cluster/move": "change_move",
     "deployment": "store_identity",
     "replacement": "request_replacement",
     "published": "publish",
@@ -40,6 +41,7 @@ STEP_BY_PUT_PREFIX = {
     "intent/archive-": "declare_archive",
 }
 STEP_BY_DELETE_PREFIX = {
+    "cluster/move": "change_move",
     "digest/": "close_window",
     "version/": "expire_versions",
     "object/": "release_objects",

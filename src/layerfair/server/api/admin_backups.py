@@ -14,7 +14,7 @@ from layerfair.server.api.admin import parse_token
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer
 from layerfair.server.node import NODE
 from layerfair.storage.catalog import OBJECT_PREFIX, list_objects
-from layerfair.storage.reader import open_reader
+from layerfair.storage.reader import ObjectLostError, open_reader
 
 routes = web.RouteTableDef()
 
@@ -26,7 +26,10 @@ def _get_backup_id(request: web.Request) -> str:
 @routes.put("/v1/admin/backups/{backup_id}")
 async def put_backup(request: web.Request) -> web.Response:
     node, origin = request.app[NODE], get_origin(request, _get_backup_id(request))
-    manifest = await start_backup(node.config, node.metadata, node.network, origin)
+    try:
+        manifest = await start_backup(node.config, node.metadata, node.network, origin)
+    except ObjectLostError as error:
+        raise RequestError("conflict", f"the latest version cannot be copied: {error}") from None
     return web.Response(body=encode_json(manifest), content_type="application/json")
 
 
@@ -56,7 +59,11 @@ async def get_object(request: web.Request) -> web.StreamResponse:
         start, stop = layout.get_byte_range(stripes)
         if stop <= offset:
             continue
-        content = await reader.read_stripes(reference, stripes)
+        try:
+            content = await reader.read_stripes(reference, stripes)
+        except ObjectLostError as error:
+            await renew_hold(node.metadata, backup_id)  # Without a hold it may have been deleted.
+            raise RequestError("object_lost", str(error)) from None
         await response.prepare(request)
         async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
             await response.write(memoryview(content)[max(0, offset - start) :])

@@ -4,8 +4,10 @@ from typing import Annotated
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 
+from layerfair.config import MAX_SERVER_COUNT
 from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN, CredentialRole
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
+from layerfair.protocol.moves import MoveState
 from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
 
 # Member IDs travel in bodies, because URL normalization would change the IDs "." and "..".
@@ -45,6 +47,13 @@ class Enrollment(RequestBody):
 
 class Rollback(RequestBody):
     version: int = Field(ge=0, lt=10**12)
+
+
+class MoveChange(RequestBody):
+    state: MoveState
+    server_urls: list[Annotated[str, Field(pattern=r"^https://[!-~]{1,270}$")]] = Field(
+        min_length=1, max_length=MAX_SERVER_COUNT
+    )
 
 
 class ListedMember(BaseModel):

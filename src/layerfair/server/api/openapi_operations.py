@@ -84,6 +84,7 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "closed_round": COUNT,
     "credential_name": {"type": "string", "pattern": CREDENTIAL_NAME_PATTERN},
     "backup_id": TOKEN,
+    "move_id": TOKEN,
     "object_id": TOKEN,
 }
 
@@ -303,11 +304,16 @@ _ADMINISTRATOR_OPERATIONS = (
     Operation(
         "GET /v1/admin/backups/{backup_id}/objects/{object_id}", "getBackupObject",
         "administrator", "Download an object, and renew the hold",
-        {200: _BINARY}, ["not_found", "invalid_range"], [_OFFSET],
+        {200: _BINARY}, ["not_found", "invalid_range", "object_lost"], [_OFFSET],
     ),
     Operation(
         "DELETE /v1/admin/backups/{backup_id}", "endBackup", "administrator", "Release the hold",
         _NO_CONTENT,
+    ),
+    Operation(
+        "PUT /v1/admin/moves/{move_id}", "changeMove", "administrator",
+        "Take a move to its next state. `layerfair move` copies the data in between",
+        {200: _as_json("Move")}, ["conflict"], [], _as_json("MoveChange"),
     ),
 )  # fmt: skip
 

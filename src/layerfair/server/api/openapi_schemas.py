@@ -87,6 +87,7 @@ SCHEMAS: dict[str, Schema] = {
         documents.ListedVersion,
         documents.MemberReference,
         documents.NewCredential,
+        documents.MoveChange,
         documents.Rollback,
     ),
     "Settings": create_object(_SETTINGS),

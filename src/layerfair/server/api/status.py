@@ -7,9 +7,10 @@ from aiohttp import web
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.text import format_count, format_duration
+from layerfair.protocol.moves import Move
 from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
-from layerfair.rounds.records import find_record
+from layerfair.rounds.records import find_record, get_archive
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
 from layerfair.rounds.state import read_round_state
@@ -101,7 +102,9 @@ def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
 async def read_status(node: Node, member_id: str | None) -> Status:
     state, _ = await read_round_state(node.metadata)
     credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
-    snapshot = await node.metadata.read(keys.TERM, credentials, *AGREEMENT_KEYS)
+    snapshot = await node.metadata.read(
+        keys.TERM, keys.MOVE, keys.ARCHIVE, credentials, *AGREEMENT_KEYS
+    )
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
     open_seconds = now - state.open_round.opened_at
     decision = decide_action(state, open_seconds, now - state.published.published_at)
@@ -128,7 +131,9 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
-        is_accepting_updates=not storage_reasons,
+        move=find_record(snapshot, keys.MOVE, Move),
+        lost_rounds=get_archive(snapshot).lost_rounds,
+        is_accepting_updates=not storage_reasons and not state.is_sealed,
         failed_attempt_count=failed_attempt_count,
         member_id=member_id,
         # Every credential but the administrator's belongs to one enrolled member.

@@ -1,0 +1,108 @@
+"""Replace an archive segment that too few servers can read, so that archiving and backups go on.
+
+The new segment has the rounds that the old one's intact stripes or the local index still hold. Any
+others are recorded as lost.
+"""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+from dataclasses import replace
+from itertools import pairwise
+
+from layerfair._support.serialization import encode_json
+from layerfair._support.text import format_ranges
+from layerfair.archive.frames import find_intact_frames, join_frames
+from layerfair.archive.index import ArchiveIndex
+from layerfair.coordinator.term import Term
+from layerfair.metadata import Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import Archive, get_archive, get_revisions
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import ObjectReference, create_reference
+from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import ObjectLostError, open_reader
+from layerfair.storage.writer import create_memory_source, write_object
+
+logger = logging.getLogger(__name__)
+
+
+async def repair_archive(term: Term, index: ArchiveIndex) -> None:
+    """Replace every segment of which a stripe is unreadable although all servers answer."""
+    snapshot = await term.metadata.read(keys.ARCHIVE, keys.PUBLISHED)
+    references = [segment.reference for segment in get_archive(snapshot).segments]
+    if not references or not snapshot.get(keys.PUBLISHED):
+        return
+    object_ids = [reference.object_id for reference in references]
+    reader = await open_reader(term.network, object_ids, is_intact_required=True)
+    for reference in () if reader.unresponsive_servers else references:
+        shard_indexes = {shard for _, shard in reader.holders.get(reference.object_id, ())}
+        if reference.size and len(shard_indexes) < term.network.table.majority_count:
+            content, is_complete = await _read_remaining_stripes(term.network, reference)
+            if not is_complete:
+                await _replace_segment(term, index, reference, content)
+
+
+async def _read_remaining_stripes(
+    network: ShardNetwork, reference: ObjectReference
+) -> tuple[bytes, bool]:
+    """Return the object with zeros for its lost stripes, and whether there were none."""
+    reader = await open_reader(network, [reference.object_id])
+    layout, content, is_complete = network.get_layout(reference), bytearray(reference.size), True
+    for stripe_index in range(layout.stripe_count):
+        start, stop = layout.get_byte_range(stripes := range(stripe_index, stripe_index + 1))
+        try:
+            content[start:stop] = await reader.read_stripes(reference, stripes)
+        except ObjectLostError:
+            is_complete = False
+    return bytes(content), is_complete
+
+
+def _merge_ranges(ranges: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
+    merged: list[tuple[int, int]] = []
+    for first, last in sorted(ranges):
+        if merged and first <= merged[-1][1] + 1:
+            merged[-1] = merged[-1][0], max(last, merged[-1][1])
+        else:
+            merged.append((first, last))
+    return tuple(merged)
+
+
+def _recover_rounds(
+    index: ArchiveIndex, damaged_content: bytes, numbers: range
+) -> tuple[bytes, list[tuple[int, int]]]:
+    """Return a new segment for the rounds `numbers`, and the inclusive ranges that it lacks."""
+    is_indexed, indexed = index.read_contents(numbers)
+    contents = find_intact_frames(damaged_content + join_frames(indexed), numbers)
+    if is_indexed:  # Only the index knows which numbers a restore has skipped.
+        return join_frames(contents), [(n, n) for n in indexed.keys() - contents.keys()]
+    bounds = pairwise([numbers.start - 1, *sorted(contents), numbers.stop])
+    return join_frames(contents), [(low + 1, high - 1) for low, high in bounds if high > low + 1]
+
+
+async def _replace_segment(
+    term: Term, index: ArchiveIndex, damaged: ObjectReference, damaged_content: bytes
+) -> None:
+    snapshot = await term.metadata.read(keys.ARCHIVE)
+    archive = get_archive(snapshot)
+    segments = list(archive.segments)
+    position = next((i for i, item in enumerate(segments) if item.reference == damaged), None)
+    if position is None:  # It was merged into another segment, and then deleted.
+        return
+    first_round = segments[position - 1].last_round + 1 if position else 1
+    numbers = range(first_round, segments[position].last_round + 1)
+    content, lost = await asyncio.to_thread(_recover_rounds, index, damaged_content, numbers)
+    reference = create_reference("archive", len(content))
+    segments[position] = replace(segments[position], reference=reference)
+    repaired = Archive(tuple(segments), _merge_ranges([*archive.lost_rounds, *lost]))
+    puts = {keys.ARCHIVE: encode_json(repaired)}
+    async with declare_intent(term.metadata, reference) as intent:
+        await write_object(term.network, reference, create_memory_source(content))
+        transaction = term.fence(Transaction(get_revisions(snapshot, keys.ARCHIVE), puts))
+        if await intent.commit(term.metadata, transaction):
+            logger.error(
+                "the archive of rounds %s was damaged on more than a minority of servers, and has "
+                "been rebuilt. Rounds whose reports and receipts are lost: %s",
+                format_ranges([(numbers[0], numbers[-1])]),
+                format_ranges(_merge_ranges(lost)) or "none",
+            )

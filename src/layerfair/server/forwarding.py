@@ -1,0 +1,189 @@
+"""After a move, an old server only forwards requests, so that unchanged kits keep working."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
+
+import aiohttp
+from aiohttp import web
+from yarl import URL
+
+from layerfair._support.files import replace_file
+from layerfair._support.serialization import decode_stored_json, encode_json
+from layerfair.admin_actions.moves import check_outcome
+from layerfair.config import ServerConfig
+from layerfair.errors import UnavailableError
+from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.moves import SERVERS_HEADER, Move
+from layerfair.rounds import keys
+from layerfair.rounds.records import find_record
+from layerfair.server.api.access import close_unauthenticated
+from layerfair.server.api.admin_moves import parse_move
+from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_JSON_BYTES
+from layerfair.server.api.problems import report_problems
+from layerfair.server.api.status import get_health
+from layerfair.server.listener import start_listener
+from layerfair.supervisor.stores import open_metadata_store
+from layerfair.tls.acceptor import mark_authenticated
+from layerfair.tls.contexts import create_api_context, create_peer_client_context
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "moved-v1.json"
+_RETRY_SECONDS = 0.5
+_WATCH_SECONDS = 5.0
+# The IDs of the moves that a request has followed. A new server may have an old one's address.
+_FORWARDED_HEADER = "Layerfair-Forwarded"
+_HOP_HEADERS = {"connection", "expect", "host", "keep-alive", "transfer-encoding"}
+_TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=300)
+_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2)
+
+
+def read_saved_move(config: ServerConfig) -> Move | None:
+    path = config.data_directory / _FILE_NAME
+    return decode_stored_json(Move, path.read_bytes(), path) if path.exists() else None
+
+
+async def wait_for_activation(config: ServerConfig) -> Move:
+    """Return an activated move. It is saved, so that forwarding needs no other old server."""
+    metadata = open_metadata_store(config)
+    try:
+        while True:
+            try:
+                snapshot = await metadata.read(keys.MOVE)
+            except (UnavailableError, OSError):
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
+            move = find_record(snapshot, keys.MOVE, Move)
+            if move and move.state == "activated":
+                with suppress(OSError):  # With a full disk, it forwards until it is stopped.
+                    replace_file(config.data_directory / _FILE_NAME, encode_json(move))
+                return move
+            await metadata.wait_for_change(keys.MOVE, snapshot.revision, _WATCH_SECONDS)
+    finally:
+        await metadata.close()
+
+
+def _filter_headers(headers: Mapping[str, str]) -> list[tuple[str, str]]:
+    return [(name, value) for name, value in headers.items() if name.lower() not in _HOP_HEADERS]
+
+
+class _Forwarder:
+    """Uses one new server until it fails, since an upload can be resumed only on the same one."""
+
+    def __init__(self, config: ServerConfig, move: Move, session: aiohttp.ClientSession) -> None:
+        self._config = config
+        self._move = move
+        self._session = session
+        self._target_index = config.server_index
+        self._accepted_hashes: set[str] = set()
+
+    async def put_move(self, request: web.Request) -> web.Response:
+        """Tell an interrupted `move finish` that it must open the new servers. Changes nothing."""
+        check_outcome((await parse_move(request, self._move.move_id)).state, self._move)
+        return web.json_response(vars(self._move))
+
+    async def add_server_urls(self, request: web.Request, response: web.StreamResponse) -> None:
+        later_urls = response.headers.get(SERVERS_HEADER, "").split()
+        urls = {self._config.address.url, *self._move.server_urls, *later_urls}
+        response.headers[SERVERS_HEADER] = " ".join(sorted(urls))
+
+    async def forward_request(self, request: web.Request) -> web.StreamResponse:
+        urls, index = self._move.server_urls, self._target_index
+        description = f"the deployment has moved to {', '.join(urls)}"
+        if self._move.move_id in request.headers.getall(_FORWARDED_HEADER, ()):
+            raise UnavailableError(f"{description}; an old server has {self._config.address.url}")
+        url, status = urls[index % len(urls)], 503
+        try:
+            await self._authenticate_connection(request, url)
+            upstream = await self._session.request(
+                request.method,
+                URL(url + request.rel_url.raw_path_qs, encoded=True),
+                headers=[
+                    *_filter_headers(request.headers),
+                    (_FORWARDED_HEADER, self._move.move_id),
+                ],
+                data=request.content if request.body_exists else None,
+                allow_redirects=False,
+                timeout=_PROBE_TIMEOUT if request.path == "/readyz" else _TIMEOUT,
+            )
+            async with upstream:
+                status = upstream.status
+                if status == 503 and request.path == "/readyz":
+                    raise UnavailableError(
+                        f"{description}, and {url} is not ready. "
+                        "If `layerfair move finish` was interrupted, run it again"
+                    )
+                return await self._relay_response(request, upstream)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise UnavailableError(f"{description}; {url} failed: {error}") from None
+        finally:
+            if status > 500 and self._target_index == index and request.transport:
+                self._target_index += 1
+
+    async def _authenticate_connection(self, request: web.Request, url: str) -> None:
+        """Lift the time limit of an unauthenticated connection. The new server decides access."""
+        if not (authorization := request.headers.get("Authorization")):
+            return
+        if (digest := hash_credential(authorization)) not in self._accepted_hashes:
+            headers = {"Authorization": authorization, _FORWARDED_HEADER: self._move.move_id}
+            async with self._session.get(f"{url}/v1/status", headers=headers) as response:
+                if response.status != 200:
+                    return
+            self._accepted_hashes.add(digest)
+        mark_authenticated(request.transport)
+
+    async def _relay_response(
+        self, request: web.Request, upstream: aiohttp.ClientResponse
+    ) -> web.StreamResponse:
+        if (request.method, request.path, upstream.status) == ("GET", "/v1/status", 200):
+            return web.json_response(self._extend_status(await upstream.json()))
+        headers = _filter_headers(upstream.headers)
+        response = web.StreamResponse(status=upstream.status, headers=headers)
+        await response.prepare(request)
+        async for block in upstream.content.iter_any():
+            async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+                await response.write(block)
+        return response
+
+    def _extend_status(self, status: dict[str, Any]) -> dict[str, Any]:
+        address = self._config.address
+        is_listed = address.url in (server["url"] for server in status["servers"])
+        # Clients before 0.3 adopt a list of servers only if it includes one that they know.
+        if status["member_id"] is not None and not is_listed:
+            name = f"previous-{address.name}"
+            status["servers"].append(
+                {"name": name, "url": address.url, "state": "healthy", "problems": []}
+            )
+        # The new deployment has revoked this server's certificate, which the caller still needs.
+        serials = [serial for server in self._config.servers for serial in server.revoked_serials]
+        return status | {"move": vars(self._move), "revoked_serials": serials}
+
+
+async def forward_requests(config: ServerConfig, move: Move) -> None:
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=create_peer_client_context(config), limit=0),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        timeout=_PROBE_TIMEOUT,
+        auto_decompress=False,
+        skip_auto_headers=("Accept-Encoding", "Content-Type"),
+        max_field_size=MAX_JSON_BYTES,
+    ) as session:
+        forwarder = _Forwarder(config, move, session)
+        application = web.Application(middlewares=[report_problems], client_max_size=MAX_JSON_BYTES)
+        application.on_response_prepare.extend([close_unauthenticated, forwarder.add_server_urls])
+        application.router.add_get("/healthz", get_health)
+        application.router.add_put(f"/v1/admin/moves/{move.move_id}", forwarder.put_move)
+        application.router.add_route("*", r"/{path:[\s\S]*}", forwarder.forward_request)
+        listener = await start_listener(
+            application,
+            config.listen_host,
+            config.address.api_port,
+            create_api_context(config),
+            is_shared=True,  # The HTTP workers may not have exited yet.
+            max_field_size=MAX_JSON_BYTES,
+        )
+        logger.info("the deployment has moved; forwarding to %s", ", ".join(move.server_urls))
+        await listener
