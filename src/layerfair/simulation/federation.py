@@ -107,8 +107,8 @@ class ScenarioFederation:
         predictions = self.network.predict_labels(logits).reshape(shape)
         labels = labels.reshape(shape)
         if split == "validation" and self.scenario.positive_weight != 1:
-            for index, *results in zip(member_indices, losses, labels, predictions, strict=True):
-                self.validation_results[int(index)] = evaluate_binary_predictions(*results)
+            evaluations = map(evaluate_binary_predictions, losses, labels, predictions)
+            self.validation_results.update(zip(member_indices.tolist(), evaluations, strict=True))
         return losses, (predictions == labels).mean(1)
 
     def select_training_rows(
