@@ -1,4 +1,4 @@
-"""The code of release 0.1.0, and the data that it wrote (see `upgrade/write_fixtures.py`)."""
+"""The code of earlier releases, and the data that they wrote (see `upgrade/write_fixtures.py`)."""
 
 import io
 import json
@@ -15,27 +15,28 @@ from layerfair.cluster.provisioning import Deployment
 from layerfair.config import PORT_NAMES
 
 REPOSITORY = Path(__file__).parents[2]
-RELEASE_COMMIT = "44ed8d9"
+COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1"}
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
-def extract_release(directory):
+def extract_release(release, directory):
     """Return the environment in which Python imports the released package."""
-    command = ["git", "archive", RELEASE_COMMIT, "src", "examples"]
+    command = ["git", "archive", COMMIT_BY_RELEASE[release], "src", "examples"]
     content = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
     with tarfile.open(fileobj=io.BytesIO(content)) as archive:
         archive.extractall(directory, filter="data")
     return {"PYTHONPATH": str(directory / "src")}
 
 
-def extract_fixture(name, directory):
-    with tarfile.open(REPOSITORY / "tests/upgrade/fixtures" / f"{name}.tar.xz") as archive:
+def extract_fixture(release, name, directory):
+    path = REPOSITORY / "tests/upgrade/fixtures" / release / f"{name}.tar.xz"
+    with tarfile.open(path) as archive:
         archive.extractall(directory, filter="data")
 
 
-def open_released_cluster(directory, server_count):
+def open_released_cluster(release, directory, server_count):
     """Return a stopped cluster on free ports, and the responses that it gave before."""
-    extract_fixture(f"servers-{server_count}", directory)
+    extract_fixture(release, f"servers-{server_count}", directory)
     deployment = Deployment(directory / "deployment")
     reservations = _reserve_five_digit_ports(server_count)
     replacements = {}

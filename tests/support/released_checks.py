@@ -1,4 +1,4 @@
-"""Check a running cluster against the responses that release 0.1.0 gave from the same data."""
+"""Check a running cluster against the responses that an earlier release gave from the same data."""
 
 import hashlib
 import json
@@ -43,6 +43,12 @@ def get_when_available(api, path):
     return response.json
 
 
+def get_request_body(update):
+    if delta := update.get("delta"):
+        return encode_delta({name: np.array(values, np.float32) for name, values in delta.items()})
+    return bytes.fromhex(update.get("body", ""))
+
+
 def check_updates(cluster, updates, server_index):
     """Every receipt is as before, and a retry gets that receipt instead of a conflict."""
     members = {name: RawApi(kit, server_index) for name, kit in cluster.member_kits.items()}
@@ -50,13 +56,12 @@ def check_updates(cluster, updates, server_index):
     for update in updates:
         member, path = members[update["member_id"]], get_update_path(update["update_id"])
         assert_contains(get_when_available(member, path), update["receipt"])
-        if update["delta"]:
-            delta = {name: np.array(values, np.float32) for name, values in update["delta"].items()}
+        if body := get_request_body(update):
             headers = {
                 "Layerfair-Base-Version": update["base_version"],
                 "Layerfair-Evaluation": json.dumps(update["evaluation"]),
             }
-            response = member.request("PUT", path, encode_delta(delta), headers)
+            response = member.request("PUT", path, body, headers)
             assert_contains(response.json, update["receipt"])
 
 

@@ -1,4 +1,4 @@
-"""Everything that release 0.1.0 stored opens whole, and training continues from it."""
+"""Everything that an earlier release stored opens whole, and training continues from it."""
 
 import signal
 import subprocess
@@ -23,12 +23,14 @@ from support.released_checks import (
 
 from layerfair import FairAggregator, MemberUpdate
 from layerfair.archive.index import ArchiveIndex, prepare_index
+from layerfair.client.best_versions import load_best_version
 from layerfair.cluster.local import LocalCluster
+from layerfair.protocol.kit import derive_directory_name
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
-def test_local_cluster_resumes_a_released_deployment(tmp_path, server_count):
-    cluster, expected = open_released_cluster(tmp_path, server_count)
+def test_local_cluster_resumes_a_released_deployment(release, tmp_path, server_count):
+    cluster, expected = open_released_cluster(release, tmp_path, server_count)
     cluster.close()  # The command reserves the ports itself.
     command = [sys.executable, "-m", "layerfair.cli", "local-cluster", "--directory"]
     with subprocess.Popen([*command, cluster.directory]) as process:
@@ -41,8 +43,8 @@ def test_local_cluster_resumes_a_released_deployment(tmp_path, server_count):
     assert process.returncode == 0
 
 
-def test_released_backup_is_restored(tmp_path):
-    source, expected = open_released_cluster(tmp_path, 3)
+def test_released_backup_is_restored(release, tmp_path):
+    source, expected = open_released_cluster(release, tmp_path, 3)
     source.close()
     address = f"127.0.0.1:{source.servers[0].config.address.base_port}"
     options = {"from": source.directory, "directory": tmp_path / "restored", "server": address}
@@ -65,8 +67,8 @@ def test_released_backup_is_restored(tmp_path):
         assert all(layer["history_share"] > 0 for layer in report["layers"])
 
 
-def test_released_aggregator_file_is_loaded(tmp_path):
-    extract_fixture("aggregator", tmp_path)
+def test_released_aggregator_file_is_loaded(release, tmp_path):
+    extract_fixture(release, "aggregator", tmp_path)
     aggregator = FairAggregator.load(tmp_path / "aggregator.safetensors")
     base = load_file(tmp_path / "version-6.safetensors")
     np.testing.assert_equal(aggregator.weights, base)
@@ -81,8 +83,14 @@ def test_released_aggregator_file_is_loaded(tmp_path):
     np.testing.assert_equal(restored.weights, load_file(tmp_path / "version-5.safetensors"))
 
 
-def test_released_archive_index_answers_receipts_and_reports_without_a_rebuild(tmp_path):
-    extract_fixture("servers-1", tmp_path)
+def test_released_best_version_is_loaded(tmp_path):
+    extract_fixture("0.2.0", "servers-1", tmp_path)
+    best = load_best_version(tmp_path / "deployment/members" / derive_directory_name("Tromsø/2"))
+    assert (best.version, best.weights["embedding.weight"].shape) == (LAST_VERSION, (64, 64))
+
+
+def test_released_archive_index_answers_receipts_and_reports_without_a_rebuild(release, tmp_path):
+    extract_fixture(release, "servers-1", tmp_path)
     (path,) = tmp_path.rglob("archive-index-v1.sqlite")
     prepare_index(path.parent)
     index = ArchiveIndex(path.parent)

@@ -1,4 +1,4 @@
-"""The client and the curl example of release 0.1.0 work with the current server."""
+"""The clients and curl examples of earlier releases work with the current server."""
 
 import json
 import os
@@ -8,7 +8,7 @@ import sys
 import numpy as np
 import pytest
 from support.cluster import start_cluster
-from support.raw_api import RawApi
+from support.raw_api import RawApi, assert_no_unexpected_errors
 
 MEMBER_PROGRAM = """
 import json, sys
@@ -30,12 +30,33 @@ with layerfair.Client(sys.argv[1], upload_dtype=sys.argv[2]) as client:
         "accuracy": report["members"][client.get_status()["member_id"]]["accuracy"],
     }))
 """
+TORCH_PROGRAM = """
+import json, sys
+import layerfair, layerfair.torch, torch
+
+torch.manual_seed(0)
+model, inputs = torch.nn.Linear(1024, 2), torch.randn(64, 1024)
+labels, losses = (inputs[:, 0] > 0).long(), []
+optimizer = torch.optim.SGD(model.parameters(), 0.01)
+
+def evaluate_model(model):
+    evaluation = layerfair.torch.evaluate_classifier(model, [(inputs, labels)])
+    losses.append(evaluation.loss)
+    return evaluation
+
+for _ in layerfair.torch.iterate_rounds(sys.argv[1], model, evaluate_model, round_count=20):
+    optimizer.zero_grad()
+    torch.nn.functional.cross_entropy(model(inputs), labels).backward()
+    optimizer.step()
+print(json.dumps({"package_path": layerfair.__file__, "losses": losses}))
+"""
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(tmp_path_factory, release):
     weights = {"linear.weight": np.zeros(8192, np.float32), "linear.bias": np.zeros(1, np.float32)}
-    with start_cluster(tmp_path_factory.mktemp("cluster"), weights, round_seconds=0.05) as cluster:
+    directory, layers = tmp_path_factory.mktemp("cluster"), {"listed in the header": ["*"]}
+    with start_cluster(directory, weights, round_seconds=0.05, layers=layers) as cluster:
         yield cluster
 
 
@@ -54,6 +75,16 @@ def test_released_client_trains(cluster, release_directory, release_environment,
     assert result.pop("package_path").startswith(str(release_directory))
     assert result.pop("step") > 0
     assert result == {"state": "committed", "accuracy": 0.75}
+
+
+def test_released_torch_loop_trains(tmp_path, release_directory, release_environment):
+    weights = {"weight": np.zeros((2, 1024), np.float32), "bias": np.zeros(2, np.float32)}
+    with start_cluster(tmp_path, weights, round_seconds=0.05, layers={"all": ["*"]}) as cluster:
+        kit = cluster.member_kits["member-001"]
+        result = run_program(release_environment, sys.executable, "-c", TORCH_PROGRAM, kit)
+        assert_no_unexpected_errors(cluster)
+    assert result["package_path"].startswith(str(release_directory))
+    assert result["losses"][-1] < 0.5 * result["losses"][0]
 
 
 def test_released_curl_example_trains(cluster, release_directory, release_environment):

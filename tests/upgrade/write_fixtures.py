@@ -1,7 +1,7 @@
-"""Write the archives in `fixtures/` with release 0.1.0, which stores format version 1.
+"""Write the archives in `fixtures/RELEASE/` with the code of release 0.1.0 or 0.2.0.
 
-    git archive 44ed8d9 src | tar -x -C RELEASE_DIRECTORY
-    PYTHONPATH=RELEASE_DIRECTORY/src python tests/upgrade/write_fixtures.py
+    git archive COMMIT src | tar -x -C DIRECTORY    # `support/released.py` lists the commits.
+    PYTHONPATH=DIRECTORY/src python tests/upgrade/write_fixtures.py RELEASE
 
 Each archive holds a deployment whose servers were killed, a backup of it, and `expected.json` with
 the release's responses. The keys and credentials in them protect nothing else.
@@ -9,6 +9,8 @@ the release's responses. The keys and credentials in them protect nothing else.
 
 import json
 import shutil
+import subprocess
+import sys
 import tarfile
 import tempfile
 import time
@@ -16,21 +18,32 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
-from layerfair.administration.backup import create_backup
-from layerfair.administration.session import open_session
 from safetensors.numpy import save_file
 
 from layerfair import Client, Evaluation, FairAggregator, MemberUpdate
 from layerfair.client.outbox import save_update
-from layerfair.cluster import certificates
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 
-OUTPUT_DIRECTORY = Path(__file__).parent / "fixtures"
+RELEASE = sys.argv[1]
+if IS_FORMAT_1 := RELEASE == "0.1.0":
+    from layerfair.administration.backup import create_backup
+    from layerfair.administration.session import open_session
+
+    from layerfair.cluster import certificates
+else:
+    from layerfair.admin.backup import create_backup
+    from layerfair.admin.session import open_session
+    from layerfair.client.best_versions import keep_version
+    from layerfair.client.delta_file import create_delta_file
+    from layerfair.tls import certificates
+
+OUTPUT_DIRECTORY = Path(__file__).parent / "fixtures" / RELEASE
 MEMBER_IDS = ("regular", "Tromsø/2", "absent", "revoked")
 LAST_ROUND_BY_MEMBER = {"absent": 40, "revoked": 20}
 ROLLBACK_ROUND = 30
 ROUND_COUNT = 42
+RETRIED_VERSIONS = (0, 35, ROUND_COUNT)
 generator = np.random.default_rng(0)
 
 
@@ -45,9 +58,27 @@ def create_weights():
     }
 
 
+def use_format_2_features(admin_kit, directory):
+    """Replace the model by one with a quantized tensor, a declared buffer and a frozen tensor."""
+    path = directory / "replacement.safetensors"
+    shapes = {"embedding.weight": (64, 64), "input.scale": (12,), "input.projection": (12, 2)}
+    save_file(create_weights() | {n: np.ones(s, np.float32) for n, s in shapes.items()}, path)
+    for arguments in (
+        ["model", "replace", path, "--buffer=input.scale", "--frozen=input.projection"],
+        ["member", "settings", "learning_rate=0.5"],
+        ["member", "rotate", "absent"],
+        ["cluster", "rotate-admin"],
+    ):
+        command = [sys.executable, "-m", "layerfair.cli", *arguments, "--kit", admin_kit]
+        subprocess.run(command, check=True)
+    path.unlink()
+
+
 def train_weights(weights):
     return {
         name: np.array(array + 0.01 * (1 + generator.standard_normal(array.shape)), array.dtype)
+        if name != "input.projection"
+        else array
         for name, array in weights.items()
     }
 
@@ -64,23 +95,34 @@ def submit_updates(client, model, evaluation):
     for prefix in ("superseded", "update") if model.version in (0, ROUND_COUNT) else ("update",):
         update_id, trained = f"{prefix}-{model.version}", train_weights(model.weights)
         client.submit_update(model, trained, evaluation, update_id)
-        delta = {
-            name: (np.float32(trained[name]) - np.float32(base)).tolist()
-            for name, base in model.weights.items()
+        request = {
+            "member_id": client.member_id,
+            "update_id": update_id,
+            "base_version": model.version,
+            "evaluation": {"digest": model.digest, **vars(evaluation)},
         }
-        requests.append(
-            {
-                "member_id": client.member_id,
-                "update_id": update_id,
-                "base_version": model.version,
-                "evaluation": {"digest": model.digest, **vars(evaluation)},
-                "delta": delta if model.version in (0, 35, ROUND_COUNT) else None,
+        if model.version in RETRIED_VERSIONS and IS_FORMAT_1:
+            request["delta"] = {
+                name: (np.float32(trained[name]) - np.float32(base)).tolist()
+                for name, base in model.weights.items()
             }
-        )
+        elif model.version in RETRIED_VERSIONS:
+            blocks = create_delta_file(model, trained, client.upload_dtype).iterate_blocks()
+            request["body"] = b"".join(map(bytes, blocks)).hex()
+        requests.append(request)
     return requests
 
 
-def train_rounds(session, clients):
+def write_loop_state(directory, model, evaluation):
+    arguments = (directory / "update.safetensors", model, train_weights(model.weights), evaluation)
+    if IS_FORMAT_1:
+        save_update(*arguments)
+    else:
+        save_update(*arguments, "int4")
+        keep_version(directory, model.version, evaluation.loss, model.weights, 5)
+
+
+def train_rounds(session, clients, directory):
     """Commit the rounds, leave one update pending and one unsent, and return the requests."""
     requests = []
     for version in range(ROUND_COUNT + 1):
@@ -91,8 +133,7 @@ def train_rounds(session, clients):
             evaluation = create_evaluation(version, index)
             if version == ROUND_COUNT and index:
                 client.submit_evaluation(model, evaluation)
-                outbox_path = client.transport.state_directory / "update.safetensors"
-                save_update(outbox_path, model, train_weights(model.weights), evaluation)
+                write_loop_state(client.transport.state_directory, model, evaluation)
             else:
                 requests += submit_updates(client, model, evaluation)
         while version and not active[0].get_report(version):
@@ -103,6 +144,8 @@ def train_rounds(session, clients):
             session.apply("POST", "/v1/admin/members/revoke", {"member_id": "revoked"})
         if version + 1 == ROLLBACK_ROUND:
             session.apply("POST", "/v1/admin/rollback", {"version": version - 1})
+        elif version == 0 and not IS_FORMAT_1:
+            use_format_2_features(session.transport.kit.directory, directory)
         elif version < ROUND_COUNT:
             session.apply("PATCH", "/v1/admin/settings", {"paused": False})
     return requests
@@ -133,7 +176,7 @@ def write_deployment(directory, server_count):
         stack.enter_context(cluster)
         session = stack.enter_context(open_session(cluster.admin_kit, 60))
         clients = [stack.enter_context(Client(cluster.member_kits[name])) for name in MEMBER_IDS]
-        requests = train_rounds(session, clients)
+        requests = train_rounds(session, clients, directory)
         time.sleep(5)  # For the archiving and the garbage collection.
         create_backup(session, directory / "backup", lambda *_: None)
         expected = read_responses(session, clients, requests)
@@ -141,6 +184,8 @@ def write_deployment(directory, server_count):
         for server in cluster.servers:
             server.kill()
     shutil.rmtree(cluster.directory / "logs")
+    for path in filter(Path.is_symlink, list(directory.rglob("*"))):
+        path.unlink()  # It points to shared memory.
     # etcd preallocates its log files with 64 MB of zeros, of which a few are enough.
     for path in directory.rglob("wal/*"):
         path.write_bytes(path.read_bytes().rstrip(b"\0") + bytes(64))
