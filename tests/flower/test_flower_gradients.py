@@ -99,3 +99,11 @@ def test_local_dp_mod_sends_its_noised_weights(run_rounds, caplog):
     assert upload.direction == "weights"
     assert upload["0.weight"].std() == pytest.approx(np.sqrt(2 * np.log(1.25e5)), rel=0.4)
     assert caplog.text.count("sending the weight change") == 1
+
+
+def test_a_client_that_trains_many_copies_is_not_recorded(run_rounds, caplog):
+    client, inner_client = TorchClient(), TorchClient()
+    client.fit = lambda *arguments: [inner_client.fit(*arguments) for _ in range(2)][-1]
+    upload = run_rounds(client, create_model())[-1]
+    inner_client.references[-1].check_change(upload)
+    assert "over 3 copies of the model" in caplog.text

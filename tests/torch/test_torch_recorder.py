@@ -192,3 +192,13 @@ def test_update_direction_selects_the_weight_change():
     reference.check_change(update.delta)
     with pytest.raises(ValueError, match=r"update_direction.*'adam'"):
         adapter.record_update(model, update_direction="adam").__enter__()
+
+
+def test_a_parameter_that_is_resized_between_steps_does_not_stop_training():
+    reference = Reference(model := nn.ParameterList([torch.ones(2)]))
+    with adapter.record_update(model) as update:
+        for size in (2, 3, 2):
+            model[0].data = torch.ones(size)
+            model[0].grad = torch.ones(size)
+            optim.Adam(model.parameters()).step()
+    reference.check_change(update.delta)

@@ -85,6 +85,15 @@ class NoisySGD(optim.SGD):
         add_noise(self.param_groups[0]["params"])
 
 
+class NoisyAdam(optim.Adam):
+    """Inherits its step, which reads the gradients through this method."""
+
+    def _init_group(self, group, parameters, gradients, *arguments):
+        result = super()._init_group(group, parameters, gradients, *arguments)
+        gradients[:] = [gradient + torch.randn_like(gradient) for gradient in gradients]
+        return result
+
+
 class LangevinOptimizer(optim.Optimizer):
     def __init__(self, parameters):
         super().__init__(parameters, {})
@@ -95,7 +104,7 @@ class LangevinOptimizer(optim.Optimizer):
             parameter -= 0.1 * (parameter.grad + torch.randn_like(parameter))
 
 
-@pytest.mark.parametrize("optimizer_class", [NoisySGD, LangevinOptimizer])
+@pytest.mark.parametrize("optimizer_class", [NoisySGD, NoisyAdam, LangevinOptimizer])
 def test_an_optimizer_that_adds_noise_in_its_step_sends_the_change(optimizer_class):
     reference = Reference(model := create_model())
     with adapter.record_update(model) as update:

@@ -19,7 +19,7 @@ def record_fit(
         return fit(), _refuse_gradients
     from layerfair.torch.recorder import GradientRecorder
 
-    recorder = GradientRecorder(None, sum(base[name].size for name in parameter_names))
+    recorder = GradientRecorder(None, [array.shape for array in base.values()])
     with recorder.record_steps():
         trained = fit()
     return trained, partial(recorder.compute_gradients, base, trained, parameter_names)

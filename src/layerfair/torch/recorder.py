@@ -3,6 +3,7 @@
 See journal/gradient-recorder.md.
 """
 
+import math
 import threading
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
@@ -23,6 +24,8 @@ from layerfair.torch.state_dict import convert_to_array, find_tied_names, view_a
 from layerfair.torch.step_hooks import StepHooks, watch_optimizers
 
 OVERWRITE_TEMPLATE = "{!r} was changed before the first optimizer step. " + CHECKPOINT_HINT
+# Bounds the memory for a Flower client that trains a new copy of the model on every batch.
+_MAX_MODEL_COUNT = 3
 _DECOUPLED_DECAY_CLASS_NAMES = {"Adafactor", "AdamW", "Muon"}
 
 
@@ -43,6 +46,10 @@ class _ParameterRecord:
     def compute_checksum(self) -> Checksum:
         if (address := self.parameter.data_ptr()) != self._address:
             self._address, self._checksum = address, bind_checksum(self.parameter, self.device)
+            self.gradient_sum = self.gradient_sum.to(self.parameter.device)
+            if self.gradient_sum.shape != self.parameter.shape:
+                self.gradient_sum = self.gradient_sum.new_zeros(self.parameter.shape)
+                self.is_modified = True
         return self._checksum()
 
 
@@ -85,13 +92,21 @@ def _has_decoupled_decay(optimizer: Optimizer) -> bool:
 class GradientRecorder:
     """Records one training of the named `parameters`.
 
-    Without them, it records every parameter that this thread trains, and finds their names by
-    their values: a Flower client may create its module inside `fit`. `value_count` is then the
-    expected number of trained values.
+    Without them, it records the parameters that this thread trains and that have one of `shapes`,
+    and finds their names by their values: a Flower client may create its module inside `fit`.
     """
 
-    def __init__(self, parameters: Mapping[str, torch.Tensor] | None, value_count: int = 0) -> None:
-        value_count += sum(p.numel() for p in set((parameters or {}).values()) if p.requires_grad)
+    def __init__(
+        self,
+        parameters: Mapping[str, torch.Tensor] | None,
+        shapes: Collection[tuple[int, ...]] = (),
+    ) -> None:
+        self._shapes = set(shapes)
+        if parameters is None:
+            value_count = sum(map(math.prod, shapes))
+        else:
+            value_count = sum(p.numel() for p in set(parameters.values()) if p.requires_grad)
+        self._remaining_count = _MAX_MODEL_COUNT * value_count if parameters is None else math.inf
         # Faulting in new pages for the sums would cost as much as recording three steps.
         self._free_values = allocate_buffer(4 * value_count).view(np.float32)
         self._parameters = parameters
@@ -146,7 +161,8 @@ class GradientRecorder:
             record.last_checksum = record.compute_checksum()
 
     def _allocate_sum(self, parameter: torch.Tensor) -> torch.Tensor:
-        if not parameter.is_cpu or (count := parameter.numel()) > len(self._free_values):
+        self._remaining_count -= (count := parameter.numel())
+        if not parameter.is_cpu or count > len(self._free_values):
             return torch.zeros(parameter.shape, dtype=torch.float32, device=parameter.device)
         values, self._free_values = self._free_values[:count], self._free_values[count:]
         values.fill(0)
@@ -154,7 +170,8 @@ class GradientRecorder:
 
     def _is_recordable(self, parameter: torch.Tensor) -> bool:
         return (
-            (self._parameter_ids is None or id(parameter) in self._parameter_ids)
+            (parameter.shape in self._shapes or id(parameter) in (self._parameter_ids or ()))
+            and self._remaining_count >= 0
             and type(parameter.data) is torch.Tensor
             and parameter.layout == torch.strided
             and parameter.is_floating_point()
@@ -168,6 +185,10 @@ class GradientRecorder:
 
         A tensor that no optimizer trained counts as a buffer, unless it is in `parameter_names`.
         """
+        if self._remaining_count < 0:
+            raise NoGradientError(
+                "the client trained over {} copies of the model", _MAX_MODEL_COUNT
+            )
         tensors = [_TrainedTensor(name, base[name], trained[name]) for name in base]
         matches = {
             tensor: record

@@ -64,12 +64,15 @@ def _run_eagerly(function: Callable[..., Any]) -> Any:
 
 
 def has_known_step(optimizer: Optimizer) -> bool:
-    # functools.wraps copies __module__ to a replacement, but not __globals__.
-    function = inspect.unwrap(type(optimizer).step, stop=lambda f: not _is_known_function(f))
-    return _is_known_function(function)
+    methods = [getattr(type(optimizer), name, None) for name in ("step", "_init_group")]
+    return all(
+        _is_known_function(inspect.unwrap(method, stop=lambda f: not _is_known_function(f)))
+        for method in filter(None, methods)
+    )
 
 
 def _is_known_function(function: object) -> bool:
+    # functools.wraps copies __module__ to a replacement, but not __globals__.
     module_name: str = getattr(function, "__globals__", {}).get("__name__", "")
     return module_name.startswith((*_KNOWN_STEP_MODULES, "torch.utils.", "torch._dynamo."))
 
