@@ -105,11 +105,11 @@ class ScenarioFederation:
         losses = self.network.compute_losses(logits, labels).reshape(shape).mean(1, np.float64)
         self.scenario.attack.corrupt_losses(losses, self.is_attacker[member_indices])
         predictions = self.network.predict_labels(logits).reshape(shape)
-        labels = labels.reshape(shape)
+        expected = labels.reshape(predictions.shape)
         if split == "validation" and self.scenario.positive_weight != 1:
-            evaluations = map(evaluate_binary_predictions, losses, labels, predictions)
+            evaluations = map(evaluate_binary_predictions, losses, expected, predictions)
             self.validation_results.update(zip(member_indices.tolist(), evaluations, strict=True))
-        return losses, (predictions == labels).mean(1)
+        return losses, (predictions == expected).mean(1)
 
     def select_training_rows(
         self, member_indices: IndexArray, quantiles: FloatArray, round_number: int
