@@ -1,7 +1,7 @@
 """The migration survives a kill, and locks out the servers of earlier releases."""
 
 import re
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from support.cluster import edit_file, restart_server, wait_until
@@ -60,6 +60,11 @@ def test_released_single_server_refuses_migrated_data(release, tmp_path, release
 def test_servers_are_upgraded_one_at_a_time(release, tmp_path, release_environment):
     cluster, expected = open_released_cluster(release, tmp_path, 3)
     first, second, last = cluster.servers
+
+    def send_change_to_first():
+        with suppress(OSError):  # Its workers restart once if the model has been replaced.
+            return RawApi(cluster.admin_kit).request("PUT", "/v1/admin/versions/42/pin")
+
     with closing(cluster):
         for server in cluster.servers:
             server.start(release_environment)
@@ -69,7 +74,7 @@ def test_servers_are_upgraded_one_at_a_time(release, tmp_path, release_environme
         mismatch = MISMATCH_BY_RELEASE[release]
         wait_until(lambda: mismatch in first.log_path.read_text())
         assert not first.is_ready()
-        assert RawApi(cluster.admin_kit).request("PUT", "/v1/admin/versions/42/pin").status == 503
+        assert wait_until(send_change_to_first).status == 503
         released = RawApi(cluster.admin_kit, 2)
         wait_until(lambda: released.request("GET", "/v1/status").status == 200)
 
