@@ -21,3 +21,43 @@ The test fixtures were written by release 0.1.0. etcd stores its peers' ports in
 database, so the tests edit them in place and recompute the log's running CRC. Restoring an etcd
 snapshot instead would not test opening the released log. Their first run found that moving a
 package had renamed the metadata key of aggregator files.
+
+## Format 3
+
+Raising `PROTOCOL_VERSION` made a server refuse its own data, because one comparison served both peers and
+stored copies. Peers must now be equal, and a stored version may be older. The policy version joined the
+identity: a server with another one had been solving layers.
+
+Format 2 locked out the old release by moving every credential to another prefix. Repeating that for each
+release was rejected. Authentication now reads the identity in the same request, and answers 503 unless it
+is this release's. That also stops the first upgraded server from writing fields that the majority cannot read.
+
+### Agreed settings
+
+One server with `report_visibility = "named"` in its file gave members named results.
+
+| Option | Why not |
+|---|---|
+| Refuse a server whose file differs | No rolling restart could apply an edit |
+| Store the coordinator's file once | The odd file wins if its server is elected, and editing all files stops working |
+| Always use the majority's value | Two of three files would reveal reports |
+| Mark a differing server `degraded` | The documented rolling restart waits in `cluster wait` for ever |
+
+Chosen: every server records its file, and a value changes when all have it. The migration cannot wait for
+all files, since a majority must be enough to serve, so the choice is provisional until the last server starts.
+A missing file counts as `"anonymous"`.
+
+### The schema of an export
+
+A version's digest covers its header, and clients rebuild that header when they apply steps, so an
+existing deployment cannot add its buffers to it. A file beside the export works everywhere, but is lost
+when only the model is copied. Both are used: the header for new models, and only where the tensors imply
+another schema; the file otherwise. The first attempt derived the header from the schema, which changed the
+digest of an export that was imported with other `--layer` options. An export's header is now kept as it is.
+
+### Format 1 rows were not converted at the upgrade
+
+Reading them in place takes about 25 lines. Converting them needs the same reader, plus a writer, intents,
+and a rewrite of the checkpoint and of pending admissions: 60 GB for 600 members with a 100 MB model, before
+the first round, and no longer one transaction. The archive index could be deleted instead, but in an upgrade
+every server would rebuild it at once, and uploads would wait for that: 5.5 minutes for a year of rounds.
