@@ -55,6 +55,11 @@ def check_reported_evaluations(history: History) -> Iterator[Violation]:
                 yield Violation("P5.evaluation_lost", f"round {version} lacks {member_id}")
 
 
+def get_reported_values(entry: Document) -> Document:
+    """Return the fields of a member's entry that must equal those that it sent."""
+    return {field: entry.get(field) for field in _FIELDS_BY_STATE[entry.get("state", "evaluated")]}
+
+
 def _iterate_reported_values(report: Document) -> Iterator[tuple[str, int, Document]]:
     """Yield (member ID, evaluated version, values) for everything that a report attributes."""
     for version, entries in (
@@ -62,8 +67,7 @@ def _iterate_reported_values(report: Document) -> Iterator[tuple[str, int, Docum
         (report["version"] - 1, report["evaluations"]),
     ):
         for member_id, entry in entries.items():
-            fields = _FIELDS_BY_STATE[entry.get("state", "evaluated")]
-            yield member_id, version, {field: entry.get(field) for field in fields}
+            yield member_id, version, get_reported_values(entry)
     for member_id, entry in report["members"].items():
         if entry.get("last_known_version") is not None:
             yield member_id, entry["last_known_version"], {"accuracy": entry["last_known_accuracy"]}

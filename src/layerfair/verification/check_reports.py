@@ -123,21 +123,25 @@ def _compute_statistics(report: Document) -> Document:
     }
     if not accuracies:
         return counts | dict.fromkeys(("fairness_score", "mean_accuracy", "worst_decile_accuracy"))
-    square_sum = len(accuracies) * sum(value**2 for value in accuracies)
     scores = {
         "accuracy_standard_deviation": statistics.pstdev(accuracies),
-        "fairness_score": sum(accuracies) ** 2 / square_sum if square_sum else 1.0,
+        "fairness_score": compute_fairness_score(accuracies),
         "mean_accuracy": statistics.fmean(accuracies),
-        "worst_decile_accuracy": _compute_worst_decile(accuracies),
+        "worst_decile_accuracy": compute_worst_decile(accuracies),
     }
     if (report.get("headline") or {}).get("metric") == "accuracy":
         last_known = [entry.get("last_known_accuracy") for entry in members]
         known = accuracies + [accuracy for accuracy in last_known if accuracy is not None]
-        scores["worst_decile"] = _compute_worst_decile(known)
+        scores["worst_decile"] = compute_worst_decile(known)
     return counts | scores
 
 
-def _compute_worst_decile(accuracies: list[float]) -> float:
+def compute_fairness_score(accuracies: list[float]) -> float:
+    square_sum = len(accuracies) * sum(value**2 for value in accuracies)
+    return sum(accuracies) ** 2 / square_sum if square_sum else 1.0
+
+
+def compute_worst_decile(accuracies: list[float]) -> float:
     return statistics.fmean(sorted(accuracies)[: math.ceil(len(accuracies) / 10)])
 
 

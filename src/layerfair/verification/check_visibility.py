@@ -23,7 +23,7 @@ def check_anonymous_reports(history: History) -> Iterator[Violation]:
             yield Violation("privacy.report", f"{named_ids} are named in the {event.describe()}")
         expected = _list_expected_fields(report, event.member_id)
         changed = [name for name, value in expected.items() if view[name] != value]
-        changed += _list_wrongly_rounded_fields(view, report, event.member_id)
+        changed += list_wrongly_rounded_fields(view, report, event.member_id)
         if changed:
             yield Violation(
                 "P5.anonymous_report",
@@ -51,7 +51,7 @@ def _is_rounded_from(actual: Any, exact: Any, scale: float = 1) -> bool:
     return bool(actual == exact)
 
 
-def _list_wrongly_rounded_fields(view: Document, report: Document, member_id: str) -> list[str]:
+def list_wrongly_rounded_fields(view: Document, report: Document, member_id: str) -> list[str]:
     others = [entry["accuracy"] for key, entry in report["members"].items() if key != member_id]
     exact_others = sorted(accuracy for accuracy in others if accuracy is not None)
     pairs = {
