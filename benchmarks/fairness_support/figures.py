@@ -8,6 +8,11 @@ def get_finals(results, name="worst_decile"):
     return 100 * np.array([getattr(result.final, name) for result in results])
 
 
+def get_releases(results, name="worst_decile"):
+    """Like `get_finals`, for the release. A strategy without releases deploys its latest version."""
+    return 100 * np.array([getattr(result.final_release, name) for result in results])
+
+
 def get_curves(results, name="worst_decile"):
     """Return an array of shape (seeds, checkpoints)."""
     return 100 * np.array([[getattr(p, name) for p in result.checkpoints] for result in results])

@@ -3,6 +3,7 @@
 import hashlib
 import sys
 import time
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -13,16 +14,23 @@ from threadpoolctl import threadpool_limits
 
 import layerfair
 from fairness_support.federation import TorchTask
-from fairness_support.tasks import TASKS, create_federation
+from fairness_support.released import RELEASED_COMMITS, load_released_strategy
+from fairness_support.tasks import SHIFT_TASKS, TASKS, create_federation
 from layerfair._support.files import stage_file
 from layerfair.simulation import SimulationResult, run_simulation
 from layerfair.simulation.comparison import parse_label
-from layerfair.simulation.runner import get_checkpoint_interval, record_checkpoints
+from layerfair.simulation.runner import (
+    generate_versions,
+    get_checkpoint_interval,
+    record_checkpoints,
+)
 
 RESULT_ADAPTER = TypeAdapter(SimulationResult)
 TORCH_CHECKPOINT_INTERVAL = 5
+# With this suffix on a label, members send their weight changes instead of gradients.
+WEIGHTS_SUFFIX = "@weights"
 # Lower seeds are for tuning and diagnosis.
-FIRST_REPORTED_SEED = 200
+FIRST_REPORTED_SEED = 1000
 POLICY_SOURCE = b"".join(
     path.read_bytes()
     for pattern in ("aggregation/**/*.py", "in_process/*.py", "simulation/fair.py")
@@ -32,25 +40,36 @@ POLICY_SOURCE = b"".join(
 
 def get_task_interval(task):
     """Return the number of rounds between two checkpoints."""
-    if isinstance(task, TorchTask):
+    if isinstance(task, TorchTask) or task in SHIFT_TASKS.values():
         return TORCH_CHECKPOINT_INTERVAL
     return get_checkpoint_interval(task.round_count)
 
 
-def run_task(task, label, seed):
-    """Train with `label`, which is `strategy` or `strategy:option=value,option=value`."""
-    strategy, options = parse_label(label)
+def run_task(task, label, seed, cache_directory=None):
+    """Train with `label`: `strategy`, `strategy:option=value,...` or a released commit."""
+    if label.endswith(WEIGHTS_SUFFIX):
+        task = replace(task, update_directions=("weights",))
+        label = label.removesuffix(WEIGHTS_SUFFIX)
+    strategy, options = (label, {}) if label in RELEASED_COMMITS else parse_label(label)
     torch.set_num_threads(1)
     with threadpool_limits(1), np.errstate(all="ignore"):
         federation = create_federation(task, seed)
         interval = get_task_interval(task)
         if strategy == "pooled" and isinstance(task, TorchTask):
             versions = federation.generate_pooled_versions(**options)
-            checkpoints = record_checkpoints(federation, versions, task.round_count, interval)
-            return SimulationResult(tuple(checkpoints))
-        return run_simulation(
-            federation, strategy, task.round_count, options=options, checkpoint_interval=interval
-        )
+        elif strategy in RELEASED_COMMITS:
+            strategy_class = load_released_strategy(cache_directory, strategy)
+            versions = generate_versions(federation, strategy_class(federation))
+        else:
+            return run_simulation(
+                federation,
+                strategy,
+                task.round_count,
+                options=options,
+                checkpoint_interval=interval,
+            )
+        checkpoints = record_checkpoints(federation, versions, task.round_count, interval)
+        return SimulationResult(tuple(checkpoints))
 
 
 def get_reported_seeds(seed_count):
@@ -78,19 +97,14 @@ def run_cached(cache_directory, task_name, label, seed):
     """Return `run_task`'s result, cached by the task's fields and, for `fair`, by its source."""
     source = POLICY_SOURCE if label.startswith("fair") else b""
     path = get_cache_path(cache_directory, task_name, label, seed, source)
-    return load_or_compute(path, RESULT_ADAPTER, partial(run_task, TASKS[task_name], label, seed))
+    run = partial(run_task, TASKS[task_name], label, seed, cache_directory)
+    return load_or_compute(path, RESULT_ADAPTER, run)
 
 
-def run_all(executor, cache_directory, keys, seeds, seeds_by_task=None):
-    """Return one result per seed for each (task name, label) in `keys`.
-
-    `seeds_by_task` overrides `seeds` for the tasks that it names.
-    """
+def run_all(executor, cache_directory, keys, seeds):
+    """Return one result per seed for each (task name, label) in `keys`."""
     futures = {
-        key: [
-            executor.submit(run_cached, cache_directory, *key, seed)
-            for seed in (seeds_by_task or {}).get(key[0], seeds)
-        ]
+        key: [executor.submit(run_cached, cache_directory, *key, seed) for seed in seeds]
         for key in dict.fromkeys(keys)
     }
     return {key: [future.result() for future in group] for key, group in futures.items()}

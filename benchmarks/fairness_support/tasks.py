@@ -141,6 +141,23 @@ SHIFT_TASKS = {
     "diamonds-shift": add_shift(DIAMONDS, 60),
     "bookings-shift": add_shift(BOOKINGS, 60),
 }
+TINY = replace(
+    DEMO,
+    data=replace(
+        DEMO.data,
+        majority_count=32,
+        group_sizes=(8,),
+        feature_count=6,
+        class_count=3,
+        largest_row_share=0.13,
+        validation_row_count=200,
+    ),
+    attendance=NEW_DIGITS.attendance,
+    width=4,
+    block_count=0,
+    local_step_count=None,
+    learning_rate=0.05,
+)
 HONEST = Attack(source="own", scale=1, loss_scale=1)
 ATTACKS = {
     "honest": HONEST,
@@ -158,7 +175,8 @@ ATTACKS = {
 LATE_ATTACK_NAMES = ("invert", "negate", "negate-scaled", "scale")
 ATTACKER_COUNTS = {
     **dict.fromkeys(("demo-long", "demo-epochs", "logistic-20", "logistic-100"), 1),
-    **dict.fromkeys(("bookings", "votes", "demo-join-300", "digits-40-join-300"), 1),
+    **dict.fromkeys(("tiny", "shallow", "bookings", "votes"), 1),
+    **dict.fromkeys(("demo-join-300", "digits-40-join-300"), 1),
     **dict.fromkeys(("wabash-short", "wabash-adamw"), 12),
 }
 
@@ -201,6 +219,14 @@ TASKS = {
     ),
     "logistic-20": LogisticTask(20),
     "logistic-100": LogisticTask(100),
+    "tiny": TINY,
+    "shallow": replace(
+        TINY,
+        data=replace(TINY.data, majority_count=40, group_sizes=(), feature_count=12, class_count=5),
+        width=16,
+        optimizer="adamw",
+        learning_rate=3e-3,
+    ),
     "wabash-short": replace(SCENARIOS["wabash"], round_count=200),
     "demo-long": replace(DEMO, round_count=300),
     "demo-epochs": replace(
@@ -215,5 +241,9 @@ def create_federation(task, seed):
     if isinstance(task, TorchTask):
         return TorchFederation(task, seed)
     if isinstance(task, Scenario):
-        return build_federation(task, seed)
+        federation = build_federation(task, seed)
+        if task.attendance.join_round:
+            # A checkpoint's `minority_mean` is then the late member's score.
+            federation.is_minority[:-1] = False
+        return federation
     return task.create_federation(seed)
