@@ -3,7 +3,7 @@
     python benchmarks/fairness_compare.py --cache /tmp/fairness --tasks wages flights \\
         --strategies uniform fedavg fair fair:priority_exponent=1 --seeds 0 1 2
 
-Tune with seeds below 1000 and without the held-out tasks: benchmarks/fairness.py reports the others.
+Tune with seeds below 1000 and without the held-out tasks: fairness.py reports the others.
 """
 
 import argparse

@@ -9,7 +9,7 @@ def get_finals(results, name="worst_decile"):
 
 
 def get_releases(results, name="worst_decile"):
-    """Like `get_finals`, for the release. A strategy without releases deploys its latest version."""
+    """Like `get_finals`, for the release. A baseline deploys its latest version."""
     return 100 * np.array([getattr(result.final_release, name) for result in results])
 
 
