@@ -257,6 +257,7 @@ async def publish_closed_round(
             model=stored.model,
             published_at=publication.published_at,
             participant_count=len(publication.participant_ids),
+            blocked_layer_count=sum(layer.status == "blocked" for layer in publication.layers),
             checkpoint=checkpoint_reference,
             direction=objects.direction,
             steps=() if plan.restore_reason else _extend_steps(previous, stored),

@@ -70,6 +70,7 @@ class Published:
     direction: ObjectReference | None = None
     steps: tuple[StoredStep, ...] = ()
     """The consecutive steps that lead to this version, oldest first."""
+    blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3
 
 

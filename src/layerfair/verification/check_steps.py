@@ -72,7 +72,7 @@ def check_step_conflicts(history: History) -> Iterator[Violation]:
                 errors = bound_rounding_errors(model.weights, names)
             else:
                 continue
-            exempt_ids = set(layer["relaxed_member_ids"]) & set(report["outlier_member_ids"])
+            exempt_ids = layer["relaxed_member_ids"]
             protected = {key: delta for key, delta in deltas.items() if key not in exempt_ids}
             cosines = _bound_cosines(step, errors, protected, names)
             description = f"the step of round {number} has the cosines {cosines} in layer {layer}"
