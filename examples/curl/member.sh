@@ -4,7 +4,7 @@
 #     examples/curl/member.sh KIT_DIRECTORY python examples/curl/train.py
 #
 # The program receives three more arguments: the model file to read, the safetensors file of
-# trained minus base weights to write, and the JSON file of its evaluation of the model to write.
+# its update to write (see docs/members.md), and the JSON file of its evaluation to write.
 # Its environment variable LAYERFAIR_SETTINGS holds the operator's settings as a JSON object.
 set -euo pipefail
 

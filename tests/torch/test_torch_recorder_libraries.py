@@ -64,6 +64,9 @@ def test_a_reused_lightning_trainer_is_reported_once(tmp_path, caplog):
     with create_cluster(tmp_path, model) as cluster:
         adapter.run_member(cluster.member_kits["a"], model, trainer.fit, evaluate, round_count=3)
     assert caplog.text.count("reused Lightning Trainer") == 1
+    with adapter.record_update(model):
+        trainer.fit(model)
+    assert caplog.text.count("reused Lightning Trainer") == 2
 
 
 def create_text_task(directory):

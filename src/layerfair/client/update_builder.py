@@ -49,6 +49,13 @@ class UpdateBuilder:
             error.template,
         )
 
+    def report_zero_update(self) -> None:
+        self.warn_once(
+            "the training changed no shared tensor, so the update is zero. A reused Lightning "
+            "Trainer has already reached max_epochs or max_steps: create one in each round. "
+            "Other causes are a learning rate of 0, and an optimizer of another module"
+        )
+
     def build_update(
         self, base: Arrays, trained: Arrays, compute_gradients: Callable[[], Weights] | None
     ) -> Arrays:
@@ -80,11 +87,7 @@ class UpdateBuilder:
 
     def _check_progress(self, weights: Arrays, has_change: bool) -> None:
         if not has_change:
-            self.warn_once(
-                "the training changed no shared tensor, so the update is zero. A reused Lightning "
-                "Trainer has already reached max_epochs or max_steps: create one in each round. "
-                "Other causes are a learning rate of 0, and an optimizer of another module"
-            )
+            self.report_zero_update()
             return
         hasher = xxh3_64()
         for array in weights.values():

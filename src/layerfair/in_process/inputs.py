@@ -23,7 +23,7 @@ Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 
 @dataclass(frozen=True)
 class MemberUpdate:
-    """`delta` is trained minus base weights, and `loss` is measured on the base weights.
+    """`delta` is `record_update`'s, or trained minus base weights. `loss` is that of the base.
 
     `base_version` defaults to the latest version. `delta` is rounded as an upload in `encoding`
     would be, which defaults to the aggregator's `encodings.upload_dtype`.

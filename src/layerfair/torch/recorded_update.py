@@ -109,14 +109,17 @@ def record_update(
     tensors = {name: tensor for name, tensor in get_tensors(model).items() if name in tensors}
     if missing_names := base.arrays.keys() - tensors.keys():
         raise InvalidUpdateError(f"training removed tensor {min(missing_names)!r} from the model")
+    builder = _builders.setdefault(model, UpdateBuilder())
     gradients: Weights = {}
     if is_recording:
         trained = {name: convert_to_array(name, tensors[name]) for name in base.arrays}
         try:
             gradients = recorder.compute_gradients(base.arrays, trained, parameters)
         except NoGradientError as error:
-            _builders.setdefault(model, UpdateBuilder()).report_fallback(error)
+            builder.report_fallback(error)
     update._delta = Delta(
         {n: gradients[n] if n in gradients else base.pop_change(n, t) for n, t in tensors.items()},
         "gradient" if gradients else "weights",
     )
+    if not gradients and not any(array.any() for array in update.delta.values()):
+        builder.report_zero_update()

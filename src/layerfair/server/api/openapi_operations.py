@@ -133,7 +133,7 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "PUT /v1/updates/{update_id}", "putUpdate", "member",
-        "Submit trained minus base weights as plain or quantized safetensors; 200 acknowledges it",
+        "Submit a gradient sum or weight change as safetensors; 200 acknowledges it",
         {200: _as_json("Receipt")},
         [
             "invalid_update", "update_id_conflict", "stale_update", "upload_offset_mismatch",
