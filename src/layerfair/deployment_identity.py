@@ -89,7 +89,7 @@ def check_stored_identity(config: ServerConfig, encoded: bytes, source: str) -> 
     if differences := describe_differences(own, "this server", migrated, deployment):
         raise ConfigurationError(
             f"{config.directory} does not match its deployment: {differences}. Undo the change. "
-            "`layerfair backup restore` changes the servers, `layerfair model replace` the model"
+            "`layerfair move` changes the servers, `layerfair model replace` the model"
         )
     return stored
 

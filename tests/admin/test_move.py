@@ -34,6 +34,7 @@ from support.released import extract_release
 from layerfair import Client
 from layerfair.backup.snapshot import EXCLUDED_PREFIXES
 from layerfair.client import StaleUpdateError
+from layerfair.tensors.model_file import write_model
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
 # Runs `move finish`, and kills it after the first request whose line and body contain a text.
@@ -305,7 +306,7 @@ with layerfair.Client(sys.argv[1]) as client:
     print(client.fetch_model(model.version).version)
     client.get_status()
 """
-    environment = os.environ | extract_release(tmp_path / "release")
+    environment = os.environ | extract_release("0.2.0", tmp_path / "release")
     command = [sys.executable, "-c", script, source.member_kits["member-001"]]
     wait_until(lambda: "forwarding to" in source.servers[1].log_path.read_text())
     for server in source.servers:
@@ -314,3 +315,36 @@ with layerfair.Client(sys.argv[1]) as client:
     assert subprocess.check_output(command, env=environment, timeout=120) == b"1\n"
     source.servers[1].kill()
     assert subprocess.check_output(command, env=environment, timeout=120) == b"2\n"
+
+
+def test_replaced_model_moves_and_an_old_server_forwards_requests_unchanged(
+    tmp_path, stack, monkeypatch
+):
+    Injector(tmp_path, monkeypatch, constants={"tls.acceptor._RESPONSE_TIMEOUT_SECONDS": 5})
+    source = stack.enter_context(start_cluster(tmp_path / "old", **FAST_ROUNDS))
+    target = prepare_move(stack, source, tmp_path / "new", 1)
+    write_model(create_large_weights(3_000_000), tmp_path / "large.safetensors")
+    content = (tmp_path / "large.safetensors").read_bytes()
+    RawApi(source.admin_kit).request("PUT", "/v1/admin/model?request_id=a", content)
+    old = connect_members(source)[0]
+    finish_move(target)
+    new = connect_members(target)[0]
+    model = new.fetch_model(0)
+    source.wait_until_ready()
+
+    for method, path, headers in [
+        ("GET", "/v1/model", {"Range": "bytes=9-"}),
+        ("GET", "/v1/model", {"If-None-Match": f'"{model.digest}"'}),
+        ("GET", "/v1/model", {"Authorization": None}),
+        ("GET", "/", {}),
+    ]:
+        responses = [api.request(method, path, headers=headers) for api in (old, new)]
+        assert len({(r.status, r.headers["Content-Length"], r.body) for r in responses}) == 1
+    with old.start_request("HEAD", "/v1/model") as connection:
+        assert f"Content-Length: {len(model.content)}".encode() in connection.recv(4096)
+    assert old.request("GET", "/v1/model?after_version=1&wait=7").status == 204
+    stale = {"Layerfair-Base-Version": "0"}
+    assert old.put_update("stale", model, headers=stale).problem == (409, "stale_update")
+    update_id = "a/../b %2F?é"
+    assert old.put_update(update_id, model).json["round_number"] == 2
+    assert new.get_receipt(update_id)["round_number"] == 2
