@@ -10,6 +10,7 @@ import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from support.cluster import start_cluster, wait_until
+from support.processes import list_processes
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "prometheus"
@@ -68,12 +69,7 @@ def test_counters_add_up_over_workers_and_survive_their_restart(tmp_path):
         member, server = connect_members(cluster)[0], cluster.servers[0]
 
         def list_workers():
-            return {
-                process
-                for process in psutil.Process(server.pid).children(recursive=True)
-                if process.status() != psutil.STATUS_ZOMBIE
-                and any("request-counters" in file.path for file in process.open_files())
-            }
+            return list_processes(server, "http_worker")
 
         for _ in range(60):  # Each connection goes to a random worker.
             member.get_receipt("unknown")
@@ -86,7 +82,6 @@ def test_counters_add_up_over_workers_and_survive_their_restart(tmp_path):
         wait_until(lambda: len(list_workers()) == 3 and server.is_ready())
         member.get_receipt("unknown")
         assert scrape_metrics(cluster)[NOT_FOUND_COUNT] == 61
-        assert len(list(server.data_directory.rglob("request-counters-*"))) == 3
 
 
 @pytest.mark.skipif(shutil.which("promtool") is None, reason="needs Prometheus's promtool")

@@ -8,6 +8,7 @@ from xxhash import xxh3_128_hexdigest
 
 from layerfair.compute.assembly import PayloadSource, _fetch_payloads
 from layerfair.compute.driver import GramMemory, RoundJob, StageError
+from layerfair.compute.job_order import JobEpoch
 from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.errors import UnavailableError
@@ -227,7 +228,9 @@ async def test_one_attempt_finds_every_source_that_timed_out():
 
     control = SimpleNamespace(table=table, server_index=1, request=fetch_from_all_servers)
     with pytest.raises(StageError) as raised:
-        await RoundJob(control, GramMemory(1), tuple(range(7)), tuple(range(7))).update_grams([])
+        await RoundJob(
+            control, GramMemory(1), tuple(range(7)), tuple(range(7)), JobEpoch(1, 0)
+        ).update_grams([])
     assert {source for _, source in raised.value.timed_out_links} == blocked_indexes
 
 

@@ -16,7 +16,7 @@ from layerfair._support.serialization import decode_json
 from layerfair.config import PORT_NAMES
 from layerfair.protocol.kit import hash_credential
 from layerfair.rpc import PeerTable
-from layerfair.server.http_worker import create_api_application
+from layerfair.server.http_worker import SharedMemory, create_api_application
 from layerfair.server.node import open_node
 from layerfair.tensors import ModelSchema
 
@@ -49,7 +49,7 @@ async def list_routes(config):
     """Return the method, path and name of every route that a server registers."""
     schema = decode_json(ModelSchema, config.schema_path.read_bytes())
     node = open_node(config, schema, 0, PeerTable(len(config.servers)))
-    routes = create_api_application(node).router.routes()
+    routes = create_api_application(node, SharedMemory(1), 0).router.routes()
     await node.network.peers.close()
     await node.metadata.close()
     return [(r.method, r.resource.canonical, r.name or "") for r in routes if r.method != "HEAD"]

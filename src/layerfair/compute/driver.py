@@ -1,6 +1,7 @@
 """The coordinator's side of a round's computation: run each stage on all available servers."""
 
 import asyncio
+import itertools
 import logging
 import math
 import random
@@ -22,6 +23,7 @@ from layerfair.aggregation import (
 )
 from layerfair.aggregation.step_rounding import LayerStep, StepRounding
 from layerfair.compute import messages
+from layerfair.compute.job_order import JobEpoch
 from layerfair.compute.tasks import merge_results
 from layerfair.compute.triangles import (
     GrowingTriangle,
@@ -42,6 +44,7 @@ _RELEASE_TIMEOUT_SECONDS = 5.0
 # A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
 _MAX_PASS_LAYER_ENTRIES = get_triangle_size(2048)
 _MAX_PASS_ENTRIES = 100_000_000
+_job_numbers = itertools.count()
 _pending_releases: set[object] = set()
 
 
@@ -87,6 +90,7 @@ class RoundJob:
     grams: GramMemory
     server_indexes: tuple[int, ...]
     owner_indexes: tuple[int, ...]
+    epoch: JobEpoch
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
 
@@ -226,7 +230,7 @@ class RoundJob:
         async def request_stage(index: int) -> bytes:
             try:
                 return await self.control.request(
-                    index, path, body, None, messages.STAGE_TIMEOUT_SECONDS
+                    index, path, body, self.epoch._asdict(), messages.STAGE_TIMEOUT_SECONDS
                 )
             except PeerError as error:
                 if error.status == messages.SOURCE_TIMEOUT_STATUS:
@@ -269,7 +273,7 @@ def _extend_summary(
     summary.replace_rows(build_entry_mask(request.kept_indexes), new_rows)
 
 
-def create_job(control: PeerClient, grams: GramMemory) -> RoundJob:
+def create_job(control: PeerClient, grams: GramMemory, term_revision: int) -> RoundJob:
     table = control.table
     if not (servers := list(control.get_roles().participant_indexes)):
         raise UnavailableError(
@@ -279,4 +283,6 @@ def create_job(control: PeerClient, grams: GramMemory) -> RoundJob:
     owners = [index for index in servers if table.get_health(index).is_complete]
     if len(owners) < table.majority_count:
         owners = servers
-    return RoundJob(control, grams, tuple(servers), tuple(owners))
+    return RoundJob(
+        control, grams, tuple(servers), tuple(owners), JobEpoch(term_revision, next(_job_numbers))
+    )

@@ -11,6 +11,7 @@ from layerfair._support.concurrency import (
     repeat_forever,
     wait_for_first,
 )
+from layerfair._support.task_failures import TaskFailures
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.coordinator.archive_repair import repair_archive
@@ -82,7 +83,7 @@ class Coordinator:
         self._guard_check = GuardCheck(term)
         self._precomputer = Precomputer(term, self._create_job)
 
-    async def run(self) -> None:
+    async def run(self, failures: TaskFailures) -> None:
         collector = IntentCollector(self.term)
 
         async def release_storage() -> None:
@@ -100,9 +101,16 @@ class Coordinator:
             await gather_or_cancel(
                 [
                     repeat_forever(self._advance_rounds, _RETRY_SECONDS),
-                    repeat_forever(expire_old_versions, _MAINTENANCE_SECONDS),
-                    repeat_forever(release_storage, _MAINTENANCE_SECONDS),
-                    repeat_forever(archive_metadata, _MAINTENANCE_SECONDS),
+                    repeat_forever(
+                        failures.track_task("retention", expire_old_versions), _MAINTENANCE_SECONDS
+                    ),
+                    repeat_forever(
+                        failures.track_task("releasing storage", release_storage),
+                        _MAINTENANCE_SECONDS,
+                    ),
+                    repeat_forever(
+                        failures.track_task("archiving", archive_metadata), _MAINTENANCE_SECONDS
+                    ),
                 ]
             )
         finally:
@@ -169,7 +177,7 @@ class Coordinator:
         await asyncio.gather(wait_for_first(waits), asyncio.sleep(interval))
 
     def _create_job(self) -> RoundJob:
-        job = create_job(self.term.control, self._grams)
+        job = create_job(self.term.control, self._grams, self.term.revision)
         excluded = set(job.control.table.list_up()).difference(job.server_indexes)
         for index in sorted(excluded - self._excluded_indexes):
             logger.warning("%s is excluded from rounds", self.term.config.servers[index].name)

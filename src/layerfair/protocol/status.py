@@ -19,6 +19,7 @@ ProblemCode = Literal[
     "metadata_alarm",
     "disk_failing",
     "disk_full",
+    "maintenance_failing",
     "excluded",
 ]
 ServerState = Literal["healthy", "repairing", "degraded", "down", "unknown"]

@@ -104,14 +104,16 @@ class ControlPlane:
     async def _run_metadata_tasks(self) -> None:
         """Run the tasks that act on the metadata, once its format is known to be supported."""
         await self._identity.metadata_checked.wait()
-        maintainer = self._maintainer
+        maintainer, track_task = self._maintainer, self._health.task_failures.track_task
         loops: list[Awaitable[None]] = [
             repeat_forever(self._run_election, 0),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
-            repeat_forever(self._index_archive, _RETRY_SECONDS),
+            repeat_forever(track_task("indexing the archive", self._index_archive), _RETRY_SECONDS),
             repeat_forever(self._cache_published_model, _RETRY_SECONDS),
             repeat_forever(self._delete_partial_uploads, _MAINTENANCE_SECONDS),
-            repeat_forever(self._collect_garbage, _MAINTENANCE_SECONDS),
+            repeat_forever(
+                track_task("garbage collection", self._collect_garbage), _MAINTENANCE_SECONDS
+            ),
             repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
             repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
             self._scrub_periodically(),
@@ -138,10 +140,11 @@ class ControlPlane:
         )
         coordinator = self._coordinator = Coordinator(term, node.lookup, self._attempts)
         try:
-            await coordinator.run()
+            await coordinator.run(self._health.task_failures)
         finally:
             if self._coordinator is coordinator:  # The next term may have started already.
                 self._coordinator = None
+                self._health.task_failures.clear_failures()
 
     async def _run_election(self) -> None:
         await self._publisher.wait_for_report()
@@ -217,4 +220,12 @@ class ControlPlane:
         interval = self._node.config.limits.scrub_interval_seconds
         # The first pass comes early, so that a server that restarts often is scrubbed too.
         await asyncio.sleep(min(interval, _MAX_FIRST_SCRUB_SECONDS))
-        await repeat_forever(self._maintainer.scrub_shards, interval)
+        scrub_shards = self._health.task_failures.track_task(
+            "scrubbing", self._maintainer.scrub_shards
+        )
+
+        async def scrub_and_wait() -> None:
+            await scrub_shards()
+            await asyncio.sleep(interval)
+
+        await repeat_forever(scrub_and_wait, _MAINTENANCE_SECONDS)

@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 
+from layerfair._support.task_failures import TaskFailures
 from layerfair._support.text import format_duration
 from layerfair.compute.row_objects import get_row_size
 from layerfair.errors import UnavailableError
@@ -48,6 +49,7 @@ class HealthMonitor:
     node: Node
     maintainer: ShardMaintainer
     workers: Mapping[ProblemCode, Sequence[SupervisedWorker]]
+    task_failures: TaskFailures = field(default_factory=TaskFailures)
     _details: dict[ProblemCode, str] = field(default_factory=dict)
     _disk_latency_seconds: float = 0.0
     _slow_probe_count: int = 0
@@ -127,6 +129,11 @@ class HealthMonitor:
         self._set_problem("slow_network", _SLOW_NETWORK_DETAIL if roles.is_congested else None)
         is_ready = report.is_ready and has_majority and not roles.is_congested
         self._has_been_ready |= is_ready
+        if not is_ready:  # Every task fails then, and another problem names the cause.
+            self.task_failures.clear_failures()
+        self._set_problem(
+            "maintenance_failing", "; ".join(self.task_failures.list_descriptions()) or None
+        )
         return replace(
             table.get_reports(own_index, report)[own_index],
             is_ready=is_ready,

@@ -31,11 +31,16 @@ from layerfair.server.api.congestion import (
     MemberConnections,
     refuse_while_congested,
 )
-from layerfair.server.api.member_limits import MemberLimiter
+from layerfair.server.api.member_limits import MemberLimiter, allocate_buckets
 from layerfair.server.api.parsing import MAX_JSON_BYTES
 from layerfair.server.api.peer_routes import create_peer_application
 from layerfair.server.api.problems import report_problems
-from layerfair.server.api.request_counters import COUNTERS, RequestCounters, count_requests
+from layerfair.server.api.request_counters import (
+    COUNTERS,
+    RequestCounters,
+    allocate_counters,
+    count_requests,
+)
 from layerfair.server.listener import start_listener
 from layerfair.server.node import NODE, Node, open_node
 from layerfair.tensors import ModelSchema
@@ -67,7 +72,15 @@ _API_SOCKET_BUFFER_BYTES = 512 * 1024
 _PEER_READ_BUFFER_BYTES = 2 << 20
 
 
-def create_api_application(node: Node) -> web.Application:
+class SharedMemory:
+    """What the HTTP workers of one server share. It outlives each of them."""
+
+    def __init__(self, worker_count: int) -> None:
+        self.counters = allocate_counters(worker_count)
+        self.buckets = allocate_buckets()
+
+
+def create_api_application(node: Node, memory: SharedMemory, worker_index: int) -> web.Application:
     application = web.Application(
         middlewares=[count_requests, report_problems, refuse_while_congested, control_access],
         client_max_size=MAX_JSON_BYTES,
@@ -76,8 +89,8 @@ def create_api_application(node: Node) -> web.Application:
     batch_ratio = max(1, _MIN_SLOT_BYTES // get_row_size(node.schema, "int4"))
     application[NODE] = node
     application[MEMBER_CONNECTIONS] = MemberConnections(node)
-    application[COUNTERS] = RequestCounters(node.scratch.root)
-    application[LIMITER] = MemberLimiter(node.config.limits, node.scratch.root)
+    application[COUNTERS] = RequestCounters(memory.counters, worker_index)
+    application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
     application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
     application[updates.INGEST_SLOTS] = PrioritySemaphore(
         min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
@@ -95,6 +108,8 @@ async def serve_http(
     schema: ModelSchema,
     schema_version: int,
     table: PeerTable,
+    memory: SharedMemory,
+    worker_index: int,
     parent: Channel,
 ) -> None:
     """Send `parent` None once listening, or the ConfigurationError that prevents it."""
@@ -110,7 +125,7 @@ async def serve_http(
             read_bufsize=_PEER_READ_BUFFER_BYTES,
         )
         await start_listener(
-            create_api_application(node),
+            create_api_application(node, memory, worker_index),
             config.listen_host,
             address.api_port,
             create_api_context(config),

@@ -27,7 +27,7 @@ from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.control import ControlPlane
 from layerfair.server.forwarding import forward_requests, read_saved_move, wait_for_activation
-from layerfair.server.http_worker import serve_http
+from layerfair.server.http_worker import SharedMemory, serve_http
 from layerfair.server.identity_checks import ModelReplacedError, wait_for_confirmation
 from layerfair.server.node import open_node
 from layerfair.storage.scratch import Scratch
@@ -127,11 +127,12 @@ async def _serve_schema(
     node = open_node(config, schema, schema_version, table)
     pool = WorkerPool(config, schema, table, compute_count)
     started = [asyncio.Event() for _ in range(http_count)]
+    memory = SharedMemory(http_count)
     http_workers = [
         SupervisedWorker(
             f"HTTP worker {number}",
             config,
-            partial(serve_http, config, schema, schema_version, table),
+            partial(serve_http, config, schema, schema_version, table, memory, number - 1),
             partial(_wait_until_listening, event),
             _MAX_HANDLER_CPU_SECONDS,
         )

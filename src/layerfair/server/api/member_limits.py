@@ -1,11 +1,12 @@
 """Limit each credential's request rate and concurrency over all HTTP workers of a server."""
 
+import ctypes
 import fcntl
-import mmap
 import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from multiprocessing.sharedctypes import RawArray
 from pathlib import Path
 
 import numpy as np
@@ -19,21 +20,24 @@ _KEY_DIGITS = 10
 _MAX_SLOT_COUNT = 1 << 20
 
 
-class MemberLimiter:
-    """The workers share one file in `directory`, which must be emptied when the server starts.
+def allocate_buckets() -> "ctypes.Array[ctypes.c_byte]":
+    return RawArray(ctypes.c_byte, _BUCKET_COUNT * _BUCKET.itemsize)
 
-    Its content is a hash table of token buckets, in which a collision refills the bucket. Each
-    active request holds a lock on one byte, which the kernel releases if its worker dies.
+
+class MemberLimiter:
+    """The workers share `memory`, a hash table of token buckets in which a collision refills one.
+
+    Each active request locks one byte of an empty file in `directory`, which the kernel releases
+    if its worker dies.
     """
 
-    def __init__(self, limits: Limits, directory: Path) -> None:
+    def __init__(
+        self, limits: Limits, memory: "ctypes.Array[ctypes.c_byte]", directory: Path
+    ) -> None:
         self._limits = limits
         self._locked_offsets: set[int] = set()
         self._descriptor = os.open(directory / "member-limits", os.O_RDWR | os.O_CREAT, 0o600)
-        self._buckets = np.zeros(_BUCKET_COUNT, _BUCKET)
-        with suppress(OSError):  # With a full disk, this worker keeps its own buckets.
-            os.posix_fallocate(self._descriptor, 0, self._buckets.nbytes)
-            self._buckets = np.frombuffer(mmap.mmap(self._descriptor, 0), _BUCKET)
+        self._buckets = np.frombuffer(memoryview(memory), _BUCKET)
 
     @contextmanager
     def admit_request(self, credential_hash: str) -> Iterator[None]:

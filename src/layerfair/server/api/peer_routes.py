@@ -14,9 +14,12 @@ from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery
 from layerfair.compute import messages
 from layerfair.compute.assembly import read_payloads
 from layerfair.compute.gram_service import GramService
+from layerfair.compute.job_order import JobEpoch, JobOrder
 from layerfair.compute.model_service import ModelService
 from layerfair.deployment_identity import list_identity_paths
 from layerfair.errors import UnavailableError
+from layerfair.rounds import keys
+from layerfair.rounds.records import get_revision
 from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.hedging import SourcesFailedError
@@ -117,7 +120,21 @@ def create_control_application(
     node: Node, grams: GramService, models: ModelService, heartbeats: list[web.RouteDef]
 ) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
-    return _create_application(
+
+    async def read_term_revision() -> int:
+        return get_revision(await node.metadata.read(keys.TERM), keys.TERM)
+
+    @web.middleware
+    async def refuse_earlier_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if "job_number" in request.query:
+            await request.read()  # The body can be delayed for longer than the headers.
+            await order.admit_stage(
+                JobEpoch(*(int(request.query[key]) for key in JobEpoch._fields))
+            )
+        return await handler(request)
+
+    order = JobOrder(read_term_revision)
+    application = _create_application(
         node,
         [
             *heartbeats,
@@ -132,3 +149,5 @@ def create_control_application(
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ],
     )
+    application.middlewares.append(refuse_earlier_jobs)
+    return application

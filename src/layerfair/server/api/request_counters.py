@@ -1,18 +1,14 @@
-"""Count requests across a server's HTTP workers, in files of fixed size and number.
+"""Count requests across a server's HTTP workers, in memory that the control process shares.
 
-Each worker locks one file and is its only writer. The lock ends with the process, and the worker
-that replaces it continues the same counters, so that totals never decrease while the server runs.
-prometheus_client's multiprocess mode adds a file per restart, and dies of SIGBUS on a full disk.
+Each worker is the only writer of one row, which its replacement continues. A mapped file, as in
+prometheus_client's multiprocess mode, raises SIGBUS on a full disk.
 """
 
-import fcntl
-import itertools
+import ctypes
 import json
-import mmap
-import os
 import time
 from bisect import bisect_left
-from pathlib import Path
+from multiprocessing.sharedctypes import RawArray
 
 import numpy as np
 from aiohttp import web
@@ -31,34 +27,16 @@ _COUNTERS = np.dtype(
         ("update_bytes", np.float64, 1),
     ]
 )
-_FILE_PREFIX = "request-counters-"
 
 
-def _lock_free_file(directory: Path) -> int:
-    for index in itertools.count():
-        descriptor = os.open(directory / f"{_FILE_PREFIX}{index}", os.O_RDWR | os.O_CREAT, 0o600)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            break
-        except BlockingIOError:
-            os.close(descriptor)
-    return descriptor
+def allocate_counters(worker_count: int) -> "ctypes.Array[ctypes.c_byte]":
+    return RawArray(ctypes.c_byte, worker_count * _COUNTERS.itemsize)
 
 
 class RequestCounters:
-    """`directory` must be emptied whenever the server starts."""
-
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._own = np.zeros(1, _COUNTERS)
-        try:
-            descriptor = _lock_free_file(directory)
-            # Writing allocates the blocks. A store to a hole on a full disk would raise SIGBUS.
-            if os.fstat(descriptor).st_size < _COUNTERS.itemsize:
-                os.write(descriptor, self._own.tobytes())
-            self._own = np.frombuffer(mmap.mmap(descriptor, _COUNTERS.itemsize), _COUNTERS)
-        except (OSError, ValueError):
-            pass  # A server with a full disk must still start. This worker is then not counted.
+    def __init__(self, memory: "ctypes.Array[ctypes.c_byte]", worker_index: int) -> None:
+        self._workers = np.frombuffer(memoryview(memory), _COUNTERS)
+        self._own = self._workers[worker_index : worker_index + 1]
 
     def record_request(self, code: str) -> None:
         self._own["requests"][0, CODES.index(code)] += 1
@@ -69,9 +47,7 @@ class RequestCounters:
         self._own["update_bytes"] += byte_count
 
     def sum_workers(self) -> dict[str, NDArray[np.float64]]:
-        paths = self._directory.glob(f"{_FILE_PREFIX}*")
-        workers = np.concatenate([self._own[:0], *(np.fromfile(path, _COUNTERS) for path in paths)])
-        return {name: workers[name].sum(axis=0) for name in _COUNTERS.names or ()}
+        return {name: self._workers[name].sum(axis=0) for name in _COUNTERS.names or ()}
 
 
 COUNTERS = web.AppKey("request_counters", RequestCounters)

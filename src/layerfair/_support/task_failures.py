@@ -1,0 +1,40 @@
+"""Find the background tasks that keep failing, for a server's health."""
+
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from functools import wraps
+
+_Step = Callable[[], Awaitable[object]]
+_MIN_FAILURE_SECONDS = 10.0
+
+
+@dataclass
+class TaskFailures:
+    _first_failure_times: dict[str, float] = field(default_factory=dict)
+    _descriptions: dict[str, str] = field(default_factory=dict)
+
+    def track_task(self, name: str, step: _Step) -> _Step:
+        """Return `step`, with its consecutive failures recorded under `name`."""
+
+        @wraps(step)
+        async def run_step() -> None:
+            try:
+                await step()
+            except Exception as error:
+                now = time.monotonic()
+                if now - self._first_failure_times.setdefault(name, now) >= _MIN_FAILURE_SECONDS:
+                    self._descriptions[name] = f"{name} keeps failing ({type(error).__name__})"
+                raise
+            self._first_failure_times.pop(name, None)
+            self._descriptions.pop(name, None)
+
+        return run_step
+
+    def list_descriptions(self) -> list[str]:
+        """Members read these, so the errors' messages are only logged."""
+        return list(self._descriptions.values())
+
+    def clear_failures(self) -> None:
+        self._first_failure_times.clear()
+        self._descriptions.clear()
