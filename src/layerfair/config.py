@@ -26,11 +26,13 @@ from layerfair.errors import ConfigurationError
 from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, StepEncoding
 from layerfair.protocol.policy import (
     DEFAULT_MAX_STALENESS,
+    DEFAULT_RELEASE_INTERVAL,
     DEFAULT_RETAINED_VERSIONS,
     DEFAULT_STRATEGY,
     POLICY_SETTINGS,
     Strategy,
 )
+from layerfair.protocol.releases import ReleaseApproval
 from layerfair.protocol.report import Visibility
 
 CONFIG_FILE_NAME = "layerfair.toml"
@@ -100,6 +102,8 @@ class RoundSettings(Settings):
     history_half_life: float = _create_policy_field("history_half_life")
     step_encoding: StepEncoding = DEFAULT_STEP_ENCODING
     report_visibility: Visibility = "anonymous"
+    release_interval: Count = DEFAULT_RELEASE_INTERVAL
+    release_approval: ReleaseApproval = "automatic"
 
     def get_policy_settings(self) -> dict[str, float]:
         return {name: getattr(self, name) for name in POLICY_SETTINGS}

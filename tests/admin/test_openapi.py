@@ -60,7 +60,8 @@ class CheckedApi(RawApi):
             described = DESCRIPTION["components"]["responses"]["Problem"]
         else:
             self.covered_routes.add(f"{method} {template}")
-            assert all(name in response.headers for name in described.get("headers", ()))
+            for name, header in described.get("headers", {}).items():
+                assert name in response.headers or not header["required"]
             if (
                 content := operation.get("requestBody", {})
                 .get("content", {})
@@ -129,7 +130,9 @@ def test_responses_of_every_route_match_the_description(cluster):
     )
     admin = CheckedApi(cluster.admin_kit, covered_routes)
     assert member.get_json("/v1/openapi.json") == DESCRIPTION
-    admin.send_json("PATCH", "/v1/admin/settings?request_id=a", {"paused": True})
+    admin.send_json(
+        "PATCH", "/v1/admin/settings?request_id=a", {"paused": True, "release_interval": 1}
+    )
     model = member.fetch_model()
     other.put_evaluation(model)
     revoked.put_update("rejected", model)
@@ -151,7 +154,14 @@ def test_responses_of_every_route_match_the_description(cluster):
     assert {name for name in steps.headers if "Layerfair" in name} <= described["headers"].keys()
     for path in ("/healthz", "/readyz", "/v1/updates/first", f"/v1/uploads/{'a' * 16}"):
         member.request("GET", path)
+    member.request("GET", "/v1/candidates/1/model")
+    member.send_json("PUT", "/v1/candidates/1/evaluation", {"candidate": model.create_evaluation()})
+    other.request("GET", "/v1/status")
+    admin.send_json("POST", "/v1/admin/releases", {"version": 1})
+    admin.request("GET", "/v1/admin/releases/1/model")
     for caller in (member, admin):
+        for path in ("release", "releases", "releases/1", "candidates", "candidates/latest"):
+            caller.request("GET", f"/v1/{path}")
         for path in ("status", "reports/latest?format=csv", "report-summaries?limit=5"):
             caller.request("GET", f"/v1/{path}")
     credential = {"member_id": "new", "credential_hash": hash_credential("first")}

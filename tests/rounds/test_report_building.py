@@ -9,7 +9,7 @@ from support.committed_rounds import create_round
 
 from layerfair.archive.frames import ArchivedRound, decode_content, encode_frame, split_frames
 from layerfair.protocol.evaluation import Evaluation
-from layerfair.rounds.evaluations import BoundEvaluation, _reduce_evaluation
+from layerfair.rounds.evaluations import reduce_evaluation
 from layerfair.rounds.reports import build_report
 from layerfair.rounds.score_table import MAX_SUMMARIZED_METRIC_COUNT
 
@@ -47,7 +47,7 @@ def test_each_revision_scores_exactly_its_evaluations(accuracies, data):
     ],
 )
 def test_confusion_matrix_gives_balanced_accuracy_recall_and_precision(matrix, expected):
-    stored = _reduce_evaluation(BoundEvaluation("a", 1, "", Evaluation(1, 0.5, 100, matrix)))
+    stored = reduce_evaluation("a", 1, Evaluation(1, 0.5, 100, matrix))
     assert (stored.balanced_accuracy, stored.recall, stored.precision) == pytest.approx(expected)
 
 

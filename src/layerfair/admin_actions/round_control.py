@@ -1,5 +1,7 @@
 """The administrator's actions on the settings, model versions and rounds."""
 
+import time
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -16,12 +18,18 @@ from layerfair.rounds.records import (
     Published,
     Replacement,
     RetainedVersion,
+    StoredEvaluation,
     find_record,
     get_configured_settings,
     get_overrides,
     get_record,
     get_revisions,
     get_settings,
+)
+from layerfair.rounds.releases.transitions import (
+    CHANGE_RANGES,
+    ReleaseChange,
+    discard_later_versions,
 )
 
 
@@ -121,9 +129,10 @@ def refuse_during_replacement(snapshot: Snapshot) -> None:
         )
 
 
-def request_rollback(version: int) -> Action:
+def request_rollback(version: int, evaluations: Sequence[StoredEvaluation] = ()) -> Action:
     """Make the open round close at once and republish the weights of `version`.
 
+    An automatic release of later versions is replaced by `version`, with its `evaluations`.
     This compares the version's key, and retention compares the rollback key, so whichever of the
     two comes second is planned again.
     """
@@ -132,10 +141,11 @@ def request_rollback(version: int) -> Action:
         keys.ROLLBACK,
         keys.REPLACEMENT,
         keys.OPEN_ROUND,
+        *keys.SETTINGS_KEYS,
     )
 
     def plan_change(snapshot: Snapshot) -> Change | None:
-        get_retained_version(snapshot, version)
+        retained = get_retained_version(snapshot, version)
         refuse_during_replacement(snapshot)
         open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
         if version < open_round.schema_version:
@@ -146,7 +156,13 @@ def request_rollback(version: int) -> Action:
                 "`layerfair model replace` with that file",
             )
         details = {"version": version, "new_version": open_round.number}
-        puts = {keys.ROLLBACK: encode_json(version)}
-        return Change(Transaction(get_revisions(snapshot, *guards), puts), details)
+        change = ReleaseChange(snapshot, time.time())
+        is_automatic = get_settings(snapshot).release_approval == "automatic"
+        if release := discard_later_versions(change, retained, evaluations, is_automatic):
+            details["new_release"] = release.number
+        request = Transaction(
+            get_revisions(snapshot, *guards), {keys.ROLLBACK: encode_json(version)}
+        )
+        return Change(request.merge(change.build_transaction()), details)
 
-    return Action("model.rollback", version, [*guards, keys.PUBLISHED], plan_change)
+    return Action("model.rollback", version, [*guards, *CHANGE_RANGES], plan_change)

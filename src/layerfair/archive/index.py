@@ -39,7 +39,7 @@ logger = logging.getLogger(__name__)
 
 _FILE_NAME = "archive-index-v1.sqlite"
 # Increase this when the fields of a summary change, so that the summaries are rebuilt.
-_SUMMARY_VERSION = 2
+_SUMMARY_VERSION = 3
 # `rounds.content` is a frame's content, and `update_rounds` lists the frames that may hold an
 # update. An upgrade keeps the rows of format version 1, which have a `summary`, a CommittedRound as
 # their `content`, and their outcomes in `updates`.

@@ -111,6 +111,12 @@ class RoundLookup:
         await self._wait_for_index(number)
         return self.index.get_round(number)
 
+    async def list_evaluations(self, version: int) -> tuple[StoredEvaluation, ...]:
+        """Return the evaluations of a published version. Those of version 0 are not archived."""
+        if version:
+            return (await self.get_round(version)).evaluations
+        return list_evaluations(await self.metadata.read(keys.build_range(keys.EVALUATIONS, 0)), 0)
+
     async def list_summaries(
         self, numbers: range, member_id: str | None = None
     ) -> list[tuple[Summary, OwnResults]]:

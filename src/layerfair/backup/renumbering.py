@@ -17,7 +17,6 @@ from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
-    Archive,
     ArchiveSegment,
     Checkpoint,
     OpenRound,
@@ -28,6 +27,7 @@ from layerfair.rounds.records import (
     get_archive,
     get_record,
 )
+from layerfair.rounds.releases.transitions import renumber_releases
 from layerfair.rounds.transitions import list_version_records
 from layerfair.storage.layout import ObjectReference, create_reference
 
@@ -75,9 +75,13 @@ def renumber_rounds(
         keys.OPEN_ROUND: encode_json(
             replace(open_round, number=open_round.number + offset, opened_at=now)
         ),
-        keys.ARCHIVE: encode_json(Archive((*archive.segments, segment))),
+        keys.ARCHIVE: encode_json(replace(archive, segments=(*archive.segments, segment))),
         **list_version_records(restored),
     }
+    releases = renumber_releases(snapshot, offset, now)
+    deleted_prefixes = tuple(releases.delete_prefixes)
+    values = {key: value for key, value in values.items() if not key.startswith(deleted_prefixes)}
+    values |= releases.puts
     return Renumbering(values, {segment.reference: frames, checkpoint_reference: encoded})
 
 

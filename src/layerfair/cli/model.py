@@ -3,13 +3,14 @@
 import os
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from layerfair._support.text import format_count
 from layerfair.cli import provisioning_options as options
 from layerfair.cli.output import format_size, print_json
+from layerfair.cli.release_status import format_release_status
 from layerfair.cli.session_options import (
     READ_TIMEOUT_SECONDS,
     WRITE_TIMEOUT_SECONDS,
@@ -21,8 +22,12 @@ from layerfair.cli.session_options import (
 from layerfair.cli.version_table import print_versions
 from layerfair.errors import ConfigurationError, LayerfairError
 
+if TYPE_CHECKING:
+    from layerfair.admin.session import AdminSession
+
 app = typer.Typer(
-    no_args_is_help=True, help="List, export, pin and roll back versions, or replace the model."
+    no_args_is_help=True,
+    help="List, export, release, pin and roll back versions, or replace the model.",
 )
 
 _POLL_SECONDS = 0.1
@@ -36,20 +41,60 @@ Version = Annotated[int, typer.Argument(min=0)]
 def list_versions(
     kit: KitDirectory = None, as_json: AsJson = False, timeout: Timeout = READ_TIMEOUT_SECONDS
 ) -> None:
-    """List the retained versions."""
+    """List the retained versions, and show the current release."""
     with connect(kit, timeout) as session:
         versions = session.get("/v1/admin/versions")["versions"]
-    if as_json:
-        print_json(versions)
-    else:
-        print_versions(versions)
+        if as_json:
+            print_json(versions)
+            return
+        releases = session.get("/v1/status")["releases"]
+    from layerfair.protocol.status import ReleaseStatus
+
+    print_versions(versions)
+    typer.echo("\n" + format_release_status(ReleaseStatus.model_validate(releases)), nl=False)
+
+
+def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:
+    """Return the current release, unless automatic releases have stalled."""
+    status = session.get("/v1/status")
+    release: dict[str, Any] | None = status["releases"]["current"]
+    if (
+        release
+        and status["releases"]["is_stalled"]
+        and status["settings"]["release_approval"] == "automatic"
+    ):
+        typer.echo(f"Releases have stalled since release {release['number']}.")
+        return None
+    return release
+
+
+def _find_version(session: "AdminSession", version: int | None, is_best: bool) -> dict[str, Any]:
+    versions: list[dict[str, Any]] = session.get("/v1/admin/versions")["versions"]
+    if is_best:
+        if best := next((entry for entry in versions if entry["is_best"]), None):
+            return best
+        raise ConfigurationError(
+            "--best needs a release, or a recent version that is committed and evaluated"
+        )
+    retained = {entry["version"]: entry for entry in versions}
+    version = max(retained) if version is None else version
+    if version not in retained:
+        raise ConfigurationError(
+            f"version {version} is not retained; the latest is {max(retained)}, "
+            "and `layerfair model list` shows the others"
+        )
+    return retained[version]
 
 
 @app.command("export")
 def export_model(
     version: Annotated[int | None, typer.Argument(min=0, show_default="the latest")] = None,
     is_best: Annotated[
-        bool, typer.Option("--best", help="Export the version that serves the worst 10% best.")
+        bool,
+        typer.Option(
+            "--best",
+            help="Export the current release. With none, or stalled ones, the best recent version.",
+        ),
     ] = False,
     output_path: Annotated[
         Path | None,
@@ -59,7 +104,7 @@ def export_model(
     kit: KitDirectory = None,
     timeout: Timeout = WRITE_TIMEOUT_SECONDS,
 ) -> None:
-    """Save a version as a safetensors file, verified against its digest."""
+    """Save a version or the release as a safetensors file, verified against its digest."""
     from layerfair.admin.downloads import download_file
 
     if is_best and version is not None:
@@ -70,34 +115,45 @@ def export_model(
             f"{output_path.with_suffix('.safetensors')} and read it with safetensors' load_file"
         )
     with connect(kit, timeout) as session:
-        retained = {
-            entry["version"]: entry for entry in session.get("/v1/admin/versions")["versions"]
-        }
-        if is_best:
-            version = next((number for number in retained if retained[number]["is_best"]), None)
-            if version is None:
-                raise ConfigurationError("--best needs a committed version that has been evaluated")
-        version = max(retained) if version is None else version
-        if version not in retained:
-            raise ConfigurationError(
-                f"version {version} is not retained; the latest is {max(retained)}, "
-                "and `layerfair model list` shows the others"
-            )
-        path = output_path or Path(f"model-{version}.safetensors")
+        if is_best and (entry := _find_best_release(session)):
+            kind, number, stem = "release", entry["number"], "release"
+        else:
+            entry = _find_version(session, version, is_best)
+            kind, number, stem = "version", entry["version"], "model"
+        path = output_path or Path(f"{stem}-{number}.safetensors")
         if path.exists() and not force:
             raise ConfigurationError(f"{path} already exists; pass --force to replace it")
         if not path.parent.is_dir():
             raise ConfigurationError(f"the directory of --output does not exist: {path.parent}")
-        size, expected_digest = retained[version]["size_bytes"], retained[version]["digest"]
+        size, expected_digest = entry["size_bytes"], entry["digest"]
         partial_path = path.with_name(f".{path.name}.{os.getpid()}")
         try:
-            target = f"/v1/admin/versions/{version}/model"
+            target = f"/v1/admin/{kind}s/{number}/model"
             if (digest := download_file(session, target, size, partial_path)) != expected_digest:
                 raise LayerfairError(f"received SHA-256 {digest}, expected {expected_digest}")
             partial_path.replace(path)
         finally:
             partial_path.unlink(missing_ok=True)
-    typer.echo(f"Wrote version {version} to {path} ({format_size(size)}, SHA-256 {digest}).")
+    typer.echo(f"Wrote {kind} {number} to {path} ({format_size(size)}, SHA-256 {digest}).")
+
+
+@app.command("release")
+def release_model(
+    version: Annotated[int | None, typer.Argument(min=0, show_default=False)] = None,
+    candidate: Annotated[
+        int | None, typer.Option(min=1, help="Release this candidate, which awaits approval.")
+    ] = None,
+    kit: KitDirectory = None,
+    timeout: Timeout = WRITE_TIMEOUT_SECONDS,
+) -> None:
+    """Make a retained version the next release, which members deploy. Training is not affected."""
+    if (version is None) == (candidate is None):
+        raise ConfigurationError("pass either VERSION or --candidate")
+    body = {"version": version} if candidate is None else {"candidate": candidate}
+    with connect(kit, timeout) as session:
+        release = session.apply("POST", "/v1/admin/releases", body)
+    source = f"Version {version}" if candidate is None else f"Candidate {candidate}"
+    typer.echo(f"{source} is release {release['number']} (SHA-256 {release['digest']}).")
 
 
 @app.command("pin")
@@ -169,5 +225,5 @@ def roll_back_model(
         session.apply("POST", "/v1/admin/rollback", {"version": version})
     typer.echo(
         f"The open round closes now, and will publish the weights of version {version} as a new "
-        "version. `layerfair status` shows its progress."
+        "version. `layerfair status` shows its progress, and the release that members deploy."
     )

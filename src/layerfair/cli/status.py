@@ -8,6 +8,7 @@ import typer
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.text import format_count, format_ranges
 from layerfair.cli.output import format_size, print_json, print_table
+from layerfair.cli.release_status import format_release_status
 from layerfair.cli.session_options import AsJson, KitDirectory, Timeout, connect
 
 if TYPE_CHECKING:
@@ -48,6 +49,7 @@ def show_status(
         f"Committed version  {status.committed_version}\n"
         f"Open round         {status.open_round}, with updates from "
         f"{status.update_count} of {format_count(status.member_count, 'member')}\n"
+        f"{format_release_status(status.releases) if status.releases else ''}"
         f"Servers            {healthy_count} of {len(servers)} healthy; "
         f"{spare_count} more may fail\n"
     )

@@ -27,6 +27,8 @@ _COMMENTS = {
     "history_half_life": "Rounds after which an absent member's last update counts half.",
     "step_encoding": 'Bits per value of a step: "int4", "int5", "int6", "int8" or "float32".',
     "report_visibility": '"anonymous", or "named" to let members read the results of all others.',
+    "release_interval": "Rounds between the candidates that members compare with the release.",
+    "release_approval": '"automatic", or "manual" to let only an administrator release a model.',
     "member_concurrency": "Simultaneous requests from one member.",
     "member_requests_per_second": "Sustained request rate of one member.",
     "reserved_disk_bytes": "Uploads are refused when they would leave less free space than this.",

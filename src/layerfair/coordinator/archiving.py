@@ -11,6 +11,7 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import derive_outcome
 from layerfair.rounds.records import (
+    Archive,
     ArchiveSegment,
     CommittedRound,
     RoundRecord,
@@ -54,9 +55,28 @@ async def archive_rounds(term: Term) -> None:
     evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions]
     snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
     content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)
+    deletion = Transaction(
+        deletes=round_keys + update_keys[:_MAX_DELETES],
+        delete_prefixes=[key_range.key for key_range in evaluations],
+    )
+    if await append_segment(term, guard_snapshot, keys.ARCHIVE, numbers[-1], content, deletion):
+        # Readers ignore update keys below the watermark, and the next batch retries these.
+        for start in range(_MAX_DELETES, len(update_keys), _MAX_DELETES):
+            await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))
 
-    # Merging like a binary counter keeps the number of segments small.
+
+async def append_segment(
+    term: Term,
+    snapshot: Snapshot,
+    key: str,
+    last_number: int,
+    content: bytes,
+    deletion: Transaction,
+) -> bool:
+    """Add the frames up to `last_number` to the archive at `key`, and commit `deletion` with it."""
+    archive = find_record(snapshot, key, Archive) or Archive()
     segments = list(archive.segments)
+    # Merging like a binary counter keeps the number of segments small.
     while segments and segments[-1].reference.size <= min(
         2 * len(content), _MAX_SEGMENT_BYTES // 2
     ):
@@ -64,20 +84,9 @@ async def archive_rounds(term: Term) -> None:
     reference = create_reference("archive", len(content))
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))
-        transaction = Transaction(
-            get_revisions(guard_snapshot, keys.ARCHIVE),
-            {
-                keys.ARCHIVE: encode_json(
-                    replace(archive, segments=(*segments, ArchiveSegment(numbers[-1], reference)))
-                )
-            },
-            deletes=round_keys + update_keys[:_MAX_DELETES],
-            delete_prefixes=[key_range.key for key_range in evaluations],
-        )
-        if await intent.commit(term.metadata, term.fence(transaction)):
-            # Readers ignore update keys below the watermark, and the next batch retries these.
-            for start in range(_MAX_DELETES, len(update_keys), _MAX_DELETES):
-                await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))
+        archive = replace(archive, segments=(*segments, ArchiveSegment(last_number, reference)))
+        transaction = Transaction(get_revisions(snapshot, key), {key: encode_json(archive)})
+        return await intent.commit(term.metadata, term.fence(transaction.merge(deletion)))
 
 
 def encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]:

@@ -23,6 +23,7 @@ from layerfair.compute.assembly import plan_step_file
 from layerfair.compute.driver import RoundJob
 from layerfair.compute.messages import AssembleResult, RoundObjects
 from layerfair.compute.row_objects import create_row_reference
+from layerfair.coordinator.releases import plan_first_candidate
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
@@ -37,6 +38,7 @@ from layerfair.rounds.records import (
     StoredStep,
     Update,
     UpdateInput,
+    append_step,
     find_record,
     get_record,
     get_revision,
@@ -50,8 +52,6 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 logger = logging.getLogger(__name__)
 
-# Bounds the record that every download reads, for models that are nearly all frozen.
-_MAX_STEP_COUNT = 64
 # One report of a loss may come from a read that raced a repair.
 _LOSS_CONFIRMATION_COUNT = 3
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
@@ -91,10 +91,12 @@ async def _was_round_rejected(term: Term, number: int) -> bool:
     return REJECTED_ROUND_REASON in rejections.values()
 
 
-async def _read_base_model(term: Term, published: Published, base_version: int) -> StoredModel:
-    if base_version == published.version:
-        return published.model
-    version_key = keys.build_key(keys.VERSIONS, base_version)
+async def _read_base_model(term: Term, state: RoundState, plan: RoundPlan) -> StoredModel:
+    if plan.restored_release and state.releases.current:
+        return state.releases.current.model
+    if plan.base_version == state.published.version:
+        return state.published.model
+    version_key = keys.build_key(keys.VERSIONS, plan.base_version)
     return get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
 
 
@@ -111,12 +113,8 @@ def _advance_checkpoint(
 
 
 def _extend_steps(previous: Published, stored: AssembleResult) -> tuple[StoredStep, ...]:
-    """Append the new step, and keep the latest ones that are together smaller than the model."""
     step = StoredStep(previous.model.digest, stored.model.digest, stored.step)
-    steps = (*previous.steps, step)[-_MAX_STEP_COUNT:]
-    while sum(kept.file.reference.size for kept in steps) >= stored.model.reference.size:
-        steps = steps[1:]
-    return steps
+    return append_step(previous.steps, step, stored.model)
 
 
 def _build_publication(
@@ -151,6 +149,7 @@ def _build_publication(
         outlier_member_ids=outcome.outlier_member_ids,
         restored_version=plan.base_version if plan.restore_reason else None,
         restore_reason=plan.restore_reason,
+        restored_release=plan.restored_release,
         timings={stage: round(seconds, 4) for stage, seconds in job.timings.items()},
         step_encoding=step_encoding,
         step_bytes=stored.step.reference.size,
@@ -170,6 +169,8 @@ def plan_closed_round(
         record.evaluations,
         record.restore_version,
         record.removed_member_ids,
+        record.restore_release,
+        record.has_paired_evaluations,
     )
     settings = _build_settings(record.strategy, record.policy_settings)
     return plan_round(settings, checkpoint.state, inputs)
@@ -220,13 +221,15 @@ async def publish_closed_round(
         if await _was_round_rejected(term, previous.version):
             # Consecutive failures have only the stored updates in common.
             removal_reasons = dict.fromkeys(checkpoint.history, "") | removal_reasons
-        record = replace(record, evaluations={}, restore_version=None)
+        record = replace(record, evaluations={}, restore_version=None, restore_release=None)
+    if state.releases.restore_round != number:  # An administrator may have cancelled it.
+        record = replace(record, restore_release=None)
     removed_ids = tuple(sorted({*record.removed_member_ids, *removal_reasons}))
     record = replace(record, removed_member_ids=removed_ids)
     if previous.direction and _is_lost(term, previous.direction):
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
     plan = plan_closed_round(record, checkpoint, updates)
-    base = await _read_base_model(term, previous, plan.base_version)
+    base = await _read_base_model(term, state, plan)
     row_ids = _list_row_ids(plan, updates, checkpoint, previous)
     encoding = state.settings.step_encoding
     bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[encoding])
@@ -260,11 +263,13 @@ async def publish_closed_round(
             blocked_layer_count=sum(layer.status == "blocked" for layer in publication.layers),
             checkpoint=checkpoint_reference,
             direction=objects.direction,
+            lineage_version=number if plan.restore_reason else previous.lineage_version,
             steps=() if plan.restore_reason else _extend_steps(previous, stored),
         )
         revision = get_revision(snapshot, rejections_key)
+        opening = await plan_first_candidate(term, state, guard_snapshot, published)
         transaction = term.fence(
-            publish_round(guard_snapshot, record, publication, published, revision)
+            publish_round(guard_snapshot, record, publication, published, revision).merge(opening)
         )
         if await intent.commit(term.metadata, transaction):
             term.cache_checkpoint(checkpoint_reference, next_checkpoint)

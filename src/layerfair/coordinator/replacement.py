@@ -47,7 +47,9 @@ async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
     checkpoint = create_reference("checkpoint", len(content))
     async with declare_intent(term.metadata, checkpoint) as intent:
         await write_object(term.network, checkpoint, create_memory_source(content))
-        published = Published(version, replacement.model, time.time(), checkpoint=checkpoint)
+        published = Published(
+            version, replacement.model, time.time(), checkpoint=checkpoint, lineage_version=version
+        )
         publication = Publication(
             digest=replacement.model.digest,
             published_at=published.published_at,

@@ -5,8 +5,8 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.archive.release_lookup import get_release_archive
 from layerfair.coordinator.backup_holds import evaluate_holds
-from layerfair.coordinator.best_version import BestVersionCache
 from layerfair.coordinator.term import Term
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
 from layerfair.rounds import keys
@@ -24,6 +24,7 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
+from layerfair.rounds.releases.records import get_releases
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.large_values import (
     OWNER_PREFIX,
@@ -36,8 +37,8 @@ _INTENT_TIMEOUT_SECONDS = 300.0
 _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
 
 
-async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
-    """Drop old versions that are not pinned, not the best, and not needed for a restore."""
+async def expire_versions(term: Term) -> None:
+    """Drop old versions that are not pinned and not needed for a restore."""
     guards = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
     snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
     published = find_record(snapshot, keys.PUBLISHED, Published)
@@ -51,11 +52,6 @@ async def expire_versions(term: Term, best_version: BestVersionCache) -> None:
     # Records are counted, not numbers, since restoring a backup skips version numbers.
     retained_count = get_settings(snapshot).retained_versions
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
-    if len(records) <= retained_count:
-        return
-    schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
-    versions = [retained.version for retained in records if retained.version >= schema_version]
-    required_versions.add(await best_version.find_best_version(versions))
     expired = [
         keys.build_key(keys.VERSIONS, retained.version)
         for retained in records[:-retained_count]
@@ -75,6 +71,8 @@ async def release_objects(term: Term) -> None:
         keys.PUBLISHED,
         keys.ARCHIVE,
         keys.REPLACEMENT,
+        keys.RELEASES,
+        keys.RELEASE_ARCHIVE,
         keys.build_range(keys.VERSIONS),
         keys.build_range(keys.ADMISSIONS),
         keys.build_range(keys.HOLDS),
@@ -106,6 +104,8 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
         published.direction,
         *(step.file.reference for step in published.steps),
         *checkpoint.history.values(),
+        *(file.reference for file in get_releases(snapshot).list_files()),
+        *(segment.reference for segment in get_release_archive(snapshot).segments),
         *(segment.reference for segment in get_archive(snapshot).segments),
         *(
             retained.model.reference

@@ -14,16 +14,17 @@ from layerfair._support.concurrency import (
 from layerfair._support.task_failures import TaskFailures
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
+from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.archive_repair import repair_archive
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.attempts import AttemptHistory
-from layerfair.coordinator.best_version import BestVersionCache
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.commit import commit_published_round
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
+from layerfair.coordinator.releases import build_candidates, decide_candidates
 from layerfair.coordinator.replacement import publish_replacement
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
 from layerfair.coordinator.term import Term
@@ -65,10 +66,12 @@ class _Stopwatch:
 
 
 class Coordinator:
-    def __init__(self, term: Term, lookup: RoundLookup, attempts: AttemptHistory) -> None:
+    def __init__(
+        self, term: Term, lookup: RoundLookup, pool: WorkerPool, attempts: AttemptHistory
+    ) -> None:
         self.term = term
         self._lookup = lookup
-        self._best_version = BestVersionCache(lookup)
+        self._pool = pool
         self._attempts = attempts
         # A coordinator whose attempts fail gives way, so its successor continues the count.
         reports = term.control.table.get_reports(term.control.server_index).values()
@@ -91,7 +94,10 @@ class Coordinator:
             await collector.abort_abandoned_intents()
 
         async def expire_old_versions() -> None:
-            await expire_versions(self.term, self._best_version)
+            await expire_versions(self.term)
+
+        async def decide_releases() -> None:
+            await decide_candidates(self.term)
 
         async def archive_metadata() -> None:
             await repair_archive(self.term, self._lookup.index)
@@ -101,6 +107,8 @@ class Coordinator:
             await gather_or_cancel(
                 [
                     repeat_forever(self._advance_rounds, _RETRY_SECONDS),
+                    repeat_forever(decide_releases, _RETRY_SECONDS),
+                    build_candidates(self.term, self._pool),
                     repeat_forever(
                         failures.track_task("retention", expire_old_versions), _MAINTENANCE_SECONDS
                     ),

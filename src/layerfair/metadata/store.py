@@ -89,6 +89,15 @@ class Transaction:
     deletes: Sequence[str] = ()
     delete_prefixes: Sequence[str] = ()
 
+    def merge(self, other: "Transaction") -> "Transaction":
+        """Return one transaction with the parts of both. For a key in both, `other` applies."""
+        return Transaction(
+            {**self.expected_revisions, **other.expected_revisions},
+            {**self.puts, **other.puts},
+            [*self.deletes, *other.deletes],
+            [*self.delete_prefixes, *other.delete_prefixes],
+        )
+
     def list_deleted_ranges(self) -> list[Range]:
         prefixes = [Range(prefix, is_prefix=True) for prefix in self.delete_prefixes]
         return normalize_ranges(self.deletes) + prefixes

@@ -25,6 +25,8 @@ ENCODING_METADATA_KEY = "layerfair.encoding"
 # Maps the name of a tensor that the file omits to that of a tensor with the same bytes.
 ALIASES_METADATA_KEY = "layerfair.aliases"
 STEP_MEDIA_TYPE = "application/vnd.layerfair.steps"
+# In a download of steps: the one of the `held_digest` values to which they apply.
+BASE_DIGEST_HEADER = "Layerfair-Base-Digest"
 # In a download: for each tensor in name order, whether a compact update quantizes it.
 QUANTIZED_HEADER = "Layerfair-Quantized-Tensors"
 

@@ -105,7 +105,7 @@ class CandidateSummary(ScoreSummary):
     release: ScoreSummary | None
 
 
-class _MemberResults(TypedDict):
+class MemberResults(TypedDict):
     """If `visibility` is "anonymous", every list and map of members holds only the caller."""
 
     visibility: Visibility
@@ -114,11 +114,11 @@ class _MemberResults(TypedDict):
     missing_member_ids: list[str]
 
 
-class ReleaseReport(ReleaseSummary, _MemberResults):
+class ReleaseReport(ReleaseSummary, MemberResults):
     """The response of `GET /v1/releases/{number}`."""
 
 
-class CandidateReport(CandidateSummary, _MemberResults):
+class CandidateReport(CandidateSummary, MemberResults):
     """The response of `GET /v1/candidates/{number}`."""
 
     release_members: dict[str, MemberResult]

@@ -101,6 +101,7 @@ class Summary(TypedDict):
     step_bytes: Count | None
     stored_update_bytes: Count | None
     restored_version: Count | None
+    restored_release: Count | None
     restore_reason: str | None
     is_replacement: bool
     opened_at: Timestamp
@@ -165,6 +166,11 @@ class ReportedEvaluation(TypedDict):
     metrics: NotRequired[dict[str, float]]
 
 
+class ReportedRelease(TypedDict):
+    number: Count
+    version: Count
+
+
 class Layer(TypedDict):
     """One trainable layer, or layers that had to be merged."""
 
@@ -193,4 +199,6 @@ class Report(Summary):
     rejected_updates: list[RejectedUpdate]
     evaluations: dict[str, ReportedEvaluation]
     restore_version: Count | None
+    restore_release: ReportedRelease | None
+    has_paired_evaluations: bool
     removed_member_ids: list[str]

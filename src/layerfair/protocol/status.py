@@ -5,6 +5,8 @@ from typing import Any, Literal
 from pydantic import BaseModel, ConfigDict
 
 from layerfair.protocol.moves import Move
+from layerfair.protocol.releases import CandidateNotice, CandidateOutcome, ReleaseOrigin
+from layerfair.protocol.report import Headline, MemberResult
 
 ProblemCode = Literal[
     "unreachable",
@@ -61,6 +63,52 @@ class PendingRollback(_Document):
     """The version that will have those weights."""
 
 
+class CurrentRelease(_Document):
+    """The model that members deploy."""
+
+    number: int
+    version: int
+    """The newest version that its weights include."""
+    digest: str
+    size_bytes: int
+    released_at: float
+    age_seconds: float
+    origin: ReleaseOrigin
+    reason: str
+    headline: Headline | None
+    own_result: MemberResult | None
+    """The caller's latest evaluation of this release."""
+
+
+class CandidateStatus(_Document):
+    """A model that members compare with the current release."""
+
+    number: int
+    version: int
+    digest: str
+    outcome: CandidateOutcome
+    reason: str
+    opened_at: float
+    decided_at: float | None
+
+
+class ReleaseStatus(_Document):
+    """The state of the releases."""
+
+    current: CurrentRelease | None
+    open_candidate: CandidateStatus | None
+    open_evaluation_count: int
+    """Members that have evaluated the open candidate."""
+    last_candidate: CandidateStatus | None
+    """The latest candidate that is no longer open."""
+    recommended_candidate: int | None
+    """With manual approval, the latest winner against the current release."""
+    pending_candidate: CandidateNotice | None
+    """The open candidate, if it awaits the caller's evaluation."""
+    is_stalled: bool
+    """Whether several intervals have passed without a candidate that won or lost."""
+
+
 class Status(_Document):
     """The state of the rounds and of the servers."""
 
@@ -80,6 +128,8 @@ class Status(_Document):
     """A move in progress. Its state is "activated" if an old server forwarded this request."""
     lost_rounds: tuple[tuple[int, int], ...] = ()
     """Inclusive ranges of rounds whose reports and receipts were lost to damaged disks."""
+    releases: ReleaseStatus | None = None
+    """Absent from servers before 0.3."""
     is_accepting_updates: bool = True
     """False during a move's seal, without enough disk space, or while etcd refuses writes."""
     failed_attempt_count: int = 0

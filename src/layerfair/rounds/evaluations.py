@@ -1,10 +1,9 @@
 """Record a member's evaluation, bound to one version and its digest."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation.fairness_score import score_confusion_matrix
+from layerfair.aggregation.fairness_score import count_balanced_samples, score_confusion_matrix
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.protocol.evaluation import Evaluation
@@ -54,7 +53,7 @@ def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
         )
     if snapshot.get(evaluation_key):
         return Transaction()
-    stored = _reduce_evaluation(bound)
+    stored = reduce_evaluation(bound.member_id, bound.version, bound.evaluation)
     puts = {evaluation_key: encode_json(stored)}
     latest = find_record(snapshot, latest_key, StoredEvaluation)
     if stored.state == "evaluated" and (latest is None or latest.version < bound.version):
@@ -74,19 +73,12 @@ async def record_evaluation(
             return
 
 
-def _count_balanced_samples(counts: Sequence[Sequence[int]] | None) -> int | None:
-    """Return the number of classes with rows, times the harmonic mean of their row counts."""
-    totals = [total for total in map(sum, counts or ()) if total]
-    return round(len(totals) ** 2 / sum(1 / total for total in totals)) if totals else None
-
-
-def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
+def reduce_evaluation(member_id: str, version: int, evaluation: Evaluation) -> StoredEvaluation:
     """Replace the confusion matrix by its scores."""
-    evaluation = bound.evaluation
     balanced_accuracy, recall, precision = score_confusion_matrix(evaluation.confusion_matrix)
     return StoredEvaluation(
-        member_id=bound.member_id,
-        version=bound.version,
+        member_id=member_id,
+        version=version,
         loss=evaluation.loss,
         accuracy=evaluation.accuracy,
         sample_count=evaluation.sample_count,
@@ -95,5 +87,5 @@ def _reduce_evaluation(bound: BoundEvaluation) -> StoredEvaluation:
         precision=precision,
         metrics=dict(evaluation.metrics) if evaluation.metrics else None,
         uses_local_tensors=evaluation.uses_local_tensors,
-        balanced_sample_count=_count_balanced_samples(evaluation.confusion_matrix),
+        balanced_sample_count=count_balanced_samples(evaluation.confusion_matrix),
     )

@@ -1,10 +1,12 @@
-"""Choose the alliance's best version from the summaries of its reports."""
+"""Choose the best recent version, which stands in for a release while there is none."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from layerfair.protocol.report import Summary
 
+# Older scores may have been measured on other data.
+_RECENT_VERSION_COUNT = 20
 # Scores from few members say little. Both counts are relative to the highest of any version.
 _MIN_EVALUATED_SHARE = 0.25
 _MIN_KNOWN_SHARE = 0.5
@@ -52,6 +54,15 @@ def _drop_discarded(summaries: Sequence[Summary]) -> list[Summary]:
         if summary["is_replacement"]:
             break
     return kept
+
+
+def list_recent_versions(versions: Sequence[int]) -> list[int]:
+    """Return the last of the ascending `versions` that are consecutive.
+
+    With a gap, the version that discarded a pinned one could be missing.
+    """
+    recent = versions[-_RECENT_VERSION_COUNT:]
+    return [v for index, v in enumerate(recent, 1 - len(recent)) if v == recent[-1] + index]
 
 
 def find_best_version(summaries: Sequence[Summary]) -> int | None:

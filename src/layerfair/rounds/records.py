@@ -1,14 +1,17 @@
 """The values stored in metadata and in checkpoint objects, as JSON."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple, TypeVar
 
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
+from layerfair.aggregation.fairness_score import summarize_evaluation
+from layerfair.aggregation.records import ReleaseReference
 from layerfair.config import RoundSettings
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import Encoding, StepEncoding
+from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.policy import Strategy
 from layerfair.protocol.report import EvaluationState
 from layerfair.protocol.update_direction import UpdateDirection
@@ -16,6 +19,8 @@ from layerfair.rounds import keys
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 T = TypeVar("T")
+# Bounds the records that every download reads, for models that are nearly all frozen.
+_MAX_STEP_COUNT = 64
 
 
 @dataclass(frozen=True)
@@ -58,6 +63,16 @@ class StoredStep:
     file: StoredModel
 
 
+def append_step(
+    steps: tuple[StoredStep, ...], step: StoredStep, model: StoredModel
+) -> tuple[StoredStep, ...]:
+    """Append `step`, and keep the latest steps that are together smaller than `model`."""
+    steps = (*steps, step)[-_MAX_STEP_COUNT:]
+    while sum(kept.file.reference.size for kept in steps) >= model.reference.size:
+        steps = steps[1:]
+    return steps
+
+
 @dataclass(frozen=True)
 class Published:
     """The latest version. `format_version` covers every key and record of this package."""
@@ -70,6 +85,8 @@ class Published:
     direction: ObjectReference | None = None
     steps: tuple[StoredStep, ...] = ()
     """The consecutive steps that lead to this version, oldest first."""
+    lineage_version: int = 0
+    """The latest version since format 3 that restored earlier weights or replaced the model."""
     blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3
 
@@ -135,6 +152,16 @@ class StoredEvaluation:
             return "no_rows"
         return "failed" if self.loss is None else "evaluated"
 
+    def summarize(self) -> EvaluationSummary:
+        """Return the scores by which the guard and the releases compare models."""
+        scores = Evaluation(self.loss, self.accuracy, self.sample_count, metrics=self.metrics)
+        summary = replace(
+            summarize_evaluation(scores), balanced_sample_count=self.balanced_sample_count
+        )
+        if self.balanced_accuracy is None:
+            return summary
+        return replace(summary, balanced_accuracy=self.balanced_accuracy)
+
 
 class LastKnownScores(NamedTuple):
     """A member's latest scores. As a JSON array, it repeats no field names for each member."""
@@ -168,6 +195,8 @@ class Publication:
     step_bytes: int | None = None
     stored_update_bytes: int | None = None
     policy_version: int = 1
+    restored_release: int | None = None
+    """If set, the weights are this release's, and `restored_version` is its version."""
 
     @property
     def participant_ids(self) -> set[str]:
@@ -203,6 +232,8 @@ class RoundRecord:
         default_factory=lambda: {"priority_exponent": 2.0, "history_half_life": 150.0}
     )
     """The default describes the rounds of format version 1, which had no step limit."""
+    restore_release: ReleaseReference | None = None
+    has_paired_evaluations: bool = False
 
 
 @dataclass(frozen=True)

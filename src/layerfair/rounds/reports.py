@@ -121,6 +121,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "step_bytes": publication.step_bytes,
         "stored_update_bytes": publication.stored_update_bytes,
         "restored_version": publication.restored_version,
+        "restored_release": publication.restored_release,
         "restore_reason": publication.restore_reason,
         "is_replacement": publication.is_replacement,
         "opened_at": record.opened_at,
@@ -140,12 +141,12 @@ def build_report(
     selected = _select_revision(committed, revision)
     record, publication, summary = selected.record, selected.publication, _build_summary(selected)
     rejections, last_known = publication.rejections, selected.commitment.last_known
-    headline = summary["headline"]
+    headline, release = summary["headline"], record.restore_release
     return {
         **summary,
         "visibility": "named",
         "members": {
-            member_id: _describe_member(
+            member_id: describe_member(
                 selected.evaluations.get(member_id), last_known.get(member_id)
             )
             for member_id in sorted(selected.evaluations.keys() | last_known.keys())
@@ -168,6 +169,10 @@ def build_report(
             key: _describe_evaluation(value) for key, value in record.evaluations.items()
         },
         "restore_version": record.restore_version,
+        "restore_release": {"number": release.number, "version": release.version}
+        if release
+        else None,
+        "has_paired_evaluations": record.has_paired_evaluations,
         "removed_member_ids": list(record.removed_member_ids),
     }
 
@@ -223,7 +228,7 @@ def _describe_layer(layer: LayerReport, tensor_names: Mapping[str, Sequence[str]
     }
 
 
-def _describe_member(
+def describe_member(
     evaluation: StoredEvaluation | None, last_known: LastKnownScores | None
 ) -> MemberResult:
     result: MemberResult = {"accuracy": None}

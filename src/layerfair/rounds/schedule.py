@@ -1,10 +1,11 @@
 """Decide the next transition from the state of the rounds, with no I/O and no clock."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from layerfair._support.text import format_count, format_duration
 from layerfair.rounds.records import LiveSettings, OpenRound, Published
+from layerfair.rounds.releases.records import Release, Releases
 
 SEALED_REASON = (
     "the deployment is sealed for a move, and accepts no changes until an administrator "
@@ -26,11 +27,18 @@ class RoundState:
     rollback_version: int | None
     replacement_version: int | None = None
     """The unpublished round that replaces the model."""
+    releases: Releases = field(default_factory=Releases)
     is_sealed: bool = False
 
     @property
     def has_closed_round(self) -> bool:
         return self.open_round.number > self.published.version + 1
+
+    @property
+    def base_release(self) -> Release | None:
+        """The current release, unless the model has been replaced since."""
+        release = self.releases.current
+        return release if release and release.version >= self.open_round.schema_version else None
 
     @property
     def has_pending_rollback(self) -> bool:

@@ -1,7 +1,7 @@
 """Choose the version that a download sends, never one older than the member has received (P2)."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError, UnavailableError
@@ -18,20 +18,20 @@ from layerfair.rounds.records import (
     get_record,
     get_revisions,
 )
+from layerfair.rounds.releases.evaluations import find_notice, list_notice_keys
 from layerfair.storage.layout import StoredModel
 
 
 @dataclass(frozen=True)
 class Offer:
-    """A version that may be sent once `transaction`, if there is one, has been committed."""
+    """Weights that may be sent once `transaction`, if there is one, has been committed."""
 
     version: int
     model: StoredModel
     steps: tuple[StoredStep, ...] = ()
     """Consecutive recent steps, which may also lead past this version."""
     transaction: Transaction | None = None
-    encoded_settings: str | None = None
-    """The current settings for members."""
+    headers: Mapping[str, str] = field(default_factory=dict)
 
     def find_steps(self, held_digest: str) -> tuple[StoredModel, ...] | None:
         """Return the fewest step files that turn the model `held_digest` into this version."""
@@ -52,7 +52,11 @@ async def select_version(
     """Offer the latest version or, to resume its download, the last one that the member got."""
     served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
     snapshot = await metadata.read(
-        keys.PUBLISHED, keys.OPEN_ROUND, keys.MEMBER_SETTINGS, served_key, caller.credential_key
+        keys.OPEN_ROUND,
+        keys.MEMBER_SETTINGS,
+        *list_notice_keys(caller.member_id),
+        served_key,
+        caller.credential_key,
     )
     if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
         raise create_authentication_error()
@@ -62,19 +66,21 @@ async def select_version(
     if schema_version != open_round.schema_version <= published.version:
         raise UnavailableError("this server has not yet loaded the schema of the latest version")
     served_version = find_record(snapshot, served_key, int)
-    transaction, settings = None, get_encoded_settings(snapshot)
+    transaction, headers = None, {"Layerfair-Settings": get_encoded_settings(snapshot)}
+    if notice := find_notice(snapshot, caller.member_id):
+        headers |= notice.encode_headers()
     if served_version != published.version:
         puts = {served_key: encode_json(published.version)}
         transaction = Transaction(get_revisions(snapshot, served_key), puts)
     if is_requested(
-        latest := Offer(published.version, published.model, published.steps, transaction, settings)
+        latest := Offer(published.version, published.model, published.steps, transaction, headers)
     ):
         return latest
     if served_version is not None:
         key = keys.build_key(keys.VERSIONS, served_version)
         retained = find_record(await metadata.read(key), key, RetainedVersion)
         if retained and is_requested(
-            offer := Offer(served_version, retained.model, published.steps, None, settings)
+            offer := Offer(served_version, retained.model, published.steps, None, headers)
         ):
             return offer
     raise RequestError(

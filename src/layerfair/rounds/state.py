@@ -11,6 +11,7 @@ from layerfair.rounds.records import (
     get_record,
     get_settings,
 )
+from layerfair.rounds.releases.records import get_releases
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import STATE_KEYS
 
@@ -23,10 +24,11 @@ def _list_count_ranges(round_number: int, version: int) -> list[Range]:
 
 
 async def read_round_state(
-    metadata: MetadataStore, previous: RoundState | None = None
+    metadata: MetadataStore, previous: RoundState | None = None, *other_ranges: Range
 ) -> tuple[RoundState, Snapshot]:
     """Return the state, and the snapshot whose revisions a transition from it must compare.
 
+    The snapshot also has `other_ranges`.
     This takes one read less if at most one round has closed or been published since `previous`.
     """
     prefetched: list[Range] = []
@@ -34,7 +36,9 @@ async def read_round_state(
         number, version = previous.open_round.number, previous.published.version
         prefetched += _list_count_ranges(number, version)
         prefetched += _list_count_ranges(number + 1, version + 1)
-    guard_snapshot = counts = await metadata.read(*STATE_KEYS, keys.SEAL, *prefetched)
+    guard_snapshot = counts = await metadata.read(
+        *STATE_KEYS, keys.SEAL, *prefetched, *other_ranges
+    )
     open_round = get_record(guard_snapshot, keys.OPEN_ROUND, OpenRound)
     published = get_record(guard_snapshot, keys.PUBLISHED, Published)
     committed_version = get_record(guard_snapshot, keys.COMMITTED, int)
@@ -57,6 +61,7 @@ async def read_round_state(
         update_count=counts.count(admissions.key),
         evaluation_count=evaluation_count,
         have_participants_evaluated=have_participants_evaluated,
+        releases=get_releases(guard_snapshot),
         rollback_version=find_record(guard_snapshot, keys.ROLLBACK, int),
         replacement_version=replacement.version if replacement else None,
         is_sealed=guard_snapshot.get(keys.SEAL) is not None,

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation import EvaluationSummary
+from layerfair.aggregation.records import ReleaseReference
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
@@ -38,6 +38,7 @@ STATE_KEYS = (
     *keys.SETTINGS_KEYS,
     keys.ROLLBACK,
     keys.REPLACEMENT,
+    keys.RELEASES,
 )
 
 
@@ -47,6 +48,9 @@ def list_close_ranges(state: RoundState) -> list[Range]:
 
 def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundRecord:
     """Return the open round's record as of `details`, a snapshot of `list_close_ranges`."""
+    releases, settings, restore_release = state.releases, state.settings, None
+    if releases.current and releases.restore_round == state.open_round.number:
+        restore_release = ReleaseReference(releases.current.number, releases.current.version)
     return RoundRecord(
         number=state.open_round.number,
         opened_at=state.open_round.opened_at,
@@ -54,13 +58,15 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         strategy=state.settings.strategy,
         policy_settings=state.settings.get_policy_settings(),
         evaluations={
-            entry.member_id: EvaluationSummary(
-                entry.loss, entry.accuracy, entry.sample_count, entry.balanced_accuracy
-            )
+            entry.member_id: entry.summarize()
             for entry in list_evaluations(details, state.published.version)
             if entry.sample_count
         },
         restore_version=state.rollback_version,
+        restore_release=restore_release,
+        has_paired_evaluations=settings.release_approval == "automatic"
+        and state.base_release is not None
+        and not releases.is_stalled(state.published.version, settings.release_interval),
         removed_member_ids=tuple(
             member.member_id
             for member in list_records(details, keys.MEMBERS, Member)

@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
 
 from layerfair.aggregation.fairness_score import summarize_accuracies
+from layerfair.protocol.releases import ScoreSummary
 from layerfair.protocol.report import SCORE_NAMES, Report, ScoreName, Summary
 
 # The worst 10% of at most this many members are a single member.
@@ -20,7 +21,7 @@ _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
 _CLASS_SCORE_NAME = re.compile("recall|precision", re.IGNORECASE)
 
 
-def _round_fraction(value: float) -> float:
+def round_fraction(value: float) -> float:
     """Round to the 0.1% that the command line and the dashboard show."""
     return round(round(100 * value, 1) / 100, 3)
 
@@ -30,7 +31,7 @@ def _round_statistic(name: str, value: float, is_fraction: bool) -> float:
         return value
     if name == "gap_points":
         return round(value, 1)
-    return _round_fraction(value) if is_fraction else float(f"{value:.4g}")
+    return round_fraction(value) if is_fraction else float(f"{value:.4g}")
 
 
 def _count_exact_accuracies(summary: Summary, own_accuracy: float) -> int:
@@ -89,26 +90,53 @@ def _set_fairness(summary: Summary, score: float, angle: float) -> None:
     summary["fairness_score"], summary["fairness_angle"] = score, angle
 
 
-def anonymize_summary(
-    summary: Summary, own_scores: Mapping[ScoreName, float], own_metric_names: Collection[str]
-) -> Summary:
-    """Return the `Summary` fields, rounded, without losses and names unique to another member."""
-    fields: dict[str, Any] = {
-        name: value for name, value in summary.items() if name in Summary.__annotations__
-    }
-    fields["loss_summary"] = None
-    exact_count = _count_exact_accuracies(summary, own_scores.get("accuracy", 0))
+def _anonymize_groups(
+    summary: Summary | ScoreSummary,
+    own_scores: Mapping[ScoreName, float],
+    own_metric_names: Collection[str],
+    exact_count: int = 0,
+) -> dict[str, Any]:
+    """Return rounded statistics, without losses and names unique to another member."""
     scores = {
         str(name): _round_groups(score, name, exact_count)
         for name, score in summary["scores"].items()
     }
     metrics = {name: _round_groups(metric, None) for name, metric in summary["metrics"].items()}
-    fields["scores"] = _omit_small_groups(scores, own_scores)
-    fields["metrics"] = _omit_small_groups(metrics, own_metric_names)
+    fields: dict[str, Any] = {
+        "loss_summary": None,
+        "scores": _omit_small_groups(scores, own_scores),
+        "metrics": _omit_small_groups(metrics, own_metric_names),
+    }
     if headline := summary["headline"]:
         fields["headline"] = _round_groups(headline, headline["metric"], exact_count)
         if headline["fairness_score"] != summary["fairness_score"]:
             fields["headline"]["fairness_score"] = round(headline["fairness_score"], 4)
+    return fields
+
+
+def anonymize_scores(
+    summary: ScoreSummary, own_scores: Mapping[ScoreName, float], own_metric_names: Collection[str]
+) -> ScoreSummary:
+    """Reduce the scores of a release or a candidate, as `anonymize_summary` does a version's."""
+    anonymous = cast(
+        ScoreSummary, {**summary, **_anonymize_groups(summary, own_scores, own_metric_names)}
+    )
+    if (score := summary["fairness_score"]) is not None:
+        anonymous["fairness_score"] = round(score, 4)
+    if headline := anonymous["headline"]:
+        headline["fairness_score"] = round(headline["fairness_score"], 4)
+    return anonymous
+
+
+def anonymize_summary(
+    summary: Summary, own_scores: Mapping[ScoreName, float], own_metric_names: Collection[str]
+) -> Summary:
+    """Return the `Summary` fields, rounded, without losses and names unique to another member."""
+    exact_count = _count_exact_accuracies(summary, own_scores.get("accuracy", 0))
+    fields: dict[str, Any] = {
+        name: value for name, value in summary.items() if name in Summary.__annotations__
+    }
+    fields |= _anonymize_groups(summary, own_scores, own_metric_names, exact_count)
     for name in SCORE_NAMES:
         evaluated = fields["scores"].get(name, {}).get("evaluated") or {}
         for statistic in _STATISTIC_NAMES:
@@ -117,7 +145,7 @@ def anonymize_summary(
     anonymous = cast(Summary, fields)
     if (score := fields["fairness_score"]) is not None and not exact_count:
         deviation = fields["accuracy_standard_deviation"]
-        anonymous["accuracy_standard_deviation"] = _round_fraction(deviation)
+        anonymous["accuracy_standard_deviation"] = round_fraction(deviation)
         _set_fairness(anonymous, round(score, 4), round(fields["fairness_angle"], 3))
     return anonymous
 
@@ -137,7 +165,7 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         if key != member_id and result["accuracy"] is not None
     ]
     summary = anonymize_summary(report, own_scores, own.get("metrics", {}))
-    rounded = sorted(map(_round_fraction, other_accuracies))
+    rounded = sorted(map(round_fraction, other_accuracies))
     # The exact scores of two revisions would determine the exact accuracy of a late member.
     if _count_accuracies(report):
         own_accuracies = [] if own["accuracy"] is None else [own["accuracy"]]
@@ -160,5 +188,7 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         ],
         "evaluations": {key: evaluations[key] for key in keep_own_id(evaluations)},
         "restore_version": report["restore_version"],
+        "restore_release": report["restore_release"],
+        "has_paired_evaluations": report["has_paired_evaluations"],
         "removed_member_ids": keep_own_id(report["removed_member_ids"]),
     }

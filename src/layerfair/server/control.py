@@ -18,6 +18,7 @@ from layerfair.coordinator.term import Term
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
+from layerfair.rounds.releases.records import get_releases
 from layerfair.rpc import PeerClient
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, STALE_SECONDS
 from layerfair.server.api.peer_routes import create_control_application
@@ -42,6 +43,7 @@ _READ_BUFFER_BYTES = 2 << 20
 class ControlPlane:
     def __init__(self, node: Node, pool: WorkerPool, http_workers: list[SupervisedWorker]) -> None:
         self._node = node
+        self._pool = pool
         self._control = PeerClient(node.config, node.table, "control_port", node.schema_version)
         self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
         self._models = ModelService(node.schema, node.network, node.scratch, pool)
@@ -138,7 +140,7 @@ class ControlPlane:
             term_revision,
             node.schema_version,
         )
-        coordinator = self._coordinator = Coordinator(term, node.lookup, self._attempts)
+        coordinator = self._coordinator = Coordinator(term, node.lookup, self._pool, self._attempts)
         try:
             await coordinator.run(self._health.task_failures)
         finally:
@@ -184,10 +186,11 @@ class ControlPlane:
     async def _cache_published_model(self) -> None:
         """Have the model ready before the first download, after a restart or a missed round."""
         node = self._node
-        snapshot = await node.metadata.read(keys.PUBLISHED)
+        snapshot = await node.metadata.read(keys.PUBLISHED, keys.RELEASES)
         if published := find_record(snapshot, keys.PUBLISHED, Published):
             files = [*(step.file for step in published.steps), published.model]
-            object_ids = {file.reference.object_id for file in files}
+            served_files = files + get_releases(snapshot).list_files()
+            object_ids = {file.reference.object_id for file in served_files}
             await asyncio.to_thread(node.scratch.models.evict_files, object_ids)
             for file in reversed(files[-2:]):
                 await node.scratch.models.ensure_cached(node.network, file)

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from layerfair.archive.index import ArchiveIndex
 from layerfair.archive.lookup import RoundLookup
+from layerfair.archive.release_lookup import ReleaseLookup
 from layerfair.backup.seal import SealableStore
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.config import ServerConfig
@@ -25,6 +26,7 @@ class Node:
     metadata: SealableStore
     network: ShardNetwork
     lookup: RoundLookup
+    releases: ReleaseLookup
     scratch: Scratch
     reserved_bytes: int
     schema_version: int
@@ -54,6 +56,7 @@ def open_node(
         metadata=metadata,
         network=network,
         lookup=RoundLookup(metadata, ArchiveIndex(config.data_directory), network.peers),
+        releases=ReleaseLookup(metadata, network),
         scratch=Scratch(config.data_directory),
         reserved_bytes=get_reserved_bytes(config, schema),
     )

@@ -24,13 +24,14 @@ from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import open_reader
 
 BLOCK_BYTES = 512 * 1024
+CANDIDATE_KIND, CANDIDATE_STEP_KIND = "candidate", "candidate_step"
 _LOCK_POLL_SECONDS = 0.02
 _RETAINED_COUNT = 2
 
 
 @dataclass(frozen=True)
 class CachedModel:
-    """An open cache file. It stays readable after the cache has evicted it."""
+    """An open cache file, which the cache does not evict unless it is corrupt."""
 
     file: BinaryIO
     path: Path
@@ -54,6 +55,12 @@ class CachedModel:
             self.path.unlink(missing_ok=True)
             raise UnavailableError(f"cached model {self.path.name} is corrupt and will be rebuilt")
         return content[start - offset : stop - offset]
+
+
+def _delete_unless_open(path: Path) -> None:
+    with suppress(BlockingIOError), path.open("r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        path.unlink()
 
 
 @dataclass(frozen=True)
@@ -118,11 +125,11 @@ class ModelCache:
 
     def evict_files(self, published_ids: Container[str]) -> None:
         """Keep the published files and the newest ones, which may be about to be published."""
-        for pattern in ("model-*", "step-*"):
+        for kind in ("model", "step", CANDIDATE_KIND, CANDIDATE_STEP_KIND):
             with suppress(FileNotFoundError):
-                for path in self._list_files(pattern)[:-_RETAINED_COUNT]:
+                for path in self._list_files(f"{kind}-*")[:-_RETAINED_COUNT]:
                     if path.name not in published_ids:
-                        path.unlink()
+                        _delete_unless_open(path)
 
     def _list_files(self, pattern: str) -> list[Path]:
         """Return the matching files, oldest first."""

@@ -11,18 +11,21 @@ from layerfair.admin_actions import credentials, enrollment, round_control
 from layerfair.admin_actions.audit import (
     Action,
     Change,
+    Origin,
     apply_action,
     get_entry_count,
     list_audit_entries,
+    read_request_entry,
 )
 from layerfair.admin_actions.member_settings import change_member_settings
+from layerfair.admin_actions.releases import release_candidate, release_version
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
 from layerfair.rounds.member_settings import get_encoded_settings
-from layerfair.rounds.ranking import find_best_version
+from layerfair.rounds.ranking import find_best_version, list_recent_versions
 from layerfair.rounds.records import (
     Member,
     OpenRound,
@@ -36,6 +39,8 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
+from layerfair.rounds.releases.records import Release, get_releases
+from layerfair.rounds.served_versions import Offer
 from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.downloads import send_model
@@ -62,9 +67,13 @@ def parse_token(name: str, text: str) -> str:
     return text
 
 
-async def _apply_action(request: web.Request, action: Action) -> web.Response:
+def _parse_origin(request: web.Request) -> Origin:
     request_id = parse_token("request_id", request.query.get("request_id", uuid.uuid4().hex))
-    await apply_action(request.app[NODE].metadata, action, get_origin(request, request_id))
+    return get_origin(request, request_id)
+
+
+async def _apply_action(request: web.Request, action: Action) -> web.Response:
+    await apply_action(request.app[NODE].metadata, action, _parse_origin(request))
     return web.Response(status=204)
 
 
@@ -175,7 +184,9 @@ async def revoke_credential(request: web.Request) -> web.Response:
 
 
 async def read_versions(node: Node) -> list[documents.ListedVersion]:
-    snapshot = await node.metadata.read(keys.OPEN_ROUND, keys.build_range(keys.VERSIONS))
+    snapshot = await node.metadata.read(
+        keys.OPEN_ROUND, keys.RELEASES, keys.build_range(keys.VERSIONS)
+    )
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
     summaries = await node.lookup.find_summaries([item.version for item in records])
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
@@ -183,11 +194,18 @@ async def read_versions(node: Node) -> list[documents.ListedVersion]:
     round_key = keys.build_key(keys.ROUNDS, records[-1].version)
     latest = find_record(await node.metadata.read(round_key), round_key, RoundRecord)
     discarded = range(0)
-    if latest and latest.publication and latest.publication.restored_version is not None:
-        discarded = range(latest.publication.restored_version + 1, latest.number)
-    best_version = find_best_version(
-        [s for s in summaries if s["version"] >= schema_version and s["version"] not in discarded]
+    if (
+        latest
+        and not latest.commitment
+        and latest.publication
+        and latest.publication.restored_version is not None
+    ):
+        discarded = range(latest.publication.restored_version + 1, latest.number + 1)
+    recent = list_recent_versions(
+        [r.version for r in records if r.version >= schema_version and r.version not in discarded]
     )
+    best_version = find_best_version([s for s in summaries if s["version"] in recent])
+    release = get_releases(snapshot).current
     summary_by_version = {summary["version"]: summary for summary in summaries}
 
     def describe_version(retained: RetainedVersion) -> documents.ListedVersion:
@@ -199,6 +217,9 @@ async def read_versions(node: Node) -> list[documents.ListedVersion]:
             published_at=retained.published_at,
             is_pinned=retained.is_pinned,
             is_best=retained.version == best_version,
+            release_number=release.number
+            if release and release.version == retained.version
+            else None,
             evaluation_count=summary["evaluation_count"] if summary else None,
             failed_evaluation_count=summary["failed_evaluation_count"] if summary else None,
             headline=summary["headline"] if summary else None,
@@ -216,14 +237,56 @@ async def list_versions(request: web.Request) -> web.Response:
 
 @routes.get("/v1/admin/versions/{version}/model", allow_head=False)
 async def export_model(request: web.Request) -> web.StreamResponse:
-    version, offset = _get_version(request), get_query_integer(request, "offset") or 0
-    snapshot = await request.app[NODE].metadata.read(*round_control.list_version_keys(version))
-    retained = round_control.get_retained_version(snapshot, version)
-    if offset >= (size := retained.model.reference.size):
+    retained = await _read_retained_version(request.app[NODE], _get_version(request))
+    return await _export_weights(request, retained, {"version": retained.version})
+
+
+@routes.get("/v1/admin/releases/{release}/model", allow_head=False)
+async def export_release(request: web.Request) -> web.StreamResponse:
+    number = parse_integer("release", request.match_info["release"])
+    release = get_releases(await request.app[NODE].metadata.read(keys.RELEASES)).current
+    if release is None or release.number != number:
+        raise RequestError("not_found", f"release {number} is not the current release")
+    return await _export_weights(request, release, {"release": number})
+
+
+async def _read_retained_version(node: Node, version: int) -> RetainedVersion:
+    snapshot = await node.metadata.read(*round_control.list_version_keys(version))
+    return round_control.get_retained_version(snapshot, version)
+
+
+async def _list_evaluations(node: Node, version: int) -> tuple[StoredEvaluation, ...]:
+    """Return none for a version that is not retained, so that a retry finds its first attempt."""
+    try:
+        await _read_retained_version(node, version)
+    except RequestError:
+        return ()
+    return await node.lookup.list_evaluations(version)
+
+
+async def _export_weights(
+    request: web.Request, source: RetainedVersion | Release, details: dict[str, int]
+) -> web.StreamResponse:
+    offset = get_query_integer(request, "offset") or 0
+    if offset >= (size := source.model.reference.size):
         raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
-    change = Change(Transaction(), {"version": version})
-    await _apply_action(request, Action("model.export", version, [], lambda _: change))
-    return await send_model(request, retained, range(offset, size) if offset else None)
+    change = Change(Transaction(), details)
+    await _apply_action(request, Action("model.export", details, [], lambda _: change))
+    offer = Offer(source.version, source.model)
+    return await send_model(request, offer, range(offset, size) if offset else None)
+
+
+@routes.post("/v1/admin/releases")
+async def add_release(request: web.Request) -> web.Response:
+    node, body = request.app[NODE], await _read_body(request, documents.ReleaseRequest)
+    if body.version is not None and body.candidate is None:
+        action = release_version(body.version, await _list_evaluations(node, body.version))
+    elif body.candidate is not None and body.version is None:
+        action = release_candidate(body.candidate)
+    else:
+        raise RequestError("invalid_request", "the body needs either version or candidate")
+    await apply_action(node.metadata, action, origin := _parse_origin(request))
+    return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
 
 
 @routes.put("/v1/admin/versions/{version}/pin")
@@ -240,7 +303,12 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await _read_body(request, documents.Rollback)
-    return await _apply_action(request, round_control.request_rollback(body.version))
+    node, evaluations = request.app[NODE], tuple[StoredEvaluation, ...]()
+    # Without a release, a rollback need not wait for the archive's index.
+    releases = get_releases(await node.metadata.read(keys.RELEASES))
+    if releases.current or releases.open_candidate:
+        evaluations = await _list_evaluations(node, body.version)
+    return await _apply_action(request, round_control.request_rollback(body.version, evaluations))
 
 
 @routes.post("/v1/admin/rounds/{closed_round}/reject")

@@ -56,6 +56,13 @@ class MoveChange(RequestBody):
     )
 
 
+class ReleaseRequest(RequestBody):
+    """Exactly one of a retained version and the candidate that awaits approval."""
+
+    version: int | None = Field(default=None, ge=0, lt=10**12)
+    candidate: int | None = Field(default=None, ge=1, lt=10**12)
+
+
 class ListedMember(BaseModel):
     member_id: str
     credential_hash: Digest
@@ -66,7 +73,10 @@ class ListedMember(BaseModel):
 
 
 class ListedVersion(BaseModel):
-    """A retained version. It has no scores until its round is committed."""
+    """A retained version. It has no scores until its round is committed.
+
+    `is_best` marks the best recent version, and `release_number` the current release's newest.
+    """
 
     version: Count
     digest: Digest
@@ -74,6 +84,7 @@ class ListedVersion(BaseModel):
     published_at: Timestamp
     is_pinned: bool
     is_best: bool
+    release_number: Count | None
     evaluation_count: Count | None
     failed_evaluation_count: Count | None
     headline: Headline | None

@@ -3,17 +3,23 @@
 import asyncio
 import hashlib
 import time
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from aiohttp import web
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore
-from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, encode_flags
+from layerfair.protocol.encodings import (
+    BASE_DIGEST_HEADER,
+    QUANTIZED_HEADER,
+    STEP_MEDIA_TYPE,
+    encode_flags,
+)
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Published,
-    RetainedVersion,
     get_record,
 )
 from layerfair.rounds.served_versions import Offer, select_version
@@ -26,6 +32,7 @@ from layerfair.storage.layout import StoredModel
 from layerfair.storage.model_cache import BLOCK_BYTES
 
 MAX_WAIT_SECONDS = 60
+MAX_HELD_DIGEST_COUNT = 4
 _WATCH_SECONDS = 2.0
 # One download in each iteration of the event loop may start this many bytes. If hundreds did, an
 # iteration would be so long that metadata requests time out. Shorter turns lower the throughput,
@@ -76,20 +83,23 @@ class _Representation:
 
     files: tuple[StoredModel, ...]
     entity_tag: str
-    media_type: str = "application/octet-stream"
+    base_digest: str | None = None
+    """For steps, the model to which they apply."""
 
     @property
     def size(self) -> int:
         return sum(file.reference.size for file in self.files)
 
 
-def _select_representation(offer: Offer, held_digest: str) -> _Representation:
-    """Choose the steps since the model that the member holds, or else the whole model."""
-    files = offer.find_steps(held_digest)
-    if files is None:
-        return _Representation((offer.model,), offer.model.digest)
-    chain_hash = hashlib.sha256("".join(file.digest for file in files).encode()).hexdigest()
-    return _Representation(files, f"{offer.model.digest}-{chain_hash[:32]}", STEP_MEDIA_TYPE)
+def _select_representation(offer: Offer, held_digests: Sequence[str]) -> _Representation:
+    """Choose the smallest of the whole model and the steps since each model that is held."""
+    choices = [_Representation((offer.model,), offer.model.digest)]
+    for held_digest in held_digests:
+        if (files := offer.find_steps(held_digest)) is not None:
+            chain_hash = hashlib.sha256("".join(file.digest for file in files).encode()).hexdigest()
+            entity_tag = f"{offer.model.digest}-{chain_hash[:32]}"
+            choices.append(_Representation(files, entity_tag, held_digest))
+    return min(choices, key=lambda choice: choice.size)
 
 
 @routes.get("/v1/model")
@@ -98,18 +108,29 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
     await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
-    held_digest = request.query.get("held_digest", "")
+    select_offer = partial(
+        select_version, node.metadata, request[CALLER], schema_version=node.schema_version
+    )
+    return await send_offer(request, select_offer, after_version)
+
+
+async def send_offer(
+    request: web.Request,
+    select_offer: Callable[[Callable[[Offer], bool]], Awaitable[Offer]],
+    after_version: int = -1,
+) -> web.StreamResponse:
+    """Send the result of `select_offer`, whose argument tells whether an offer passes If-Match."""
+    node = request.app[NODE]
+    held_digests = request.query.get("held_digest", "").split(",")[:MAX_HELD_DIGEST_COUNT]
 
     def is_requested(offer: Offer) -> bool:
-        return satisfies_if_match(request, _select_representation(offer, held_digest).entity_tag)
+        return satisfies_if_match(request, _select_representation(offer, held_digests).entity_tag)
 
     while True:
-        offer = await select_version(
-            node.metadata, request[CALLER], is_requested, node.schema_version
-        )
+        offer = await select_offer(is_requested)
         if offer.version <= after_version:
-            return web.Response(status=204)
-        body, cache = _select_representation(offer, held_digest), node.scratch.models
+            return web.Response(status=204, headers=offer.headers)
+        body, cache = _select_representation(offer, held_digests), node.scratch.models
         if missing := [file for file in body.files if not cache.contains(file.reference)]:
             # Rebuilding takes a while, so the choice is made again afterwards.
             try:
@@ -117,7 +138,7 @@ async def get_model(request: web.Request) -> web.StreamResponse:
             except UnavailableError:
                 if missing[0] == offer.model:
                     raise
-                held_digest = ""  # The whole model makes an unreadable step unnecessary.
+                held_digests = []  # The whole model makes an unreadable step unnecessary.
         elif (
             request.method == "HEAD"
             or offer.transaction is None
@@ -135,30 +156,33 @@ async def get_model(request: web.Request) -> web.StreamResponse:
 
 
 async def send_model(
-    request: web.Request, retained: RetainedVersion, byte_range: range | None = None
+    request: web.Request, offer: Offer, byte_range: range | None = None
 ) -> web.StreamResponse:
-    """Send a retained version to the administrator, to whom P2 does not apply."""
-    offer = Offer(retained.version, retained.model)
+    """Send a whole model to the administrator, to whom P2 does not apply."""
     body = _Representation((offer.model,), offer.model.digest)
     return await _send_representation(request, offer, body, byte_range)
 
 
 def _build_headers(offer: Offer, body: _Representation) -> dict[str, str]:
-    return {
-        "Content-Type": body.media_type,
+    headers = {
+        **offer.headers,
+        "Content-Type": STEP_MEDIA_TYPE if body.base_digest else "application/octet-stream",
         "Layerfair-Version": str(offer.version),
         "Layerfair-Digest": offer.model.digest,
         "Layerfair-Size": str(body.size),  # A proxy may drop Content-Length.
         "ETag": f'"{body.entity_tag}"',
         "Accept-Ranges": "bytes",
         "Cache-Control": "no-store",
-    } | ({"Layerfair-Settings": offer.encoded_settings} if offer.encoded_settings else {})
+    }
+    return headers | ({BASE_DIGEST_HEADER: body.base_digest} if body.base_digest else {})
 
 
 async def _send_representation(
     request: web.Request, offer: Offer, body: _Representation, byte_range: range | None
 ) -> web.StreamResponse:
-    headers, schema = _build_headers(offer, body), request.app[NODE].schema
+    headers, node = _build_headers(offer, body), request.app[NODE]
+    is_replaced = offer.version < node.schema_version
+    schema = await node.read_schema(offer.version) if is_replaced else node.schema
     headers[QUANTIZED_HEADER] = encode_flags([schema.is_quantized(t) for t in schema.tensors])
     if byte_range:
         headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{body.size}"

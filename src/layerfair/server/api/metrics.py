@@ -17,6 +17,7 @@ from prometheus_client.utils import floatToGoString
 from layerfair.protocol.status import ProblemCode, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
+from layerfair.server.api.release_status import list_release_metrics
 from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
 from layerfair.server.api.score_metrics import list_score_metrics
 from layerfair.server.api.status import read_status
@@ -169,6 +170,7 @@ async def get_metrics(request: web.Request) -> web.Response:
     published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
     metrics = [
         *_list_round_metrics(status, published),
+        *(list_release_metrics(status.releases) if status.releases else ()),
         *_list_server_metrics(node, status),
         *_list_request_metrics(request.app[COUNTERS]),
     ]

@@ -59,7 +59,10 @@ def _describe_operation(operation: Operation) -> dict[str, Any]:
         }
         for entry in operation.parameters
     ]
-    headers = {name: {"schema": entry} for name, entry in operation.response_headers.items()}
+    headers = {
+        name: {"schema": entry, "required": name in operation.response_headers}
+        for name, entry in {**operation.response_headers, **operation.optional_headers}.items()
+    }
     responses = {
         str(status): {"description": HTTPStatus(status).phrase}
         | _describe_content(content)

@@ -5,11 +5,17 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN
-from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE
+from layerfair.protocol.encodings import BASE_DIGEST_HEADER, QUANTIZED_HEADER, STEP_MEDIA_TYPE
 from layerfair.protocol.problems import ErrorCode
+from layerfair.protocol.releases import (
+    CANDIDATE_DIGEST_HEADER,
+    CANDIDATE_HEADER,
+    RELEASE_DIGEST_HEADER,
+    RELEASE_HEADER,
+)
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
 from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
-from layerfair.server.api.downloads import MAX_WAIT_SECONDS
+from layerfair.server.api.downloads import MAX_HELD_DIGEST_COUNT, MAX_WAIT_SECONDS
 from layerfair.server.api.openapi_schemas import (
     COUNT,
     DIGEST,
@@ -17,6 +23,7 @@ from layerfair.server.api.openapi_schemas import (
     STRING,
     TOKEN,
     Schema,
+    allow_null,
     create_array,
     create_object,
     refer_to,
@@ -48,6 +55,7 @@ class Operation:
     parameters: Sequence[Parameter] = ()
     body: Content = field(default_factory=dict)
     response_headers: Mapping[str, Schema] = field(default_factory=dict)
+    optional_headers: Mapping[str, Schema] = field(default_factory=dict)
     head_name: str | None = None
     """The name under which the HEAD form of a GET operation is described too."""
 
@@ -75,6 +83,25 @@ _MODEL_HEADERS = {
 _MEMBER_LIST_FIELDS = {"published_version": COUNT, "audit_entry_count": COUNT}
 _REQUEST_ID = Parameter("query", "request_id", TOKEN, "A retry with this ID changes nothing.")
 _OFFSET = Parameter("query", "offset", COUNT, "The first byte to send.")
+_DOWNLOAD_PARAMETERS = (
+    Parameter(
+        "query", "held_digest", STRING,
+        f"The digests of up to {MAX_HELD_DIGEST_COUNT} models that the caller holds, separated by "
+        "commas. The steps since one of them are sent if smaller than the whole model.",
+    ),
+    Parameter("header", "Range", STRING, "One byte range. It needs If-Match or If-Range."),
+    Parameter("header", "If-Match", STRING, "The ETag of the resumed download."),
+    Parameter("header", "If-Range", STRING, "Ignore Range unless this is the ETag."),
+    Parameter("header", "If-None-Match", STRING, "Respond 304 if the body has this ETag."),
+)  # fmt: skip
+_DOWNLOAD_RESPONSES: Mapping[int, Content] = {200: _MODEL_OR_STEPS, 206: _MODEL_OR_STEPS, 304: {}}
+_STEP_HEADERS = {BASE_DIGEST_HEADER: DIGEST}
+_NOTICE_HEADERS = {
+    CANDIDATE_HEADER: COUNT,
+    CANDIDATE_DIGEST_HEADER: DIGEST,
+    RELEASE_HEADER: COUNT,
+    RELEASE_DIGEST_HEADER: DIGEST,
+}
 
 PATH_PARAMETERS: dict[str, Schema] = {
     "version": COUNT,
@@ -82,6 +109,9 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "upload_id": _UPLOAD_ID,
     "round_number": {"type": "string", "pattern": "^([0-9]+|latest)$"},
     "closed_round": COUNT,
+    "number": {"type": "string", "pattern": "^([0-9]+|latest)$"},
+    "candidate": COUNT,
+    "release": COUNT,
     "credential_name": {"type": "string", "pattern": CREDENTIAL_NAME_PATTERN},
     "backup_id": TOKEN,
     "move_id": TOKEN,
@@ -107,7 +137,7 @@ _MEMBER_OPERATIONS = (
     Operation(
         "GET /v1/model", "getModel", "any credential",
         "Download the latest version, whole or as steps, or 204 if none is above after_version",
-        {200: _MODEL_OR_STEPS, 206: _MODEL_OR_STEPS, 204: {}, 304: {}},
+        {**_DOWNLOAD_RESPONSES, 204: {}},
         ["model_superseded", "invalid_range"],
         [
             Parameter("query", "after_version", COUNT, "Require a version above this one."),
@@ -115,16 +145,10 @@ _MEMBER_OPERATIONS = (
                 "query", "wait", NUMBER | {"minimum": 0, "maximum": MAX_WAIT_SECONDS},
                 "Seconds to wait for such a version.",
             ),
-            Parameter(
-                "query", "held_digest", DIGEST,
-                "The caller's model. The steps since it are sent if smaller than the whole model.",
-            ),
-            Parameter("header", "Range", STRING, "One byte range. It needs If-Match or If-Range."),
-            Parameter("header", "If-Match", STRING, "The ETag of the resumed download."),
-            Parameter("header", "If-Range", STRING, "Ignore Range unless this is the ETag."),
-            Parameter("header", "If-None-Match", STRING, "Respond 304 if the body has this ETag."),
+            *_DOWNLOAD_PARAMETERS,
         ],
         response_headers=_MODEL_HEADERS | {"Layerfair-Settings": STRING}, head_name="headModel",
+        optional_headers=_STEP_HEADERS | _NOTICE_HEADERS,
     ),
     Operation(
         "PUT /v1/evaluations/{version}", "putEvaluation", "member",
@@ -176,6 +200,47 @@ _MEMBER_OPERATIONS = (
             Parameter("query", "first_round", COUNT, "By default, the latest rounds are listed."),
             Parameter("query", "limit", COUNT | {"maximum": MAX_SUMMARY_COUNT}, "Round count."),
         ],
+    ),
+)  # fmt: skip
+
+_RELEASE_OPERATIONS = (
+    Operation(
+        "GET /v1/release", "getRelease", "any credential",
+        "Download the current release, whole or as steps",
+        _DOWNLOAD_RESPONSES, ["not_found", "model_superseded", "invalid_range"],
+        _DOWNLOAD_PARAMETERS, response_headers=_MODEL_HEADERS | {RELEASE_HEADER: COUNT},
+        optional_headers=_STEP_HEADERS, head_name="headRelease",
+    ),
+    Operation(
+        "GET /v1/candidates/{candidate}/model", "getCandidate", "any credential",
+        "Download the open candidate, whole or as steps", _DOWNLOAD_RESPONSES,
+        ["not_found", "evaluation_window_closed", "model_superseded", "invalid_range"],
+        _DOWNLOAD_PARAMETERS, response_headers=_MODEL_HEADERS | {CANDIDATE_HEADER: COUNT},
+        optional_headers=_STEP_HEADERS, head_name="headCandidate",
+    ),
+    Operation(
+        "PUT /v1/candidates/{candidate}/evaluation", "putCandidateEvaluation", "member",
+        "Send evaluations of the open candidate and the release on the same rows",
+        _NO_CONTENT, ["not_found", "invalid_update", "evaluation_window_closed"],
+        body=_as_json(create_object(
+            {"candidate": refer_to("Evaluation")}, release=allow_null(refer_to("Evaluation"))
+        )),
+    ),
+    Operation(
+        "GET /v1/releases", "listReleases", "any credential", "List the recent releases",
+        {200: _as_list("releases", "ReleaseSummary")},
+    ),
+    Operation(
+        "GET /v1/releases/{number}", "getReleaseReport", "any credential",
+        "Get a release's report", {200: _as_json("ReleaseReport")}, ["report_not_found"],
+    ),
+    Operation(
+        "GET /v1/candidates", "listCandidates", "any credential",
+        "List the recent closed candidates", {200: _as_list("candidates", "CandidateSummary")},
+    ),
+    Operation(
+        "GET /v1/candidates/{number}", "getCandidateReport", "any credential",
+        "Get a closed candidate's report", {200: _as_json("CandidateReport")}, ["report_not_found"],
     ),
 )  # fmt: skip
 
@@ -251,6 +316,18 @@ _ADMINISTRATOR_OPERATIONS = (
         response_headers=_MODEL_HEADERS,
     ),
     Operation(
+        "GET /v1/admin/releases/{release}/model", "exportRelease", "administrator",
+        "Download the current release, with an audit entry", {200: _BINARY, 206: _BINARY},
+        ["not_found", "invalid_range", "conflict"], [_OFFSET, _REQUEST_ID],
+        response_headers=_MODEL_HEADERS,
+    ),
+    Operation(
+        "POST /v1/admin/releases", "addRelease", "administrator",
+        "Make a retained version, or the candidate that awaits approval, the next release",
+        {200: _as_json(create_object({"number": COUNT, "version": COUNT, "digest": DIGEST}))},
+        ["not_found", "conflict"], [_REQUEST_ID], _as_json("ReleaseRequest"),
+    ),
+    Operation(
         "PUT /v1/admin/versions/{version}/pin", "pinVersion", "administrator",
         "Exempt a version from expiry", _NO_CONTENT, ["not_found", "conflict"], [_REQUEST_ID],
     ),
@@ -317,4 +394,4 @@ _ADMINISTRATOR_OPERATIONS = (
     ),
 )  # fmt: skip
 
-OPERATIONS = _MEMBER_OPERATIONS + _ADMINISTRATOR_OPERATIONS
+OPERATIONS = _MEMBER_OPERATIONS + _RELEASE_OPERATIONS + _ADMINISTRATOR_OPERATIONS

@@ -10,6 +10,12 @@ from layerfair.backup.manifest import Manifest
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.problems import Problem
 from layerfair.protocol.receipts import Receipt
+from layerfair.protocol.releases import (
+    CandidateReport,
+    CandidateSummary,
+    ReleaseReport,
+    ReleaseSummary,
+)
 from layerfair.protocol.report import Count, ListedSummary, Report
 from layerfair.protocol.status import Status
 from layerfair.rounds.credentials import NamedCredential
@@ -77,6 +83,10 @@ SCHEMAS: dict[str, Schema] = {
         Status,
         Report,
         ListedSummary,
+        ReleaseSummary,
+        ReleaseReport,
+        CandidateSummary,
+        CandidateReport,
         Evaluation,
         AuditEntry,
         Manifest,
@@ -88,6 +98,7 @@ SCHEMAS: dict[str, Schema] = {
         documents.MemberReference,
         documents.NewCredential,
         documents.MoveChange,
+        documents.ReleaseRequest,
         documents.Rollback,
     ),
     "Settings": create_object(_SETTINGS),

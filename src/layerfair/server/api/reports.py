@@ -89,7 +89,7 @@ async def _load_report(node: Node, number: int, revision: int | None) -> _Cached
 REPORTS = web.AppKey("reports", ReportCache)
 
 
-async def _find_restricted_member_id(request: web.Request) -> str | None:
+async def find_restricted_member_id(request: web.Request) -> str | None:
     """Return the caller's ID if it may read only anonymous reports, and otherwise None."""
     node, member_id = request.app[NODE], request[CALLER].member_id
     if member_id is None:
@@ -113,7 +113,7 @@ async def get_report(request: web.Request) -> web.Response:
         number = parse_integer("round_number", text)
     revision = get_query_integer(request, "revision")
     cached = await request.app[REPORTS].get_report(node, number, revision)
-    if (member_id := await _find_restricted_member_id(request)) is None:
+    if (member_id := await find_restricted_member_id(request)) is None:
         body = cached.get_body(output_format)
     else:
         body = _encode_report(anonymize_report(cached.report, member_id), output_format)
@@ -131,7 +131,7 @@ async def list_report_summaries(request: web.Request) -> web.Response:
     stop = await lookup.get_committed_version() + 1
     start = max(1, stop - limit if first_round is None else first_round)
     numbers = range(start, min(stop, start + limit))
-    is_anonymous = await _find_restricted_member_id(request) is not None
+    is_anonymous = await find_restricted_member_id(request) is not None
     async with request.app[REPORTS].pace_build():
         summaries: list[ListedSummary] = []
         for summary, own in await lookup.list_summaries(numbers, member_id):

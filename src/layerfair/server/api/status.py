@@ -17,6 +17,7 @@ from layerfair.rounds.state import read_round_state
 from layerfair.rpc import ServerHealth
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.problems import create_problem
+from layerfair.server.api.release_status import list_release_ranges, read_release_status
 from layerfair.server.api.server_states import is_peer_table_current, list_server_statuses
 from layerfair.server.node import NODE, Node
 
@@ -103,7 +104,12 @@ async def read_status(node: Node, member_id: str | None) -> Status:
     state, _ = await read_round_state(node.metadata)
     credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
     snapshot = await node.metadata.read(
-        keys.TERM, keys.MOVE, keys.ARCHIVE, credentials, *AGREEMENT_KEYS
+        keys.TERM,
+        keys.MOVE,
+        keys.ARCHIVE,
+        credentials,
+        *AGREEMENT_KEYS,
+        *list_release_ranges(member_id),
     )
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
     open_seconds = now - state.open_round.opened_at
@@ -130,6 +136,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         update_count=state.update_count,
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
+        releases=await read_release_status(node, state, snapshot, member_id),
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),
         lost_rounds=get_archive(snapshot).lost_rounds,

@@ -1,0 +1,60 @@
+"""The administrator's release of a version, or of the candidate that awaits approval."""
+
+import time
+from collections.abc import Sequence
+
+from layerfair.admin_actions.audit import Action, Change
+from layerfair.admin_actions.round_control import get_retained_version
+from layerfair.errors import RequestError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import StoredEvaluation, get_record, get_revisions
+from layerfair.rounds.releases.records import CandidateResults, Release
+from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange
+
+
+def _describe_release(release: Release) -> dict[str, object]:
+    return {"number": release.number, "version": release.version, "digest": release.model.digest}
+
+
+def release_version(version: int, evaluations: Sequence[StoredEvaluation]) -> Action:
+    """Release `version`, with a report of its `evaluations`.
+
+    Retention deletes the key that this compares, so a released model is never collected.
+    """
+    version_key = keys.build_key(keys.VERSIONS, version)
+
+    def plan_change(snapshot: Snapshot) -> Change:
+        change, reason = (
+            ReleaseChange(snapshot, time.time()),
+            f"an administrator released version {version}",
+        )
+        retained = get_retained_version(snapshot, version)
+        release = change.add_release(retained, evaluations, "administrator", reason)
+        guard = Transaction(get_revisions(snapshot, version_key))
+        return Change(change.build_transaction().merge(guard), _describe_release(release))
+
+    return Action("model.release", {"version": version}, [*CHANGE_RANGES, version_key], plan_change)
+
+
+def release_candidate(number: int) -> Action:
+    results_key = keys.build_key(keys.CANDIDATE_RESULTS, number)
+
+    def plan_change(snapshot: Snapshot) -> Change:
+        change = ReleaseChange(snapshot, time.time())
+        candidate = change.releases.recommended_candidate
+        if candidate is None or candidate.number != number:
+            raise RequestError(
+                "conflict",
+                f"candidate {number} does not await approval; "
+                + (f"candidate {candidate.number} does" if candidate else "none does"),
+            )
+        pairs = get_record(snapshot, results_key, CandidateResults).pairs
+        reason = f"an administrator approved candidate {number}"
+        evaluations = [pair.candidate for pair in pairs]
+        release = change.add_release(candidate, evaluations, "administrator", reason)
+        return Change(change.build_transaction(), _describe_release(release))
+
+    return Action(
+        "model.release", {"candidate": number}, [*CHANGE_RANGES, results_key], plan_change
+    )

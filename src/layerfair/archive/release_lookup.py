@@ -1,0 +1,86 @@
+"""Look up the reports of releases and candidates, in the metadata or else in the archive."""
+
+import asyncio
+import zlib
+from dataclasses import dataclass, field
+from typing import Literal
+
+from layerfair._support.serialization import decode_json
+from layerfair.archive.frames import split_frames
+from layerfair.errors import RequestError
+from layerfair.metadata import MetadataStore, Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.records import Archive, find_record
+from layerfair.rounds.releases.records import CandidateResults, ReleaseResults, get_releases
+from layerfair.rounds.releases.reports import CandidateReporter, ReleaseReporter
+from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import read_object
+
+# Older reports of releases move to the archive, and older reports of candidates are deleted.
+RECENT_REPORT_COUNT = 20
+
+
+@dataclass(frozen=True)
+class ArchivedRelease:
+    results: ReleaseResults
+    format_version: Literal[3] = 3
+
+
+def get_release_archive(snapshot: Snapshot) -> Archive:
+    """Return the archive, in which `last_round` is a release's number."""
+    return find_record(snapshot, keys.RELEASE_ARCHIVE, Archive) or Archive()
+
+
+def list_numbers(snapshot: Snapshot, prefix: str) -> list[int]:
+    return [int(keys.parse_last_part(entry.key)) for entry in snapshot.list(prefix)]
+
+
+@dataclass
+class ReleaseLookup:
+    """Caches the latest reports, which never change."""
+
+    metadata: MetadataStore
+    network: ShardNetwork
+    _releases: dict[int, ReleaseReporter] = field(default_factory=dict)
+    _candidates: dict[int, CandidateReporter] = field(default_factory=dict)
+
+    async def list_recent_numbers(self, prefix: str) -> list[int]:
+        snapshot = await self.metadata.read(keys.build_range(prefix, keys_only=True))
+        return list_numbers(snapshot, prefix)[-RECENT_REPORT_COUNT:]
+
+    async def get_release(self, number: int) -> ReleaseReporter:
+        reporter = self._releases.get(number) or ReleaseReporter(await self._read_release(number))
+        self._releases[number] = reporter
+        self._releases = dict(sorted(self._releases.items())[-RECENT_REPORT_COUNT:])
+        return reporter
+
+    async def get_candidate(self, number: int) -> CandidateReporter:
+        if (reporter := self._candidates.get(number)) is None:
+            reporter = CandidateReporter(await self._read_candidate(number))
+        self._candidates[number] = reporter
+        self._candidates = dict(sorted(self._candidates.items())[-RECENT_REPORT_COUNT:])
+        return reporter
+
+    async def _read_release(self, number: int) -> ReleaseResults:
+        key = keys.build_key(keys.RELEASE_RESULTS, number)
+        snapshot = await self.metadata.read(key, keys.RELEASE_ARCHIVE)
+        if results := find_record(snapshot, key, ReleaseResults):
+            return results
+        segments = [s for s in get_release_archive(snapshot).segments if s.last_round >= number]
+        content = await read_object(self.network, segments[0].reference) if segments else b""
+        if (frame := split_frames(content, number - 1).get(number)) is None:
+            raise RequestError("report_not_found", f"release {number} does not exist")
+        return decode_json(ArchivedRelease, await asyncio.to_thread(zlib.decompress, frame)).results
+
+    async def _read_candidate(self, number: int) -> CandidateResults:
+        key = keys.build_key(keys.CANDIDATE_RESULTS, number)
+        snapshot = await self.metadata.read(key, keys.RELEASES)
+        if results := find_record(snapshot, key, CandidateResults):
+            return results
+        candidate = get_releases(snapshot).open_candidate
+        raise RequestError(
+            "report_not_found",
+            f"candidate {number} is still open"
+            if candidate and candidate.number == number
+            else f"candidate {number} is not among the {RECENT_REPORT_COUNT} latest",
+        )

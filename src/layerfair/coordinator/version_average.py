@@ -1,0 +1,113 @@
+"""The moving average of the versions, from which the coordinator builds candidates.
+
+It is a scratch file. A new coordinator starts another, since members evaluate every candidate.
+"""
+
+import asyncio
+import math
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from xxhash import xxh3_128_digest
+
+from layerfair.aggregation.releases import compute_average_weight
+from layerfair.compute.candidate_tasks import Segment, add_to_average, list_batches, write_candidate
+from layerfair.compute.worker import WorkerPool
+from layerfair.coordinator.term import Term
+from layerfair.protocol.encodings import StepEncoding
+from layerfair.rounds.records import Published
+from layerfair.storage.layout import StoredModel, create_reference
+from layerfair.storage.model_cache import CANDIDATE_KIND, CANDIDATE_STEP_KIND, ModelCache
+from layerfair.tensors.step_file import StepRecord, encode_table, get_table_size
+
+_PUBLICATION_POLL_SECONDS = 0.02
+_COPY_BYTES = 4 << 20
+
+
+@dataclass
+class VersionAverage:
+    term: Term
+    pool: WorkerPool
+    cache: ModelCache
+    directory: Path
+    _version: int = -1
+    _version_count: int = 0
+
+    @property
+    def _path(self) -> Path:
+        return self.directory / "average"
+
+    async def add_version(self, published: Published, interval: int) -> None:
+        """Add `published`, with the weight of all versions since the last call."""
+        if published.version == self._version:
+            return
+        count = self._version_count if self._version >= published.lineage_version else 0
+        counts = range(count, count + (published.version - self._version if count else 1))
+        weight = 1 - math.prod(1 - compute_average_weight(n, interval) for n in counts)
+        self._version = -1  # After a failure, only some tensors include this version.
+        self._path.touch()
+        async with self._hold_model(published.model):
+            async for batch in self._iterate_batches(list_batches(self.term.schema, "float32")):
+                await self.pool.run(
+                    add_to_average, self._path, published.model.reference, weight, batch
+                )
+        self._version, self._version_count = published.version, counts.stop
+
+    async def build_candidate(
+        self, release: StoredModel, encoding: StepEncoding
+    ) -> tuple[StoredModel, StoredModel]:
+        """Return a model near the average, and the step to it from `release`. Both are cached."""
+        batches = list_batches(self.term.schema, encoding)
+        model_path, step_path = self.directory / "model", self.directory / "step"
+        records: list[StepRecord] = []
+        offsets: dict[bytes, int] = {}
+        async with self._hold_model(release):
+            await asyncio.to_thread(self._copy_model, release, model_path)
+            with step_path.open("wb") as step_file:
+                step_file.seek(get_table_size(sum(map(len, batches))))
+                async for batch in self._iterate_batches(batches):
+                    payloads = await self.pool.run(
+                        write_candidate, self._path, release.reference, model_path, batch
+                    )
+                    for (_, record), payload in zip(batch, payloads, strict=True):
+                        offset = offsets.setdefault(xxh3_128_digest(payload), step_file.tell())
+                        if offset == step_file.tell():
+                            step_file.write(payload)
+                        records.append(
+                            record._replace(payload_offset=offset, payload_size=len(payload))
+                        )
+                table = encode_table(records, step_file.tell())
+                step_file.seek(0)
+                step_file.write(table)
+        return (
+            await asyncio.to_thread(self._insert_file, model_path, CANDIDATE_KIND),
+            await asyncio.to_thread(self._insert_file, step_path, CANDIDATE_STEP_KIND),
+        )
+
+    async def wait_for_publication(self) -> None:
+        """Return once no round is being computed, so that none shares its servers with this."""
+        while self.term.is_publishing:
+            await asyncio.sleep(_PUBLICATION_POLL_SECONDS)
+
+    async def _iterate_batches(self, batches: list[list[Segment]]) -> AsyncIterator[list[Segment]]:
+        for batch in batches:
+            await self.wait_for_publication()
+            yield batch
+
+    @asynccontextmanager
+    async def _hold_model(self, model: StoredModel) -> AsyncIterator[None]:
+        """Keep `model` in the cache, where the workers open it."""
+        await self.cache.ensure_cached(self.term.network, model)
+        with self.cache.open(model.reference):
+            yield
+
+    def _copy_model(self, model: StoredModel, path: Path) -> None:
+        with self.cache.open(model.reference) as cached, path.open("wb") as file:
+            for start in range(0, cached.size, _COPY_BYTES):
+                file.write(cached.read(start, min(cached.size, start + _COPY_BYTES)))
+
+    def _insert_file(self, path: Path, kind: str) -> StoredModel:
+        reference = create_reference(kind, path.stat().st_size)
+        return StoredModel(reference, self.cache.insert(path, reference.object_id))

@@ -1,0 +1,110 @@
+"""The stored records of releases and candidates."""
+
+from dataclasses import dataclass
+
+from layerfair.aggregation.releases import ReleaseState, have_releases_stalled
+from layerfair.metadata import Snapshot
+from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
+from layerfair.rounds import keys
+from layerfair.rounds.records import StoredEvaluation, StoredStep, find_record
+from layerfair.storage.layout import StoredModel
+
+
+@dataclass(frozen=True)
+class Release:
+    number: int
+    model: StoredModel
+    version: int
+    """The newest version that the weights include."""
+    released_at: float
+    origin: ReleaseOrigin
+    reason: str
+    candidate_number: int | None = None
+
+
+@dataclass(frozen=True)
+class Candidate:
+    number: int
+    model: StoredModel
+    version: int
+    opened_at: float
+    opened_version: int
+    """The published version at that time. Building a candidate can take several rounds."""
+    release: Release | None
+    """The release that members compare it with. This does not retain that release's model."""
+    step: StoredStep | None = None
+    outcome: CandidateOutcome = "open"
+    reason: str = "members are evaluating it"
+    decided_at: float | None = None
+
+
+@dataclass(frozen=True)
+class Releases:
+    """Every download reads this record, so it holds nothing that grows with the members."""
+
+    current: Release | None = None
+    steps: tuple[StoredStep, ...] = ()
+    """The consecutive steps that lead to the current release, oldest first."""
+    open_candidate: Candidate | None = None
+    last_candidate: Candidate | None = None
+    """The latest one that was closed. This does not retain its model."""
+    recommended_candidate: Candidate | None = None
+    """The latest winner, while it awaits an administrator's approval."""
+    next_release_number: int = 1
+    next_candidate_number: int = 1
+    decided_version: int | None = None
+    """The version from which a stall is measured, or None before the first candidate."""
+    restore_round: int | None = None
+    """The round that restores training from the current release."""
+
+    def is_stalled(self, version: int, interval: int) -> bool:
+        return self.decided_version is not None and have_releases_stalled(
+            version, self.decided_version, interval
+        )
+
+    def list_files(self) -> list[StoredModel]:
+        """Return the models and steps that must stay stored."""
+        candidates = list(filter(None, (self.open_candidate, self.recommended_candidate)))
+        steps = [*self.steps, *(candidate.step for candidate in candidates if candidate.step)]
+        files = [*(step.file for step in steps), *(candidate.model for candidate in candidates)]
+        return [*files, self.current.model] if self.current else files
+
+
+@dataclass(frozen=True)
+class EvaluationPair:
+    """A member's evaluations of the open candidate and of the release, on the same rows."""
+
+    candidate: StoredEvaluation
+    release: StoredEvaluation | None
+
+
+@dataclass(frozen=True)
+class ReleaseEvaluation:
+    number: int
+    evaluation: StoredEvaluation
+
+
+@dataclass(frozen=True)
+class CandidateResults:
+    """The inputs of a candidate's report."""
+
+    candidate: Candidate
+    pairs: tuple[EvaluationPair, ...]
+    missing_member_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class ReleaseResults:
+    """The inputs of a release's report. Every evaluation is of the release's digest (P5)."""
+
+    release: Release
+    evaluations: tuple[StoredEvaluation, ...]
+    missing_member_ids: tuple[str, ...]
+
+
+def get_decision_state(snapshot: Snapshot) -> ReleaseState:
+    return find_record(snapshot, keys.DECISION_STATE, ReleaseState) or ReleaseState()
+
+
+def get_releases(snapshot: Snapshot) -> Releases:
+    return find_record(snapshot, keys.RELEASES, Releases) or Releases()

@@ -1,0 +1,274 @@
+"""The transactions that open and close candidates, and add releases.
+
+Each compares and rewrites the key of `Releases`, so no number is given twice (P2, P4).
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+
+from layerfair._support.serialization import encode_json
+from layerfair.aggregation.releases import (
+    PairedEvaluation,
+    ReleaseDecision,
+    ReleaseState,
+    decide_candidate,
+    is_candidate_due,
+    reset_comparisons,
+)
+from layerfair.metadata import Range, Snapshot, Transaction
+from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
+from layerfair.rounds import keys
+from layerfair.rounds.records import (
+    Member,
+    Published,
+    RetainedVersion,
+    StoredEvaluation,
+    StoredStep,
+    append_step,
+    get_record,
+    get_revisions,
+    list_records,
+)
+from layerfair.rounds.releases.records import (
+    Candidate,
+    CandidateResults,
+    EvaluationPair,
+    Release,
+    ReleaseResults,
+    get_decision_state,
+    get_releases,
+)
+from layerfair.rounds.schedule import RoundState
+from layerfair.storage.layout import StoredModel
+
+CHANGE_RANGES: tuple[Range | str, ...] = (
+    keys.RELEASES,
+    keys.PUBLISHED,
+    keys.DECISION_STATE,
+    keys.CANDIDATE_EVALUATED,
+    keys.build_range(keys.CANDIDATE_EVALUATIONS),
+    keys.build_range(keys.MEMBERS),
+)
+
+
+def _list_member_ids(snapshot: Snapshot) -> set[str]:
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    return {member.member_id for member in members if member.revoked_at is None}
+
+
+def _list_missing_ids(
+    snapshot: Snapshot, evaluations: Sequence[StoredEvaluation]
+) -> tuple[str, ...]:
+    return tuple(sorted(_list_member_ids(snapshot) - {entry.member_id for entry in evaluations}))
+
+
+def collect_results(snapshot: Snapshot, candidate: Candidate) -> CandidateResults:
+    """Return the open candidate's evaluations from a snapshot of `CHANGE_RANGES`."""
+    pairs = tuple(list_records(snapshot, keys.CANDIDATE_EVALUATIONS, EvaluationPair))
+    missing_ids = _list_missing_ids(snapshot, [pair.candidate for pair in pairs])
+    return CandidateResults(candidate, pairs, missing_ids)
+
+
+@dataclass
+class ReleaseChange:
+    """Collects edits of a snapshot of `CHANGE_RANGES` into one transaction."""
+
+    snapshot: Snapshot
+    now: float
+    _results: dict[str, bytes] = field(default_factory=dict)
+    _has_closed_candidate: bool = False
+
+    def __post_init__(self) -> None:
+        self.releases = get_releases(self.snapshot)
+        self.decision_state = get_decision_state(self.snapshot)
+
+    def close_candidate(self, outcome: CandidateOutcome, reason: str) -> None:
+        """Freeze the report of the open candidate, if there is one."""
+        if (candidate := self.releases.open_candidate) is None:
+            return
+        candidate = replace(candidate, outcome=outcome, reason=reason, decided_at=self.now)
+        key = keys.build_key(keys.CANDIDATE_RESULTS, candidate.number)
+        self._results[key] = encode_json(collect_results(self.snapshot, candidate))
+        self._has_closed_candidate = True
+        self.releases = replace(self.releases, open_candidate=None, last_candidate=candidate)
+
+    def add_release(
+        self,
+        source: Candidate | Release | RetainedVersion,
+        evaluations: Sequence[StoredEvaluation],
+        origin: ReleaseOrigin,
+        reason: str,
+    ) -> Release:
+        """Make the weights of `source`, which `evaluations` measured, the current release."""
+        number, steps = self.releases.next_release_number, self.releases.steps
+        self.close_candidate("withdrawn", "an administrator changed the release")
+        release = Release(number, source.model, source.version, self.now, origin, reason)
+        if isinstance(source, Candidate):
+            release = replace(release, candidate_number=source.number)
+            steps = append_step(steps, source.step, source.model) if source.step else ()
+        elif isinstance(source, RetainedVersion):
+            steps = ()
+        missing_ids = _list_missing_ids(self.snapshot, evaluations)
+        self._results[keys.build_key(keys.RELEASE_RESULTS, number)] = encode_json(
+            ReleaseResults(release, tuple(evaluations), missing_ids)
+        )
+        self.releases = replace(
+            self.releases,
+            current=release,
+            steps=steps,
+            recommended_candidate=None,
+            next_release_number=number + 1,
+            decided_version=get_record(self.snapshot, keys.PUBLISHED, Published).version,
+            restore_round=None,
+        )
+        self.decision_state = reset_comparisons(self.decision_state)
+        return release
+
+    def build_transaction(self) -> Transaction:
+        puts = {
+            keys.RELEASES: encode_json(self.releases),
+            keys.DECISION_STATE: encode_json(self.decision_state),
+            **self._results,
+        }
+        if not self._has_closed_candidate:
+            return Transaction(get_revisions(self.snapshot, keys.RELEASES), puts)
+        # Every evaluation writes this key, so the report lacks none that was acknowledged.
+        revisions = get_revisions(self.snapshot, keys.RELEASES, keys.CANDIDATE_EVALUATED)
+        return Transaction(revisions, puts, delete_prefixes=[keys.CANDIDATE_EVALUATIONS])
+
+
+def should_open_candidate(state: RoundState, version: int) -> bool:
+    """Return whether a candidate of `version` is due, and no request will discard that version."""
+    releases, last = state.releases, state.releases.last_candidate
+    previous_version = max(last.version if last else 0, state.open_round.schema_version)
+    return (
+        releases.open_candidate is None
+        and not state.has_pending_rollback
+        and state.replacement_version is None
+        and (releases.restore_round or 0) < version
+        and is_candidate_due(version, previous_version, state.settings.release_interval)
+    )
+
+
+def open_candidate(
+    snapshot: Snapshot,
+    model: StoredModel,
+    step: StoredStep | None,
+    release: Release | None,
+    *,
+    version: int,
+    published_version: int,
+    now: float,
+) -> Transaction:
+    """Ask the members to compare `model` with `release`. No candidate may be open."""
+    releases = get_releases(snapshot)
+    number = releases.next_candidate_number
+    releases = replace(
+        releases,
+        open_candidate=Candidate(number, model, version, now, published_version, release, step),
+        next_candidate_number=number + 1,
+        decided_version=releases.decided_version or version,
+    )
+    return Transaction(
+        get_revisions(snapshot, keys.RELEASES), {keys.RELEASES: encode_json(releases)}
+    )
+
+
+def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | None:
+    """Close the open candidate, release it if it won, or return None to wait for evaluations.
+
+    The snapshot of `change` also has the members' latest evaluations. The caller must compare the
+    keys of the open round and the settings that gave `state`.
+    """
+    if (candidate := change.releases.open_candidate) is None:
+        return None
+    if candidate.version < state.published.lineage_version:
+        change.close_candidate("withdrawn", "training was restored or the model was replaced")
+        return change.build_transaction()
+    snapshot, interval = change.snapshot, state.settings.release_interval
+    pairs, member_ids = collect_results(snapshot, candidate).pairs, _list_member_ids(snapshot)
+    result = decide_candidate(
+        change.decision_state if candidate.release else ReleaseState(),
+        {
+            pair.candidate.member_id: PairedEvaluation(
+                pair.candidate.summarize(), pair.release.summarize() if pair.release else None
+            )
+            for pair in pairs
+        },
+        member_ids,
+        age=state.published.version - candidate.opened_version,
+        interval=interval,
+        has_release=candidate.release is not None,
+        active_count=sum(
+            entry.member_id in member_ids and entry.version >= candidate.version - interval
+            for entry in list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+        ),
+    )
+    if result is None:
+        return None
+    decision, change.decision_state = result
+    _apply_decision(state, change, candidate, decision)
+    return change.build_transaction()
+
+
+def _apply_decision(
+    state: RoundState, change: ReleaseChange, candidate: Candidate, decision: ReleaseDecision
+) -> None:
+    change.close_candidate(decision.outcome, decision.reason)
+    if decision.outcome != "undecided":
+        change.releases = replace(change.releases, decided_version=state.published.version)
+    is_automatic = state.settings.release_approval == "automatic"
+    if decision.outcome == "won" and is_automatic:
+        pairs = collect_results(change.snapshot, candidate).pairs
+        change.add_release(
+            candidate, [pair.candidate for pair in pairs], "comparison", decision.reason
+        )
+    elif decision.outcome == "won":
+        change.releases = replace(change.releases, recommended_candidate=candidate)
+        change.decision_state = reset_comparisons(change.decision_state)
+    # A candidate without a step has another schema than the release.
+    elif decision.should_restore and is_automatic and candidate.step:
+        change.releases = replace(change.releases, restore_round=state.open_round.number)
+
+
+def discard_later_versions(
+    change: ReleaseChange,
+    retained: RetainedVersion,
+    evaluations: Sequence[StoredEvaluation],
+    is_automatic: bool,
+) -> Release | None:
+    """Apply a rollback to `retained`. Return the release that replaces a discarded one, if any."""
+    reason = f"an administrator rolled back to version {retained.version}"
+    change.close_candidate("withdrawn", "an administrator rolled training back")
+    current = change.releases.current
+    if is_automatic and current and current.version > retained.version:
+        return change.add_release(retained, evaluations, "rollback", reason)
+    change.releases = replace(change.releases, recommended_candidate=None, restore_round=None)
+    change.decision_state = reset_comparisons(change.decision_state)
+    return None
+
+
+def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transaction:
+    """Skip `offset` numbers in a backup's `snapshot`, and give its release the next one.
+
+    Members may hold later releases and candidates, of which there is at most one a version.
+    """
+    change, reason = ReleaseChange(snapshot, now), "an administrator restored a backup"
+    change.close_candidate("withdrawn", reason)
+    previous = change.releases = replace(
+        change.releases,
+        next_release_number=change.releases.next_release_number + offset,
+        next_candidate_number=change.releases.next_candidate_number + offset,
+    )
+    if current := previous.current:
+        key = keys.build_key(keys.RELEASE_RESULTS, current.number)
+        evaluations = get_record(snapshot, key, ReleaseResults).evaluations
+        change.add_release(current, evaluations, "backup", f"{reason} of release {current.number}")
+    change.releases = replace(
+        previous,
+        current=change.releases.current,
+        next_release_number=change.releases.next_release_number,
+        decided_version=previous.decided_version and previous.decided_version + offset,
+        restore_round=previous.restore_round and previous.restore_round + offset,
+    )
+    return change.build_transaction()

@@ -1,0 +1,120 @@
+"""The releases' part of the status and of the metrics."""
+
+import time
+from collections.abc import Iterator
+
+from prometheus_client.core import GaugeMetricFamily
+
+from layerfair.metadata import Range, Snapshot
+from layerfair.protocol.status import CandidateStatus, CurrentRelease, ReleaseStatus
+from layerfair.rounds import keys
+from layerfair.rounds.records import find_record
+from layerfair.rounds.releases.evaluations import find_notice, list_notice_keys
+from layerfair.rounds.releases.records import Candidate, Release, ReleaseEvaluation, get_releases
+from layerfair.rounds.releases.reports import Reader
+from layerfair.rounds.reports import describe_member
+from layerfair.rounds.schedule import RoundState
+from layerfair.server.node import Node
+
+
+def _get_own_key(member_id: str | None) -> str:
+    return keys.build_key(keys.RELEASE_EVALUATIONS, member_id or "")
+
+
+def list_release_ranges(member_id: str | None) -> list[Range | str]:
+    pairs = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
+    return [*list_notice_keys(member_id), _get_own_key(member_id), pairs]
+
+
+def _describe_candidate(candidate: Candidate) -> CandidateStatus:
+    return CandidateStatus(
+        number=candidate.number,
+        version=candidate.version,
+        digest=candidate.model.digest,
+        outcome=candidate.outcome,
+        reason=candidate.reason,
+        opened_at=candidate.opened_at,
+        decided_at=candidate.decided_at,
+    )
+
+
+async def _describe_release(
+    node: Node, snapshot: Snapshot, release: Release, reader: Reader
+) -> CurrentRelease:
+    summary = (await node.releases.get_release(release.number)).summarize(reader)
+    own = find_record(snapshot, _get_own_key(reader.member_id), ReleaseEvaluation)
+    return CurrentRelease(
+        number=release.number,
+        version=release.version,
+        digest=release.model.digest,
+        size_bytes=release.model.reference.size,
+        released_at=release.released_at,
+        age_seconds=max(0.0, time.time() - release.released_at),
+        origin=release.origin,
+        reason=release.reason,
+        headline=summary["headline"],
+        own_result=describe_member(own.evaluation, None)
+        if own and own.number == release.number
+        else summary["own_result"],
+    )
+
+
+async def read_release_status(
+    node: Node, state: RoundState, snapshot: Snapshot, member_id: str | None
+) -> ReleaseStatus:
+    """Describe the releases in a snapshot of `list_release_ranges`."""
+    releases, settings = get_releases(snapshot), state.settings
+    reader = Reader(member_id, member_id is not None and settings.report_visibility != "named")
+    current, recommended = releases.current, releases.recommended_candidate
+    opened, last = releases.open_candidate, releases.last_candidate
+    return ReleaseStatus(
+        current=await _describe_release(node, snapshot, current, reader) if current else None,
+        open_candidate=_describe_candidate(opened) if opened else None,
+        open_evaluation_count=snapshot.count(keys.CANDIDATE_EVALUATIONS),
+        last_candidate=_describe_candidate(last) if last else None,
+        recommended_candidate=recommended.number if recommended else None,
+        pending_candidate=find_notice(snapshot, member_id),
+        is_stalled=releases.is_stalled(state.published.version, settings.release_interval),
+    )
+
+
+def list_release_metrics(status: ReleaseStatus) -> Iterator[GaugeMetricFamily]:
+    current, last = status.current, status.last_candidate
+    gauges: list[tuple[str, str, float]] = [
+        (
+            "release_number",
+            "The current release, or 0 before the first.",
+            current.number if current else 0,
+        ),
+        ("releases_stalled", "1 while no candidate can be decided.", status.is_stalled),
+        (
+            "candidate_awaiting_approval",
+            "1 while a winner awaits an administrator.",
+            status.recommended_candidate is not None,
+        ),
+    ]
+    if current:
+        gauges += [
+            ("release_version", "The newest version in the current release.", current.version),
+            ("release_age_seconds", "Time since the current release.", current.age_seconds),
+        ]
+    if current and current.headline:
+        figures = current.headline["all_members"]
+        gauges += [
+            (
+                "release_headline_worst_decile",
+                "Its score for the worst 10%.",
+                figures["worst_decile"],
+            ),
+            ("release_headline_mean", "Its mean score.", figures["mean"]),
+        ]
+    for name, description, value in gauges:
+        yield GaugeMetricFamily(f"layerfair_{name}", description, value=value)
+    if last:
+        gauge = GaugeMetricFamily(
+            "layerfair_last_candidate",
+            "The number of the last closed candidate, labelled with its outcome and the reason.",
+            labels=["outcome", "reason"],
+        )
+        gauge.add_metric([last.outcome, last.reason], last.number)
+        yield gauge

@@ -1,0 +1,142 @@
+"""The routes of releases and candidates: downloads, paired evaluations and reports."""
+
+from collections.abc import Callable
+
+from aiohttp import web
+from pydantic_core import to_json
+
+from layerfair.errors import InvalidUpdateError, RequestError
+from layerfair.protocol.releases import CANDIDATE_HEADER, RELEASE_HEADER
+from layerfair.rounds import keys
+from layerfair.rounds.evaluations import BoundEvaluation
+from layerfair.rounds.records import Published, get_record
+from layerfair.rounds.releases.evaluations import get_open_candidate, record_pair
+from layerfair.rounds.releases.records import get_releases
+from layerfair.rounds.releases.reports import Reader
+from layerfair.rounds.served_versions import Offer
+from layerfair.server.api.access import CALLER, get_member_id
+from layerfair.server.api.downloads import send_offer
+from layerfair.server.api.parsing import parse_evaluation, parse_integer, read_json_object
+from layerfair.server.api.reports import REPORTS, find_restricted_member_id
+from layerfair.server.node import NODE
+
+routes = web.RouteTableDef()
+
+
+def _get_candidate_number(request: web.Request) -> int:
+    return parse_integer("candidate", request.match_info["candidate"])
+
+
+@routes.get("/v1/release")
+async def get_release(request: web.Request) -> web.StreamResponse:
+    async def select_release(is_requested: Callable[[Offer], bool]) -> Offer:
+        snapshot = await request.app[NODE].metadata.read(keys.RELEASES, keys.PUBLISHED)
+        releases = get_releases(snapshot)
+        if (release := releases.current) is None:
+            raise RequestError("not_found", "there is no release yet")
+        steps = get_record(snapshot, keys.PUBLISHED, Published).steps + releases.steps
+        headers = {RELEASE_HEADER: str(release.number)}
+        if not is_requested(offer := Offer(release.version, release.model, steps, None, headers)):
+            raise RequestError(
+                "model_superseded", f"the current release is {release.number}; download that"
+            )
+        return offer
+
+    return await send_offer(request, select_release)
+
+
+@routes.get("/v1/candidates/{candidate}/model")
+async def get_candidate(request: web.Request) -> web.StreamResponse:
+    number = _get_candidate_number(request)
+
+    async def select_candidate(is_requested: Callable[[Offer], bool]) -> Offer:
+        snapshot = await request.app[NODE].metadata.read(keys.RELEASES, keys.PUBLISHED)
+        candidate = get_open_candidate(releases := get_releases(snapshot), number)
+        steps = get_record(snapshot, keys.PUBLISHED, Published).steps + releases.steps
+        steps += (candidate.step,) if candidate.step else ()
+        offer = Offer(
+            candidate.version, candidate.model, steps, None, {CANDIDATE_HEADER: str(number)}
+        )
+        if not is_requested(offer):
+            raise RequestError("model_superseded", f"download candidate {number} again")
+        return offer
+
+    return await send_offer(request, select_candidate)
+
+
+@routes.put("/v1/candidates/{candidate}/evaluation")
+async def put_evaluations(request: web.Request) -> web.Response:
+    member_id, number = get_member_id(request), _get_candidate_number(request)
+    document = await read_json_object(request)
+    if unknown := document.keys() - {"candidate", "release"}:
+        raise InvalidUpdateError(
+            f"the body has the unknown field {min(unknown)!r:.80}; expected candidate and release"
+        )
+
+    def parse_field(name: str) -> BoundEvaluation:
+        if not isinstance(value := document.get(name), dict):
+            raise InvalidUpdateError(f"{name} must be an evaluation, received {value!r:.80}")
+        return parse_evaluation(member_id, number, value)
+
+    await record_pair(
+        request.app[NODE].metadata,
+        number,
+        parse_field("candidate"),
+        None if document.get("release") is None else parse_field("release"),
+        request[CALLER].credential_key,
+    )
+    return web.Response(status=204)
+
+
+async def _identify_reader(request: web.Request) -> Reader:
+    return Reader(request[CALLER].member_id, await find_restricted_member_id(request) is not None)
+
+
+async def _get_report_number(request: web.Request, is_release: bool) -> int:
+    if (text := request.match_info["number"]) != "latest":
+        return parse_integer("number", text)
+    releases = get_releases(await request.app[NODE].metadata.read(keys.RELEASES))
+    if latest := releases.current if is_release else releases.last_candidate:
+        return latest.number
+    cause = "there is no release yet" if is_release else "no candidate has been decided yet"
+    raise RequestError("report_not_found", cause)
+
+
+def _create_response(document: object) -> web.Response:
+    return web.Response(body=to_json(document), content_type="application/json")
+
+
+@routes.get("/v1/releases/{number}")
+async def get_release_report(request: web.Request) -> web.Response:
+    number = await _get_report_number(request, is_release=True)
+    reader = await _identify_reader(request)
+    async with request.app[REPORTS].pace_build():
+        reporter = await request.app[NODE].releases.get_release(number)
+        return _create_response(reporter.build_report(reader))
+
+
+@routes.get("/v1/candidates/{number}")
+async def get_candidate_report(request: web.Request) -> web.Response:
+    number = await _get_report_number(request, is_release=False)
+    reader = await _identify_reader(request)
+    async with request.app[REPORTS].pace_build():
+        reporter = await request.app[NODE].releases.get_candidate(number)
+        return _create_response(reporter.build_report(reader))
+
+
+@routes.get("/v1/releases")
+async def list_releases(request: web.Request) -> web.Response:
+    lookup, reader = request.app[NODE].releases, await _identify_reader(request)
+    async with request.app[REPORTS].pace_build():
+        numbers = await lookup.list_recent_numbers(keys.RELEASE_RESULTS)
+        summaries = [(await lookup.get_release(number)).summarize(reader) for number in numbers]
+    return _create_response({"releases": summaries})
+
+
+@routes.get("/v1/candidates")
+async def list_candidates(request: web.Request) -> web.Response:
+    lookup, reader = request.app[NODE].releases, await _identify_reader(request)
+    async with request.app[REPORTS].pace_build():
+        numbers = await lookup.list_recent_numbers(keys.CANDIDATE_RESULTS)
+        summaries = [(await lookup.get_candidate(number)).summarize(reader) for number in numbers]
+    return _create_response({"candidates": summaries})
