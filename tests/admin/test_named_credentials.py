@@ -34,6 +34,7 @@ def test_read_only_credentials_change_nothing_and_download_no_model_or_update(cl
     for operation in list_allowed_operations(auditor_kit):
         assert operation.route.startswith("GET ")
         assert operation.responses[200].keys() <= {"application/json", "text/csv", "text/plain"}
+    assert read_json(auditor_kit, "status")["member_count"] == len(cluster.member_kits)
     assert "member-001" in RawApi(auditor_kit).wait_for_report(1)["members"]
     for command in ("status", "report", "audit", "member list", "model list", "credential list"):
         assert run_command(auditor_kit, *command.split())

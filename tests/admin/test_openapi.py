@@ -186,6 +186,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.request("GET", "/v1/admin/member-settings")
     for path in ("settings", "members", "versions", "versions/0/model", "audit?limit=9"):
         admin.request("GET", f"/v1/admin/{path}")
+    admin.request("GET", "/v1/admin/versions/0/schema")
     admin.request("GET", "/metrics")
     member.fetch_model(1)  # Nobody evaluates this version, so the next round stays closed.
     closed = member.put_update("second", model).json["round_number"]

@@ -5,7 +5,7 @@ import re
 from playwright.sync_api import expect
 from support.browser import PAGE_NAMES, TIMEOUT_MILLISECONDS, open_page, sign_in
 from support.cluster import start_cluster
-from support.commands import read_json, run_command
+from support.commands import add_credential, read_json, run_command
 from support.injection import Injector
 from support.members import publish_next_version
 
@@ -74,6 +74,21 @@ def test_rollback_while_paused_is_shown_until_it_is_published(page, tmp_path, mo
         assert status["pending_rollback"] == {"version": 0, "new_version": 1}
         injector.resume()
         expect(page.locator("#status-bar")).not_to_contain_text("pending")
+
+
+def test_auditor_sees_every_page_until_it_is_revoked(page, tmp_path):
+    with start_cluster(tmp_path) as cluster, Client(cluster.member_kits["member-001"]) as client:
+        publish_next_version(client)
+        sign_in(
+            page, cluster.servers[0].url, add_credential(cluster.admin_kit, "annual", "auditor")
+        )
+        expect(page.locator("#identity")).to_have_text("Auditor (annual)")
+        expect(page.locator("#overview-tiles")).to_contain_text("1 of 3 evaluated")
+        for page_name in PAGE_NAMES:
+            open_page(page, page_name)
+            expect(page.locator("#outage")).to_be_hidden()
+        run_command(cluster.admin_kit, "credential", "revoke", "annual")
+        expect(page.locator("#sign-in-error")).to_contain_text("revoked")
 
 
 def test_revoked_member_is_signed_out(page, tmp_path):

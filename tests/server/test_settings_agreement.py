@@ -40,10 +40,11 @@ def test_differing_files_give_the_safe_or_the_most_common_value_in_any_order(ord
         "b": {"report_visibility": "named", "retained_versions": 5, "min_updates": 2},
         "c": {"report_visibility": "anonymous", "retained_versions": 50, "min_updates": 2},
     }
+    files["b"]["release_approval"] = "manual"
     first, second, last = list_agreed_settings((name, files[name]) for name in order)
     assert first is None
     assert second.report_visibility == last.report_visibility == "anonymous"
-    assert (last.retained_versions, last.min_updates) == (50, 2)
+    assert (last.retained_versions, last.min_updates, last.release_approval) == (50, 2, "manual")
 
 
 def test_edited_value_is_reported_and_applies_only_once_every_file_has_it(tmp_path):

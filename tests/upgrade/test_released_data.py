@@ -22,10 +22,14 @@ from support.released_checks import (
 )
 
 from layerfair import FairAggregator, MemberUpdate
+from layerfair._support.serialization import decode_json
 from layerfair.archive.index import ArchiveIndex, prepare_index
+from layerfair.backup.manifest import compute_file_digest
 from layerfair.client.best_versions import load_best_version
 from layerfair.cluster.local import LocalCluster
+from layerfair.config import load_server_config
 from layerfair.protocol.kit import derive_directory_name
+from layerfair.tensors import ModelSchema
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
@@ -65,6 +69,25 @@ def test_released_backup_is_restored(release, tmp_path):
         report = administrator.wait_for_report(base.version + 1)
         assert [update["update_id"] for update in report["updates"]] == [f"update-{LAST_VERSION}"]
         assert all(layer["history_share"] > 0 for layer in report["layers"])
+
+
+def test_export_of_a_released_deployment_keeps_its_schema_and_digest(tmp_path):
+    cluster, expected = open_released_cluster("0.2.0", tmp_path, 1)
+    path, digest = tmp_path / "exported", expected["responses"]["/v1/reports/42"]["digest"]
+    with cluster:
+        run_command(cluster.admin_kit, "model", "export", "-o", path)
+        assert digest in run_command(cluster.admin_kit, "model", "replace", path)
+    command = ["init", "--model", path, "--members=1", "--directory"]
+    run_command(None, *command, tmp_path / "new")
+    config = load_server_config(tmp_path / "new/servers/server-1")
+    assert compute_file_digest(config.initial_model_path) == compute_file_digest(path) == digest
+    schema = decode_json(ModelSchema, config.schema_path.read_bytes())
+    assert schema.layers[schema.tensor_by_name["input.scale"].layer_index].is_buffer
+    assert schema.tensor_by_name["input.projection"].is_frozen
+
+    path.write_bytes(path.read_bytes()[:-2] + bytes(2))
+    error = run_command(None, *command, tmp_path / "other", expected_code=1)
+    assert "exported.schema.json belongs to another model" in error
 
 
 def test_released_aggregator_file_is_loaded(release, tmp_path):

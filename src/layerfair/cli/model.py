@@ -106,6 +106,7 @@ def export_model(
 ) -> None:
     """Save a version or the release as a safetensors file, verified against its digest."""
     from layerfair.admin.downloads import download_file
+    from layerfair.tensors.model_file import save_missing_metadata
 
     if is_best and version is not None:
         raise ConfigurationError(f"--best and the version {version} exclude each other")
@@ -127,6 +128,7 @@ def export_model(
             raise ConfigurationError(f"the directory of --output does not exist: {path.parent}")
         size, expected_digest = entry["size_bytes"], entry["digest"]
         partial_path = path.with_name(f".{path.name}.{os.getpid()}")
+        metadata = session.get(f"/v1/admin/versions/{entry['version']}/schema")["metadata"]
         try:
             target = f"/v1/admin/{kind}s/{number}/model"
             if (digest := download_file(session, target, size, partial_path)) != expected_digest:
@@ -135,6 +137,8 @@ def export_model(
         finally:
             partial_path.unlink(missing_ok=True)
     typer.echo(f"Wrote {kind} {number} to {path} ({format_size(size)}, SHA-256 {digest}).")
+    if schema_path := save_missing_metadata(path, digest, metadata):
+        typer.echo(f"Keep {schema_path} beside it: `layerfair init` needs its layers and buffers.")
 
 
 @app.command("release")

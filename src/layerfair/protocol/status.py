@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 from pydantic import BaseModel, ConfigDict
 
+from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.moves import Move
 from layerfair.protocol.releases import CandidateNotice, CandidateOutcome, ReleaseOrigin
 from layerfair.protocol.report import Headline, MemberResult
@@ -135,7 +136,9 @@ class Status(_Document):
     failed_attempt_count: int = 0
     """The coordinator's consecutive failures to compute the closed round."""
     member_id: str | None
-    """The caller's ID, or null for the administrator."""
+    """The caller's ID, or null if it has a named credential."""
+    credential_name: str | None = None
+    credential_role: CredentialRole | None = None
     member_count: int
     settings: dict[str, Any]
     coordinator: str | None

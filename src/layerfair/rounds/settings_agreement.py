@@ -18,8 +18,12 @@ from layerfair.rounds.records import find_record, get_revisions
 AGREEMENT_KEYS = (keys.SETTINGS_FILES, keys.CONFIGURED_SETTINGS)
 # Any other value of these settings applies only if every server's file has it.
 _SAFE_VALUES = {"report_visibility": "anonymous"}
-# For other settings, the most common value applies. A deleted version cannot be recovered.
-_CHOICE_FUNCTIONS: dict[str, Callable[[list[Any]], Any]] = {"retained_versions": max}
+# For other settings, the most common value applies. Neither a deleted version nor an automatic
+# release can be undone, and "manual" sorts after "automatic".
+_CHOICE_FUNCTIONS: dict[str, Callable[[list[Any]], Any]] = {
+    "retained_versions": max,
+    "release_approval": max,
+}
 
 
 def _get_files(snapshot: Snapshot) -> dict[str, RoundSettings]:

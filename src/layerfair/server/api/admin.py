@@ -46,6 +46,7 @@ from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
 from layerfair.server.node import NODE, Node
+from layerfair.tensors.model_file import describe_schema
 
 MAX_AUDIT_ENTRY_COUNT = 1000
 routes = web.RouteTableDef()
@@ -287,6 +288,15 @@ async def add_release(request: web.Request) -> web.Response:
         raise RequestError("invalid_request", "the body needs either version or candidate")
     await apply_action(node.metadata, action, origin := _parse_origin(request))
     return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
+
+
+@routes.get("/v1/admin/versions/{version}/schema")
+async def get_schema(request: web.Request) -> web.Response:
+    node, version = request.app[NODE], _get_version(request)
+    published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
+    if version > published.version:
+        raise RequestError("not_found", f"version {version} has not been published")
+    return web.json_response({"metadata": describe_schema(await node.read_schema(version))})
 
 
 @routes.put("/v1/admin/versions/{version}/pin")

@@ -25,6 +25,7 @@ from layerfair.server.api.openapi_schemas import (
     Schema,
     allow_null,
     create_array,
+    create_map,
     create_object,
     refer_to,
 )
@@ -326,6 +327,11 @@ _ADMINISTRATOR_OPERATIONS = (
         "Make a retained version, or the candidate that awaits approval, the next release",
         {200: _as_json(create_object({"number": COUNT, "version": COUNT, "digest": DIGEST}))},
         ["not_found", "conflict"], [_REQUEST_ID], _as_json("ReleaseRequest"),
+    ),
+    Operation(
+        "GET /v1/admin/versions/{version}/schema", "getSchema", "administrator",
+        "Get a version's layers, buffers and frozen tensors, as safetensors metadata",
+        {200: _as_json(create_object({"metadata": create_map(STRING)}))}, ["not_found"],
     ),
     Operation(
         "PUT /v1/admin/versions/{version}/pin", "pinVersion", "administrator",

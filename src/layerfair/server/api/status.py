@@ -103,11 +103,13 @@ def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
 async def read_status(node: Node, member_id: str | None) -> Status:
     state, _ = await read_round_state(node.metadata)
     credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
+    named_credentials = keys.build_range(keys.NAMED_CREDENTIALS, count_only=True)
     snapshot = await node.metadata.read(
         keys.TERM,
         keys.MOVE,
         keys.ARCHIVE,
         credentials,
+        named_credentials,
         *AGREEMENT_KEYS,
         *list_release_ranges(member_id),
     )
@@ -143,8 +145,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         is_accepting_updates=not storage_reasons and not state.is_sealed,
         failed_attempt_count=failed_attempt_count,
         member_id=member_id,
-        # Every credential but the administrator's belongs to one enrolled member.
-        member_count=snapshot.count(credentials.key) - 1,
+        member_count=snapshot.count(credentials.key) - snapshot.count(named_credentials.key),
         settings=state.settings.model_dump(),
         coordinator=None if coordinator_index is None else servers[coordinator_index].name,
         servers=servers,
@@ -157,4 +158,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
 @routes.get("/v1/status")
 async def get_status(request: web.Request) -> web.Response:
     status = await read_status(request.app[NODE], request[CALLER].member_id)
+    if credential := request[CALLER].named_credential:
+        fields = {"credential_name": credential.name, "credential_role": credential.role}
+        status = status.model_copy(update=fields)
     return web.json_response(text=status.model_dump_json(exclude_unset=True))

@@ -7,7 +7,8 @@ import { assessHealth, renderCluster, renderClusterOutage } from "./page-cluster
 
 export function renderStatus({ status, updatedAt }) {
   const { healthyCount, color } = assessHealth(status.servers);
-  getElement("identity").textContent = status.member_id ?? "Administrator";
+  getElement("identity").textContent =
+    status.member_id ?? `${capitalizeText(status.credential_role)} (${status.credential_name})`;
   updateChildren(
     getElement("status-bar"),
     createBadge(
