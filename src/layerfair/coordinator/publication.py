@@ -23,7 +23,7 @@ from layerfair.compute.assembly import plan_step_file
 from layerfair.compute.driver import RoundJob
 from layerfair.compute.messages import AssembleResult, RoundObjects
 from layerfair.compute.row_objects import create_row_reference
-from layerfair.coordinator.releases import plan_first_candidate
+from layerfair.coordinator.candidates import plan_first_candidate
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding

@@ -11,6 +11,7 @@ from layerfair.archive.release_lookup import (
     list_numbers,
 )
 from layerfair.coordinator.archiving import append_segment
+from layerfair.coordinator.candidates import wait_for_release_change
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
@@ -22,7 +23,7 @@ _KEPT_COUNT = RECENT_REPORT_COUNT + 2
 
 
 async def archive_release_reports(term: Term) -> None:
-    """Delete the reports of old candidates, and move those of old releases to objects."""
+    """Delete the reports of old candidates, archive those of old releases, and wait for more."""
     prefixes = (keys.RELEASE_RESULTS, keys.CANDIDATE_RESULTS)
     ranges = (keys.build_range(prefix, keys_only=True) for prefix in prefixes)
     snapshot = await term.metadata.read(keys.RELEASES, *ranges)
@@ -41,3 +42,4 @@ async def archive_release_reports(term: Term) -> None:
         deletion = Transaction(deletes=[key])
         if not await append_segment(term, details, keys.RELEASE_ARCHIVE, number, frame, deletion):
             return
+    await wait_for_release_change(term, snapshot)

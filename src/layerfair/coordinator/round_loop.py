@@ -19,15 +19,18 @@ from layerfair.coordinator.archive_repair import repair_archive
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
+from layerfair.coordinator.candidates import CandidateBuilder
 from layerfair.coordinator.commit import commit_published_round
+from layerfair.coordinator.decisions import CandidateDecider
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
-from layerfair.coordinator.releases import build_candidates, decide_candidates
+from layerfair.coordinator.release_archiving import archive_release_reports
 from layerfair.coordinator.replacement import publish_replacement
 from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
 from layerfair.coordinator.term import Term
+from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
@@ -35,6 +38,7 @@ from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.state import read_round_state
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
+from layerfair.storage.scratch import Scratch
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +92,9 @@ class Coordinator:
 
     async def run(self, failures: TaskFailures) -> None:
         collector = IntentCollector(self.term)
+        average = VersionAverage(
+            self.term, self._pool, Scratch(self.term.config.data_directory).models
+        )
 
         async def release_storage() -> None:
             await release_objects(self.term)
@@ -96,32 +103,29 @@ class Coordinator:
         async def expire_old_versions() -> None:
             await expire_versions(self.term)
 
-        async def decide_releases() -> None:
-            await decide_candidates(self.term)
+        async def archive_releases() -> None:
+            await archive_release_reports(self.term)
 
         async def archive_metadata() -> None:
             await repair_archive(self.term, self._lookup.index)
             await archive_rounds(self.term)
 
+        tasks = {
+            "retention": (expire_old_versions, _MAINTENANCE_SECONDS),
+            "releasing storage": (release_storage, _MAINTENANCE_SECONDS),
+            "archiving": (archive_metadata, _MAINTENANCE_SECONDS),
+            "archiving releases": (archive_releases, _MAINTENANCE_SECONDS),
+            "building candidates": (CandidateBuilder(average).follow_version, _RETRY_SECONDS),
+            "deciding candidates": (CandidateDecider(self.term).decide_candidate, _RETRY_SECONDS),
+        }
+        loops = (
+            repeat_forever(failures.track_task(name, step), interval)
+            for name, (step, interval) in tasks.items()
+        )
         try:
-            await gather_or_cancel(
-                [
-                    repeat_forever(self._advance_rounds, _RETRY_SECONDS),
-                    repeat_forever(decide_releases, _RETRY_SECONDS),
-                    build_candidates(self.term, self._pool),
-                    repeat_forever(
-                        failures.track_task("retention", expire_old_versions), _MAINTENANCE_SECONDS
-                    ),
-                    repeat_forever(
-                        failures.track_task("releasing storage", release_storage),
-                        _MAINTENANCE_SECONDS,
-                    ),
-                    repeat_forever(
-                        failures.track_task("archiving", archive_metadata), _MAINTENANCE_SECONDS
-                    ),
-                ]
-            )
+            await gather_or_cancel([repeat_forever(self._advance_rounds, _RETRY_SECONDS), *loops])
         finally:
+            average.delete_files()
             self._precomputer.cancel_pass()
             self._attempts.end_series(time.monotonic())
 

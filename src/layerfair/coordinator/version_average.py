@@ -6,7 +6,7 @@ It is a scratch file. A new coordinator starts another, since members evaluate e
 import asyncio
 import math
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,13 +31,18 @@ class VersionAverage:
     term: Term
     pool: WorkerPool
     cache: ModelCache
-    directory: Path
     _version: int = -1
     _version_count: int = 0
 
-    @property
-    def _path(self) -> Path:
-        return self.directory / "average"
+    def __post_init__(self) -> None:
+        self._path = self.cache.get_temporary_path()
+        self._model_path = self.cache.get_temporary_path()
+        self._step_path = self.cache.get_temporary_path()
+
+    def delete_files(self) -> None:
+        for path in (self._path, self._model_path, self._step_path):
+            with suppress(OSError):
+                path.unlink()
 
     async def add_version(self, published: Published, interval: int) -> None:
         """Add `published`, with the weight of all versions since the last call."""
@@ -60,7 +65,7 @@ class VersionAverage:
     ) -> tuple[StoredModel, StoredModel]:
         """Return a model near the average, and the step to it from `release`. Both are cached."""
         batches = list_batches(self.term.schema, encoding)
-        model_path, step_path = self.directory / "model", self.directory / "step"
+        model_path, step_path = self._model_path, self._step_path
         records: list[StepRecord] = []
         offsets: dict[bytes, int] = {}
         async with self._hold_model(release):

@@ -1,0 +1,128 @@
+"""Build and open candidates beside the rounds, none of which waits for them."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from layerfair._support.concurrency import wait_for_first
+from layerfair.compute.disk_reserve import get_reserved_bytes
+from layerfair.compute.row_objects import get_row_size
+from layerfair.coordinator.term import Term
+from layerfair.coordinator.version_average import VersionAverage
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, StoredStep
+from layerfair.rounds.releases import transitions
+from layerfair.rounds.releases.records import Release
+from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.schemas import find_schema_version, read_schema
+from layerfair.rounds.state import read_round_state
+from layerfair.storage.catalog import declare_intent
+from layerfair.storage.layout import StoredModel
+from layerfair.storage.writer import write_object
+from layerfair.tensors import ModelSchema
+
+_MAX_WAIT_SECONDS = 10.0
+
+
+def _get_shapes(schema: ModelSchema) -> dict[str, tuple[int, ...]]:
+    return {tensor.name: tensor.shape for tensor in schema.tensors}
+
+
+async def plan_first_candidate(
+    term: Term, state: RoundState, guard_snapshot: Snapshot, published: Published
+) -> Transaction:
+    """Return the writes that make `published` a candidate, if the model has no release yet.
+
+    As part of its publication, they let members evaluate the candidate without another download.
+    """
+    version, release = published.version, state.releases.current
+    if state.base_release or not transitions.should_open_candidate(state, version):
+        return Transaction()
+    if release:
+        schema_version = await find_schema_version(term.metadata, release.version)
+        if _get_shapes(await read_schema(term.metadata, schema_version)) != _get_shapes(
+            term.schema
+        ):
+            release = None
+    return transitions.open_candidate(
+        guard_snapshot,
+        published.model,
+        None,
+        release,
+        version=version,
+        published_version=version,
+        now=time.time(),
+    )
+
+
+async def wait_for_release_change(term: Term, snapshot: Snapshot, *other_keys: str) -> None:
+    await wait_for_first(
+        term.metadata.wait_for_change(key, snapshot.revision, _MAX_WAIT_SECONDS)
+        for key in (keys.RELEASES, *other_keys)
+    )
+
+
+@dataclass
+class CandidateBuilder:
+    average: VersionAverage
+    _state: RoundState | None = None
+    _attempted_version: int | None = None
+    """After a failed build, the next attempt waits for the next version."""
+
+    async def follow_version(self) -> None:
+        """Average the published version, open a candidate if one is due, and wait for a change."""
+        term = self.average.term
+        state, snapshot = await read_round_state(term.metadata, self._state)
+        self._state, release, version = state, state.base_release, state.published.version
+        if release and term.schema_version == state.open_round.schema_version:
+            _check_disk_space(term, release)
+            await self.average.add_version(state.published, state.settings.release_interval)
+            if version != self._attempted_version and transitions.should_open_candidate(
+                state, version
+            ):
+                self._attempted_version = version
+                await _open_candidate(self.average, state, snapshot, release)
+        await wait_for_release_change(term, snapshot, keys.PUBLISHED)
+
+
+def _check_disk_space(term: Term, release: Release) -> None:
+    """Require room for the average, the release, a candidate and its step, beside a round's."""
+    size = 2 * (get_row_size(term.schema, "float32") + release.model.reference.size)
+    if term.network.local.get_free_bytes() < get_reserved_bytes(term.config, term.schema) + size:
+        raise UnavailableError(f"a candidate needs {size} bytes of disk space above the reserve")
+
+
+async def _open_candidate(
+    average: VersionAverage, state: RoundState, snapshot: Snapshot, release: Release
+) -> None:
+    """Build and store a candidate. It opens unless the releases have changed since `snapshot`."""
+    term = average.term
+    model, step = await average.build_candidate(release.model, state.settings.step_encoding)
+    async with declare_intent(term.metadata, model.reference, step.reference) as intent:
+        for file in (model, step):
+            await _store_file(average, file)
+        latest, _ = await read_round_state(term.metadata, state)
+        transaction = transitions.open_candidate(
+            snapshot,
+            model,
+            StoredStep(release.model.digest, model.digest, step),
+            release,
+            version=state.published.version,
+            published_version=latest.published.version,
+            now=time.time(),
+        )
+        await intent.commit(term.metadata, term.fence(transaction))
+
+
+async def _store_file(average: VersionAverage, file: StoredModel) -> None:
+    term = average.term
+    with average.cache.open(file.reference) as cached:
+
+        async def read_range(start: int, stop: int) -> memoryview:
+            await average.wait_for_publication()
+            return await asyncio.to_thread(cached.read, start, stop)
+
+        reserved_bytes = get_reserved_bytes(term.config, term.schema)
+        await write_object(term.network, file.reference, read_range, reserved_bytes)

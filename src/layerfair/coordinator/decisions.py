@@ -1,0 +1,58 @@
+"""Decide the open candidate, beside the rounds."""
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass
+
+from layerfair.coordinator.candidates import wait_for_release_change
+from layerfair.coordinator.term import Term
+from layerfair.metadata import Snapshot, Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.records import get_revisions
+from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange, plan_decision
+from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.state import read_round_state
+
+logger = logging.getLogger(__name__)
+
+_PAIRS = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
+_CREDENTIALS = keys.build_range(keys.CREDENTIALS, count_only=True)
+
+
+@dataclass
+class CandidateDecider:
+    term: Term
+    _state: RoundState | None = None
+    _checked_version: int | None = None
+
+    async def decide_candidate(self) -> None:
+        """Try after a publication, or once all members have evaluated. Then wait for a change."""
+        state, snapshot = await read_round_state(
+            self.term.metadata, self._state, _PAIRS, _CREDENTIALS
+        )
+        self._state, version = state, state.published.version
+        # Every credential but the administrator's belongs to one enrolled member.
+        is_complete = snapshot.count(_PAIRS.key) >= snapshot.count(_CREDENTIALS.key) - 1
+        is_due = is_complete or version != self._checked_version
+        if is_due and state.releases.open_candidate and not state.is_sealed:
+            if not await self._try_decision(state, snapshot):
+                return
+            self._checked_version = version
+        await wait_for_release_change(self.term, snapshot, keys.PUBLISHED, keys.CANDIDATE_EVALUATED)
+
+    async def _try_decision(self, state: RoundState, guard_snapshot: Snapshot) -> bool:
+        """Return False if a concurrent change prevented the decision."""
+        latest_evaluations = keys.build_range(keys.LATEST_EVALUATIONS)
+        details = await self.term.metadata.read(*CHANGE_RANGES, latest_evaluations)
+        change = ReleaseChange(details, time.time())
+        if (transaction := await asyncio.to_thread(plan_decision, state, change)) is None:
+            return True
+        guards = get_revisions(guard_snapshot, keys.RELEASES, *keys.SETTINGS_KEYS)
+        if change.releases.restore_round == state.open_round.number:
+            guards |= get_revisions(guard_snapshot, keys.OPEN_ROUND)
+        if not await self.term.commit(transaction.merge(Transaction(guards))):
+            return False
+        if closed := change.releases.last_candidate:
+            logger.info("candidate %d: %s, as %s", closed.number, closed.outcome, closed.reason)
+        return True
