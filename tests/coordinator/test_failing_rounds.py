@@ -6,7 +6,10 @@ import pytest
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.injection import Injector, wait_until_healthy
+from support.members import perturb_weights
 from support.raw_api import RawApi, connect_members
+
+from layerfair import Client, Evaluation
 
 POINT = "after_compute_gram"
 REJECTION_REASON = "an administrator rejected the round"
@@ -88,3 +91,24 @@ def test_rejection_overrides_an_attempt_that_is_about_to_publish(tmp_path, injec
         injector.resume()
         assert member.fetch_model(0).digest == model.digest
         assert member.get_receipt("a")["reason"] == REJECTION_REASON
+
+
+def test_broken_version_after_a_rejected_round_is_restored(tmp_path, injector):
+    with (
+        start_cluster(tmp_path, round_seconds=0.05) as cluster,
+        Client(cluster.member_kits["member-001"]) as client,
+    ):
+
+        def submit_update(model, loss):
+            client.submit_update(model, perturb_weights(model), Evaluation(loss, 0.5, 100))
+
+        submit_update(good := client.fetch_model(), 0.2)
+        model = client.fetch_model(0, timeout=30)
+        injector.arm(POINT, "fail_always")
+        submit_update(model, 0.2)
+        wait_until(lambda: client.get_status()["open_round"] == 3)
+        run_command(cluster.admin_kit, "cluster", "reject-round", 2)
+        model = client.fetch_model(1, timeout=30)
+        injector.disarm(POINT, "fail_always")
+        submit_update(model, 5)
+        assert client.fetch_model(2, timeout=30).digest == good.digest

@@ -10,6 +10,7 @@ from support.alliance import (
     SMALL_MEMBER_IDS,
     commit_next_version,
     create_alliance,
+    create_evaluation,
 )
 from support.browser import (
     TIMEOUT_MILLISECONDS,
@@ -22,7 +23,7 @@ from support.browser import (
 )
 from support.cluster import start_cluster
 from support.commands import run_command
-from support.raw_api import connect_members
+from support.raw_api import RawApi, connect_members
 
 REPORT_PAGE_NAMES = ("overview", "members", "layers", "rounds")
 ABSENCE_ROUND, TIE_ROUND, REGRESSION_ROUND, FAILED_ROUND = 3, 4, 5, 6
@@ -173,3 +174,20 @@ def test_frozen_layers_outliers_and_new_members_distort_no_figure(page, tmp_path
         number, unit = page.locator("#round-rows td").nth(5).inner_text().split()
         open_seconds = float(number) / {"ms": 1000, "s": 1}[unit]
         assert open_seconds == pytest.approx(report["closed_at"] - report["opened_at"], rel=0.01)
+
+
+def test_confusion_matrix_of_one_class_measures_no_balanced_accuracy(page, tmp_path):
+    one_class = {"accuracy": 1, "sample_count": 60, "confusion_matrix": [[60, 0], [0, 0]]}
+    evaluations = {"member-001": one_class, "member-002": create_evaluation(1000, 0.9, 0.5, 0.8)}
+    with start_cluster(tmp_path, round_seconds=0.01) as cluster:
+        kit = cluster.admin_kit
+        for member_ids in (evaluations, ["member-002"]):
+            version = commit_next_version(cluster, {k: evaluations[k] for k in member_ids}).version
+            report = RawApi(kit).wait_for_report(version)
+            prefix = "" if "member-001" in member_ids else "last_known_"
+            assert report["members"]["member-001"][f"{prefix}balanced_accuracy"] is None
+            assert report["headline"]["all_members"]["mean"] == pytest.approx(0.7)
+        assert "100.0% at version" not in run_command(kit, "report")
+        open_round(page, cluster, 1, "members")
+        row = page.locator("tr", has_text="member-001")
+        expect(row.get_by_text("100.0%", exact=True)).to_have_count(1)

@@ -55,7 +55,10 @@ def compute_confidence_interval(accuracy: float, sample_count: int) -> tuple[flo
 
 
 def score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[float | None]:
-    """Return balanced accuracy, recall and precision. A mean omits the classes without rows."""
+    """Return balanced accuracy, recall and precision. A mean omits the classes without rows.
+
+    Rows of only one class do not measure the balanced accuracy.
+    """
     if counts is None:
         return [None, None, None]
     matrix = np.array(counts, np.float64)
@@ -65,20 +68,25 @@ def score_confusion_matrix(counts: Sequence[Sequence[int]] | None) -> list[float
         correct, totals = matrix.diagonal()[classes], matrix.sum(axis)[classes]
         ratios = correct[totals > 0] / totals[totals > 0]
         scores.append(float(ratios.mean()) if len(ratios) else None)
-    return scores
+    return scores if count_balanced_samples(counts) else [None, *scores[1:]]
 
 
 def count_balanced_samples(counts: Sequence[Sequence[int]] | None) -> int | None:
-    """Return the number of classes with rows, times the harmonic mean of their row counts."""
-    totals = [total for total in map(sum, counts or ()) if total]
-    return round(len(totals) ** 2 / sum(1 / total for total in totals)) if totals else None
+    """Return the number of classes with rows, times the harmonic mean of their row counts.
+
+    The result is 0 for fewer than two such classes.
+    """
+    if counts is None:
+        return None
+    totals = [total for total in map(sum, counts) if total]
+    return round(len(totals) ** 2 / sum(1 / total for total in totals)) if len(totals) > 1 else 0
 
 
 def summarize_evaluation(evaluation: Evaluation) -> EvaluationSummary:
     """Reduce a validated evaluation to the scores by which models are compared."""
     named = {name: score for name, score in (evaluation.metrics or {}).items() if 0 <= score <= 1}
     balanced_accuracy = score_confusion_matrix(evaluation.confusion_matrix)[0]
-    if balanced_accuracy is None:  # A report gives it by name, for replays.
+    if evaluation.confusion_matrix is None:  # A report gives it by name, for replays.
         balanced_accuracy = named.get("balanced_accuracy")
     return EvaluationSummary(
         evaluation.loss,

@@ -171,6 +171,7 @@ def plan_closed_round(
         record.removed_member_ids,
         record.restore_release,
         record.has_paired_evaluations,
+        record.dropped_member_ids,
     )
     settings = _build_settings(record.strategy, record.policy_settings)
     return plan_round(settings, checkpoint.state, inputs)
@@ -225,7 +226,8 @@ async def publish_closed_round(
     if state.releases.restore_round != number:  # An administrator may have cancelled it.
         record = replace(record, restore_release=None)
     removed_ids = tuple(sorted({*record.removed_member_ids, *removal_reasons}))
-    record = replace(record, removed_member_ids=removed_ids)
+    dropped_ids = tuple(sorted(removal_reasons.keys() - record.removed_member_ids))
+    record = replace(record, removed_member_ids=removed_ids, dropped_member_ids=dropped_ids)
     if previous.direction and _is_lost(term, previous.direction):
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
     plan = plan_closed_round(record, checkpoint, updates)

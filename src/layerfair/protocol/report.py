@@ -202,3 +202,4 @@ class Report(Summary):
     restore_release: ReportedRelease | None
     has_paired_evaluations: bool
     removed_member_ids: list[str]
+    dropped_member_ids: list[str]

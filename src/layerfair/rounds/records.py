@@ -234,6 +234,7 @@ class RoundRecord:
     """The default describes the rounds of format version 1, which had no step limit."""
     restore_release: ReleaseReference | None = None
     has_paired_evaluations: bool = False
+    dropped_member_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

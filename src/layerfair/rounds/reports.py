@@ -32,7 +32,12 @@ from layerfair.rounds.records import (
     StoredEvaluation,
     UpdateInput,
 )
-from layerfair.rounds.score_table import ScoreTable, build_score_table, compute_headline_interval
+from layerfair.rounds.score_table import (
+    ScoreTable,
+    build_score_table,
+    compute_headline_interval,
+    has_confusion_matrix,
+)
 
 
 @dataclass(frozen=True)
@@ -174,6 +179,7 @@ def build_report(
         else None,
         "has_paired_evaluations": record.has_paired_evaluations,
         "removed_member_ids": list(record.removed_member_ids),
+        "dropped_member_ids": list(record.dropped_member_ids),
     }
 
 
@@ -196,8 +202,9 @@ def _describe_evaluation(evaluation: EvaluationSummary) -> ReportedEvaluation:
         "accuracy": evaluation.accuracy,
         "sample_count": evaluation.sample_count,
     }
-    if evaluation.balanced_accuracy is not None:
-        entry["metrics"] = {"balanced_accuracy": evaluation.balanced_accuracy}
+    scores = {"balanced_accuracy": evaluation.balanced_accuracy, "auc": evaluation.auc}
+    if metrics := {name: score for name, score in scores.items() if score is not None}:
+        entry["metrics"] = metrics
     return entry
 
 
@@ -247,15 +254,14 @@ def _describe_scores(evaluation: StoredEvaluation) -> MemberResult:
         result["confidence_interval"] = compute_confidence_interval(
             evaluation.accuracy, evaluation.sample_count
         )
-    if evaluation.balanced_accuracy is not None and (
-        interval := compute_headline_interval(evaluation)
-    ):
+    if has_confusion_matrix(evaluation):
         result |= {
             "balanced_accuracy": evaluation.balanced_accuracy,
-            "balanced_confidence_interval": interval,
             "recall": evaluation.recall,
             "precision": evaluation.precision,
         }
+        if interval := compute_headline_interval(evaluation):
+            result["balanced_confidence_interval"] = interval
     if evaluation.metrics:
         result["metrics"] = evaluation.metrics
     return result
@@ -267,7 +273,7 @@ def _describe_last_known(scores: LastKnownScores) -> MemberResult:
         "last_known_version": scores.version,
         "last_known_accuracy": scores.accuracy,
     }
-    if scores.balanced_accuracy is not None:
+    if has_confusion_matrix(scores):
         result |= {
             "last_known_balanced_accuracy": scores.balanced_accuracy,
             "last_known_recall": scores.recall,

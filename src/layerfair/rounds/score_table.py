@@ -28,8 +28,12 @@ MemberScores = StoredEvaluation | LastKnownScores
 _Getter = Callable[[MemberScores], float | None]
 
 
+def has_confusion_matrix(scores: MemberScores) -> bool:
+    return scores.balanced_accuracy is not None or scores.balanced_sample_count is not None
+
+
 def _get_headline_value(scores: MemberScores) -> float | None:
-    return scores.accuracy if scores.balanced_accuracy is None else scores.balanced_accuracy
+    return scores.balanced_accuracy if has_confusion_matrix(scores) else scores.accuracy
 
 
 def _get_metric_value(name: str, scores: MemberScores) -> float | None:
@@ -103,10 +107,11 @@ class ScoreTable:
         return {name: score for name, score in scores.items() if score}
 
     def summarize_headline(self) -> Headline | None:
-        if (score := self._summarize_score(_get_headline_value)) is None:
-            return None
         is_balanced = any(scores.balanced_accuracy is not None for scores in self.rows.values())
-        values = self.list_values(_get_headline_value, includes_absent=True)
+        get_value: _Getter = _get_headline_value if is_balanced else attrgetter("accuracy")
+        if (score := self._summarize_score(get_value)) is None:
+            return None
+        values = self.list_values(get_value, includes_absent=True)
         return {
             "metric": "balanced_accuracy" if is_balanced else "accuracy",
             **score,

@@ -191,4 +191,5 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         "restore_release": report["restore_release"],
         "has_paired_evaluations": report["has_paired_evaluations"],
         "removed_member_ids": keep_own_id(report["removed_member_ids"]),
+        "dropped_member_ids": keep_own_id(report["dropped_member_ids"]),
     }

@@ -150,6 +150,7 @@ def _replay_round(
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},
         restore_version=report["restore_version"],
         removed_member_ids=report["removed_member_ids"],
+        dropped_member_ids=report.get("dropped_member_ids", ()),
     )
     rejected_ids = {entry["member_id"] for entry in report["rejected_updates"]}
     if set(result.rejections) != rejected_ids:

@@ -88,7 +88,9 @@ def check_latest_version(
         old.latest if old.version < new.version else old.good_loss
         for old, new in zip(previous, losses, strict=True)
     )
-    if min(step_change, median_change) <= limit:
+    # With class weights, one step from restored weights can raise both the loss and the score.
+    is_score_better = state.restore_count and score_change > 0 and median_change < math.inf
+    if min(step_change, median_change) <= limit or is_score_better:
         if ignores_slow_rise:
             return _accept_version(recorded, scale, losses), None
         # The reported loss need not be the trained one: with class weights, it rises from its

@@ -37,10 +37,10 @@ function getOwnProperty(object, name) {
   return object && Object.hasOwn(object, name) ? object[name] : null;
 }
 
-/** As in a report's headline, a member without a balanced accuracy enters with its accuracy. */
+/** As in a report's headline, a member without a confusion matrix enters with its accuracy. */
 export function createScoreMeasure(name) {
   const names = name === "balanced_accuracy" ? [name, "accuracy"] : [name];
-  const findValue = (getValue) => names.map(getValue).find((value) => value != null) ?? null;
+  const findValue = (getValue) => names.map(getValue).find((value) => value !== undefined) ?? null;
   return {
     ...FRACTION_FORMATS,
     key: name,
@@ -51,7 +51,7 @@ export function createScoreMeasure(name) {
     getValue: (member) => findValue((field) => member[field]),
     getLastKnownValue: (member) => findValue((field) => member[`last_known_${field}`]),
     getInterval: (member) => findValue((field) => member[INTERVAL_FIELDS[field]]),
-    getOwnValue: (summary) => findValue((field) => summary.own_scores[field]),
+    getOwnValue: (summary) => summary.own_scores[name] ?? null,
   };
 }
 
