@@ -58,6 +58,14 @@ def print_summary(report: Report) -> None:
 
 def _list_events(report: Report) -> list[str]:
     lines = []
+    headline, balanced = report["headline"], report["scores"].get("balanced_accuracy")
+    if headline and balanced:
+        count = headline["all_members"]["member_count"] - balanced["all_members"]["member_count"]
+        if count:
+            lines.append(
+                f"The figures above use the accuracy of {format_count(count, 'member')} "
+                "without a confusion matrix"
+            )
     if count := report["failed_evaluation_count"]:
         lines.append(f"{format_count(count, 'evaluation')} failed with a NaN or infinite loss")
     if count := report["local_tensor_evaluation_count"]:
@@ -110,11 +118,15 @@ def _describe_state(member: MemberResult, is_behind: bool) -> str:
     return state + ", behind" * is_behind + ", local tensors" * ("uses_local_tensors" in member)
 
 
-def _describe_last_known(member: MemberResult) -> str:
-    if "last_known_version" not in member:
-        return ""
-    value = format_percentage(_get_headline_value(member))
-    return f"{value} at version {member['last_known_version']}"
+def _describe_last_known(member: MemberResult, is_balanced: bool) -> str:
+    parts = []
+    if "last_known_version" in member:
+        label = "accuracy " * (is_balanced and "last_known_balanced_accuracy" not in member)
+        value = format_percentage(_get_headline_value(member))
+        parts.append(f"{label}{value} at version {member['last_known_version']}")
+    if "last_evaluated_version" in member:
+        parts.append(f"last evaluated version {member['last_evaluated_version']}")
+    return "; ".join(parts)
 
 
 def print_members(report: Report, limit: int | None) -> None:
@@ -147,7 +159,7 @@ def print_members(report: Report, limit: int | None) -> None:
             member.get("sample_count"),
             "yes" if member_id in participant_ids else "no",
             _describe_state(member, member_id in behind_ids),
-            _describe_last_known(member),
+            _describe_last_known(member, is_balanced),
         ]
         for member_id, member in members[:limit]
     ]

@@ -62,6 +62,11 @@ class Metric(TypedDict):
     evaluated: MetricStatistics | None
 
 
+class ReportedRelease(TypedDict):
+    number: Count
+    version: Count
+
+
 class Summary(TypedDict):
     """The fields of a report that do not grow with the members or layers."""
 
@@ -73,6 +78,7 @@ class Summary(TypedDict):
     rejected_update_count: Count
     outlier_count: Count
     member_count: Count
+    revoked_member_count: Count | None
     evaluation_count: Count
     failed_evaluation_count: Count
     local_tensor_evaluation_count: Count
@@ -96,6 +102,9 @@ class Summary(TypedDict):
     strategy: str
     policy_settings: dict[str, float]
     policy_version: Count
+    round_settings: dict[str, int | float | str]
+    member_settings_digest: str | None
+    current_release: ReportedRelease | None
     step_size: float
     step_encoding: StepEncoding
     step_bytes: Count | None
@@ -104,6 +113,7 @@ class Summary(TypedDict):
     restored_release: Count | None
     restore_reason: str | None
     is_replacement: bool
+    is_rollback_pending: bool
     opened_at: Timestamp
     closed_at: Timestamp
     published_at: Timestamp
@@ -137,6 +147,7 @@ class MemberResult(TypedDict, total=False):
     balanced_confidence_interval: tuple[Fraction, Fraction]
     metrics: dict[str, float]
     uses_local_tensors: bool
+    last_evaluated_version: Count
     last_known_version: Count
     last_known_accuracy: Fraction | None
     last_known_balanced_accuracy: Fraction | None
@@ -164,11 +175,6 @@ class ReportedEvaluation(TypedDict):
     accuracy: Fraction | None
     sample_count: Count
     metrics: NotRequired[dict[str, float]]
-
-
-class ReportedRelease(TypedDict):
-    number: Count
-    version: Count
 
 
 class Layer(TypedDict):

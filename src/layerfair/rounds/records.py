@@ -213,6 +213,11 @@ class Commitment:
     """For each enrolled member that had no scores of this version."""
     lineage_version: int = 0
     """The latest version, up to this one, that restored earlier weights or replaced the model."""
+    last_evaluated_versions: dict[str, int] = field(default_factory=dict)
+    """For each member of `last_known` that has evaluated a version after that of its scores."""
+    revoked_member_count: int | None = None
+    """The revoked members that the report omits. None before format version 3."""
+    is_rollback_pending: bool = False
 
 
 @dataclass(frozen=True)
@@ -234,6 +239,9 @@ class RoundRecord:
     """The default describes the rounds of format version 1, which had no step limit."""
     restore_release: ReleaseReference | None = None
     has_paired_evaluations: bool = False
+    round_settings: dict[str, int | float | str] = field(default_factory=dict)
+    member_settings_digest: str | None = None
+    current_release: ReleaseReference | None = None
     dropped_member_ids: tuple[str, ...] = ()
 
 

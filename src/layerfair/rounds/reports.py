@@ -11,6 +11,7 @@ from layerfair.aggregation import (
     compute_confidence_interval,
     summarize_accuracies,
 )
+from layerfair.aggregation.records import ReleaseReference
 from layerfair.errors import RequestError
 from layerfair.protocol.report import (
     SCORE_NAMES,
@@ -19,6 +20,7 @@ from layerfair.protocol.report import (
     OwnResults,
     Report,
     ReportedEvaluation,
+    ReportedRelease,
     ReportedUpdate,
     ScoreName,
     Summary,
@@ -98,6 +100,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "rejected_update_count": len(publication.rejections),
         "outlier_count": len(publication.outlier_member_ids),
         "member_count": member_count,
+        "revoked_member_count": revision.commitment.revoked_member_count,
         "evaluation_count": len(evaluations),
         "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
         "local_tensor_evaluation_count": sum(entry.uses_local_tensors for entry in evaluations),
@@ -121,6 +124,9 @@ def _build_summary(revision: _Revision) -> Summary:
         "strategy": record.strategy,
         "policy_settings": record.policy_settings,
         "policy_version": publication.policy_version,
+        "round_settings": record.round_settings,
+        "member_settings_digest": record.member_settings_digest,
+        "current_release": _describe_release(record.current_release),
         "step_size": publication.step_size,
         "step_encoding": publication.step_encoding,
         "step_bytes": publication.step_bytes,
@@ -129,6 +135,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "restored_release": publication.restored_release,
         "restore_reason": publication.restore_reason,
         "is_replacement": publication.is_replacement,
+        "is_rollback_pending": revision.commitment.is_rollback_pending,
         "opened_at": record.opened_at,
         "closed_at": record.closed_at,
         "published_at": publication.published_at,
@@ -146,16 +153,18 @@ def build_report(
     selected = _select_revision(committed, revision)
     record, publication, summary = selected.record, selected.publication, _build_summary(selected)
     rejections, last_known = publication.rejections, selected.commitment.last_known
-    headline, release = summary["headline"], record.restore_release
+    headline = summary["headline"]
+    members = {
+        member_id: describe_member(selected.evaluations.get(member_id), last_known.get(member_id))
+        for member_id in sorted(selected.evaluations.keys() | last_known.keys())
+    }
+    for member_id, version in selected.commitment.last_evaluated_versions.items():
+        if member_id not in selected.evaluations:
+            members[member_id]["last_evaluated_version"] = version
     return {
         **summary,
         "visibility": "named",
-        "members": {
-            member_id: describe_member(
-                selected.evaluations.get(member_id), last_known.get(member_id)
-            )
-            for member_id in sorted(selected.evaluations.keys() | last_known.keys())
-        },
+        "members": members,
         "other_accuracies": [],
         "behind_member_ids": selected.table.list_behind_members(headline) if headline else [],
         "outlier_member_ids": list(publication.outlier_member_ids),
@@ -174,9 +183,7 @@ def build_report(
             key: _describe_evaluation(value) for key, value in record.evaluations.items()
         },
         "restore_version": record.restore_version,
-        "restore_release": {"number": release.number, "version": release.version}
-        if release
-        else None,
+        "restore_release": _describe_release(record.restore_release),
         "has_paired_evaluations": record.has_paired_evaluations,
         "removed_member_ids": list(record.removed_member_ids),
         "dropped_member_ids": list(record.dropped_member_ids),
@@ -206,6 +213,10 @@ def _describe_evaluation(evaluation: EvaluationSummary) -> ReportedEvaluation:
     if metrics := {name: score for name, score in scores.items() if score is not None}:
         entry["metrics"] = metrics
     return entry
+
+
+def _describe_release(release: ReleaseReference | None) -> ReportedRelease | None:
+    return {"number": release.number, "version": release.version} if release else None
 
 
 def _describe_update(update: UpdateInput) -> ReportedUpdate:

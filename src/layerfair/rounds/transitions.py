@@ -4,6 +4,7 @@ Each transaction compares the keys that make it valid. A repeated, delayed or co
 therefore fails its comparison and changes nothing.
 """
 
+import hashlib
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
@@ -12,6 +13,7 @@ from layerfair.aggregation.records import ReleaseReference
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
+from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
@@ -40,30 +42,42 @@ STATE_KEYS = (
     keys.REPLACEMENT,
     keys.RELEASES,
 )
+# Besides the strategy and the policy's settings, these affect a round's step, coverage or duration.
+_REPORTED_SETTINGS = (
+    "round_seconds",
+    "evaluation_timeout",
+    "min_updates",
+    "max_staleness",
+    "step_encoding",
+)
 
 
 def list_close_ranges(state: RoundState) -> list[Range]:
-    return [build_range(keys.MEMBERS), build_range(keys.EVALUATIONS, state.published.version)]
+    evaluations = build_range(keys.EVALUATIONS, state.published.version)
+    return [build_range(keys.MEMBERS), evaluations, Range(keys.MEMBER_SETTINGS)]
 
 
 def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundRecord:
     """Return the open round's record as of `details`, a snapshot of `list_close_ranges`."""
-    releases, settings, restore_release = state.releases, state.settings, None
-    if releases.current and releases.restore_round == state.open_round.number:
-        restore_release = ReleaseReference(releases.current.number, releases.current.version)
+    releases, settings, current = state.releases, state.settings, state.releases.current
+    release = ReleaseReference(current.number, current.version) if current else None
+    member_settings = get_encoded_settings(details).encode()
     return RoundRecord(
         number=state.open_round.number,
         opened_at=state.open_round.opened_at,
         closed_at=now,
         strategy=state.settings.strategy,
         policy_settings=state.settings.get_policy_settings(),
+        round_settings={name: getattr(settings, name) for name in _REPORTED_SETTINGS},
+        member_settings_digest=hashlib.sha256(member_settings).hexdigest()[:16],
+        current_release=release,
         evaluations={
             entry.member_id: entry.summarize()
             for entry in list_evaluations(details, state.published.version)
             if entry.sample_count
         },
         restore_version=state.rollback_version,
-        restore_release=restore_release,
+        restore_release=release if releases.restore_round == state.open_round.number else None,
         has_paired_evaluations=settings.release_approval == "automatic"
         and state.base_release is not None
         and not releases.is_stalled(state.published.version, settings.release_interval),
@@ -162,6 +176,18 @@ def _inherit_scores(
     return 0, {}
 
 
+def _find_last_evaluated_versions(
+    record: RoundRecord, previous: RoundRecord | None, evaluations: Iterable[StoredEvaluation]
+) -> dict[str, int]:
+    """Return the latest version that each member evaluated, even if it failed or was discarded."""
+    commitment = previous.commitment if previous else None
+    versions = dict(commitment.last_evaluated_versions) if commitment else {}
+    versions |= dict.fromkeys(record.evaluations, record.number - 1)
+    for entry in evaluations:
+        versions[entry.member_id] = max(entry.version, versions.get(entry.member_id, 0))
+    return versions
+
+
 def commit_round(
     state: RoundState,
     guard_snapshot: Snapshot,
@@ -179,19 +205,33 @@ def commit_round(
     record = get_record(details, round_key, RoundRecord)
     previous = find_record(details, build_key(keys.ROUNDS, version - 1), RoundRecord)
     lineage_version, inherited = _inherit_scores(record, previous, restored)
+    latest_evaluations = list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
     latest = _index_scores(
-        entry
-        for entry in list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
-        if entry.version >= lineage_version
+        entry for entry in latest_evaluations if entry.version >= lineage_version
     )
+    members = list_records(details, keys.MEMBERS, Member)
     evaluations = list_evaluations(details, version)
     scored_ids = {entry.member_id for entry in evaluations if entry.state == "evaluated"}
     last_known = {
         member.member_id: latest.get(member.member_id) or inherited.get(member.member_id)
-        for member in list_records(details, keys.MEMBERS, Member)
+        for member in members
         if member.revoked_at is None and member.member_id not in scored_ids
     }
-    commitment = Commitment(now, len(evaluations), last_known, lineage_version)
+    versions = _find_last_evaluated_versions(record, previous, (*latest_evaluations, *evaluations))
+    revoked_ids = {member.member_id for member in members if member.revoked_at is not None}
+    commitment = Commitment(
+        now,
+        len(evaluations),
+        last_known,
+        lineage_version,
+        last_evaluated_versions={
+            member_id: versions[member_id]
+            for member_id, scores in last_known.items()
+            if member_id in versions and (scores is None or versions[member_id] > scores.version)
+        },
+        revoked_member_count=len(revoked_ids - {entry.member_id for entry in evaluations}),
+        is_rollback_pending=state.has_pending_rollback,
+    )
     return Transaction(
         get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED),
         puts={

@@ -28,6 +28,8 @@ _COLUMNS = (
     "is_behind",
     "is_outlier",
     "uses_local_tensors",
+    "last_evaluated_version",
+    "update_direction",
 )
 
 
@@ -39,7 +41,7 @@ def _escape_member_id(member_id: str, has_text_ids: bool) -> str:
 
 
 def _iterate_rows(report: Report, has_text_ids: bool) -> Iterator[dict[str, object]]:
-    participant_ids = {update["member_id"] for update in report["updates"]}
+    directions = {update["member_id"]: update["update_direction"] for update in report["updates"]}
     behind_ids, outlier_ids = set(report["behind_member_ids"]), set(report["outlier_member_ids"])
     for member_id, member in report["members"].items():
         low, high = member.get("confidence_interval", (None, None))
@@ -48,7 +50,8 @@ def _iterate_rows(report: Report, has_text_ids: bool) -> Iterator[dict[str, obje
             **member,
             **{f"metric:{name}": value for name, value in member.get("metrics", {}).items()},
             "member_id": _escape_member_id(member_id, has_text_ids),
-            "has_update": member_id in participant_ids,
+            "has_update": member_id in directions,
+            "update_direction": directions.get(member_id),
             "is_behind": member_id in behind_ids,
             "is_outlier": member_id in outlier_ids,
             "accuracy_low": low,
