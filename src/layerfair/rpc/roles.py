@@ -34,6 +34,10 @@ class Roles:
     is_congested: bool
     """Slow links make this server worse for members than another, so it refuses their transfers."""
 
+    @property
+    def can_serve_members(self) -> bool:
+        return bool(self.storage_indexes) and not self.is_congested
+
 
 @dataclass(frozen=True)
 class _Group:
