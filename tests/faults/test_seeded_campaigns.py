@@ -10,6 +10,7 @@ import pytest
 from faults.namespaces import can_create_namespaces
 from faults.scenarios import list_scenarios
 from faults.summary import RESULT_FILE_NAME
+from faults.topology_scenarios import MAX_WAIT_SECONDS
 
 NETWORK_KINDS = ["partition", "one_way_partition", "link_bypassing_coordinator", "lost_replies"]
 MACHINE_KINDS = ["cluster_power_loss", "full_disk", "slow_disk", "clock_skew"]
@@ -31,6 +32,25 @@ INPUT_KINDS = ["mismatched_configuration", "extreme_majority", "credential_rotat
     ],
 )
 def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
+    run_campaign(tmp_path, server_count, seed, kinds)
+
+
+@pytest.mark.parametrize(
+    ("seed", "kinds"),
+    [
+        (8, ["coordinator_cannot_store", "follower_cannot_store", "coordinator_outside_majority"]),
+        (9, ["throttled_coordinator", "throttled_etcd_leader"]),
+        (10, ["topology_one_way", "topology_per_port", "topology_mixed"]),
+    ],
+    ids=["cut_roles", "throttled_roles", "random"],
+)
+def test_members_keep_training_while_a_majority_is_connected(tmp_path, seed, kinds):
+    options = ("--parameters", 250_000, "--hold-seconds", MAX_WAIT_SECONDS + 3)
+    result = run_campaign(tmp_path, 5, seed, kinds, *options)
+    assert sum(bool(gap["member_waits"]) for gap in result["fault_gaps"]) >= 2
+
+
+def run_campaign(tmp_path, server_count, seed, kinds, *other_options):
     if missing_kinds := set(kinds) - set(list_scenarios(can_create_namespaces())):
         pytest.skip(f"{sorted(missing_kinds)} need root, nftables, iproute2 or libfaketime")
     directory = tmp_path / "campaign"
@@ -43,6 +63,7 @@ def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
         directory,
         "--kinds",
         *kinds,
+        *other_options,
     ]
     import_paths = [str(Path(__file__).parents[1]), *sys.path]
     process = subprocess.run(
@@ -54,3 +75,4 @@ def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
     result = json.loads((directory / RESULT_FILE_NAME).read_text())
     assert sorted(gap["fault"]["kind"] for gap in result["fault_gaps"]) == sorted(kinds)
     assert result["replayed_round_count"] > len(kinds)
+    return result

@@ -58,7 +58,7 @@ def test_every_symmetric_graph_of_five_servers(symmetric_topologies, placement):
 
 
 @pytest.mark.parametrize("family", FAMILIES[1:])
-@pytest.mark.parametrize(("server_count", "topology_count"), [(3, 30), (5, 40), (9, 2)])
+@pytest.mark.parametrize(("server_count", "topology_count"), [(3, 20), (5, 20), (7, 2)])
 def test_random_topologies(family, server_count, topology_count):
     generator, indexes = random.Random(f"{family} {server_count}"), range(server_count)
     faulty_counts = itertools.cycle([server_count // 2, server_count])

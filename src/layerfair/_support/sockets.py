@@ -4,6 +4,10 @@ import socket
 import struct
 import sys
 from contextlib import suppress
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    import asyncio
 
 _MAX_UNSENT_BYTES = 512 * 1024
 # The socket module lacks this constant in Pythons built against old headers, such as conda-forge's.
@@ -42,10 +46,12 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
     return connection
 
 
-def reset_on_close(connection: socket.socket) -> None:
-    """Make `close` discard unsent bytes and send a reset, which also avoids TIME_WAIT."""
-    with suppress(OSError):
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+def reset_connection(transport: "asyncio.Transport") -> None:
+    """Close with a TCP reset, which discards the unsent bytes of both ends."""
+    if connection := transport.get_extra_info("socket"):
+        with suppress(OSError):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    transport.abort()
 
 
 def limit_receive_buffer(connection: socket.socket, size: int) -> None:

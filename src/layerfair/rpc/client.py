@@ -4,11 +4,11 @@ import asyncio
 import socket
 import time
 from collections.abc import Mapping
-from typing import Literal
+from typing import Any, Literal
 
 import aiohttp
 
-from layerfair._support.sockets import configure_peer_socket
+from layerfair._support.sockets import configure_peer_socket, reset_connection
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
@@ -35,6 +35,24 @@ class PeerError(UnavailableError):
         return str(self.args[1])
 
 
+class _Connector(aiohttp.TCPConnector):
+    """Resets an abandoned request's connection, whose buffered bytes would occupy a slow link."""
+
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        connection = await super().connect(*arguments, **options)
+        transport, loop = connection.transport, asyncio.get_running_loop()
+
+        def reset_unless_reusable() -> None:
+            if transport and transport.is_closing():
+                reset_connection(transport)
+
+        def schedule_check() -> None:
+            loop.call_soon(reset_unless_reusable)
+
+        connection.add_callback(schedule_check)  # Runs just before the release.
+        return connection
+
+
 class PeerClient:
     """Sends requests to one listener of each server."""
 
@@ -52,7 +70,7 @@ class PeerClient:
         self._handshake = Handshake(config, schema_version)
         tls = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
+            connector=_Connector(
                 ssl=tls,
                 limit=0,
                 keepalive_timeout=60,
@@ -78,6 +96,9 @@ class PeerClient:
             return server_index in self.table.list_reachable(self.server_index)
         return self.table.is_up(server_index)
 
+    def _is_bypassed(self, server_index: int) -> bool:
+        return self._port_name == "peer_port" and server_index in self.get_roles().bypassed_indexes
+
     async def open_stream(self, server_index: int, path: str) -> aiohttp.ClientWebSocketResponse:
         """Open a WebSocket. Raises aiohttp's errors, and has no timeout."""
         return await self._session.ws_connect(
@@ -94,16 +115,18 @@ class PeerClient:
         query: Mapping[str, str | int] | None = None,
         timeout: float = 60,
     ) -> bytes:
-        """POST `body`. Raise PeerError on failure, or as soon as the server is unreachable."""
+        """POST `body`. Raise PeerError on failure, or as soon as the link is found to be faulty."""
         task = asyncio.ensure_future(
             self.request_unconditionally(server_index, path, body, query, timeout)
         )
-        started_at = time.monotonic()
+        started_at, name = time.monotonic(), self._config.servers[server_index].name
+        was_bypassed = self._is_bypassed(server_index)
         try:
             while not (await asyncio.wait([task], timeout=HEARTBEAT_SECONDS))[0]:
                 if not self._is_reachable(server_index):
-                    name = self._config.servers[server_index].name
                     raise PeerError(server_index, f"{name} became unreachable during {path}")
+                if self._is_bypassed(server_index) and not was_bypassed:
+                    raise PeerError(server_index, f"the link to {name} became slow during {path}")
                 if time.monotonic() - started_at > SLOW_REQUEST_SECONDS:
                     self.table.set_probe_requested(server_index, True)
             self.table.record_transfer(server_index, len(body) + len(task.result()))

@@ -26,6 +26,8 @@ class Roles:
     """The servers that compute a round if this one coordinates: a majority, or none."""
     storage_indexes: tuple[int, ...]
     """The servers that this one writes to, and prefers to read from: a majority, or none."""
+    bypassed_indexes: frozenset[int]
+    """The servers that are not among those because their links to this one are slow."""
     leader_indexes: tuple[int, ...]
     """The servers that may lead etcd next, if this one leads it now."""
     is_leader_stalled: bool
@@ -80,6 +82,10 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         _exclude_servers(own.lagging_indexes),
     )
     has_slow_disk = own.is_too_slow_to_lead or own.has_problem("disk_failing")
+    peer_ranks = {i: r.ranks for i, r in reports.items() if r.ranks and i != own_index}
+    leader_ranks = {index: other.leader for index, other in peer_ranks.items()}
+    # Such a leader is about to be replaced, so members need not leave its followers.
+    is_leader_slow = server_count - len(_list_peers(slow_links, own.leader_index)) < majority_count
     ranks = Ranks(
         coordinator=(
             not participants.indexes,
@@ -89,13 +95,10 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
             has_slow_disk,
         ),
         leader=(*followers.rank, has_slow_disk),
-        member_traffic=(*storage.rank[:2], own.leader_index in slow_peers),
+        member_traffic=(*storage.rank[:2], own.leader_index in slow_peers and not is_leader_slow),
     )
-    peer_ranks = {i: r.ranks for i, r in reports.items() if r.ranks and i != own_index}
-    leader_ranks = {index: other.leader for index, other in peer_ranks.items()}
-    # While the leader's own links are slow, only the leader has a fast link to it.
     has_better_peer = any(
-        other.member_traffic < ranks.member_traffic[: 2 if index == own.leader_index else None]
+        other.member_traffic < ranks.member_traffic
         for index, other in peer_ranks.items()
         if reports[index].is_ready or own.is_metadata_slow
     )
@@ -105,6 +108,7 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         and all(ranks.coordinator <= other.coordinator for other in peer_ranks.values()),
         participant_indexes=participants.indexes,
         storage_indexes=storage.indexes,
+        bypassed_indexes=frozenset(slow_peers).difference(storage.indexes),
         leader_indexes=_list_leaders(
             own_index, server_count, leader_ranks | {own_index: ranks.leader}, etcd_cut_peers
         ),
@@ -120,9 +124,9 @@ def find_live_term(reports: Reports) -> int:
     return max(max(report.claimed_term, report.observed_term) for report in reports.values())
 
 
-def _list_peers(links: Iterable[Link], own_index: int) -> set[int]:
-    """Return the servers that one of `links`, in either direction, connects to `own_index`."""
-    return {index for link in links if own_index in link for index in link} - {own_index}
+def _list_peers(links: Iterable[Link], server_index: int | None) -> set[int]:
+    """Return the servers that one of `links`, in either direction, connects to `server_index`."""
+    return {i for link in links if server_index in link for i in link if i != server_index}
 
 
 def _exclude_servers(indexes: Iterable[int]) -> list[Link]:

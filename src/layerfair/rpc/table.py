@@ -47,8 +47,8 @@ class PeerTable:
 
     def set_health(self, server_index: int, health: ServerHealth) -> bool:
         """Record a heartbeat, and return whether it changed anything."""
-        row = self._rows[server_index]
-        is_changed = not row.is_up or health != self.get_health(server_index)
+        row, previous = self._rows[server_index], self.get_health(server_index)
+        is_changed = not row.is_up or (health is not previous and health != previous)
         if is_changed:
             self._write_health(server_index, health)
         row.written_at, row.is_up = time.monotonic(), True

@@ -127,7 +127,7 @@ class HealthMonitor:
         has_majority = bool(roles.storage_indexes)
         self._set_problem("no_majority", None if has_majority else _NO_MAJORITY_DETAIL)
         self._set_problem("slow_network", _SLOW_NETWORK_DETAIL if roles.is_congested else None)
-        is_ready = report.is_ready and has_majority and not roles.is_congested
+        is_ready = report.is_ready and roles.can_serve_members
         self._has_been_ready |= is_ready
         if not is_ready:  # Every task fails then, and another problem names the cause.
             self.task_failures.clear_failures()

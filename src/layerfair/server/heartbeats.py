@@ -1,14 +1,16 @@
 """Exchange the servers' reports, and keep the peer table current.
 
-Each server asks every other over a WebSocket, which costs a fraction of an HTTP request's CPU time.
-The answer follows at the next heartbeat, and is empty if the report is unchanged.
+Each server sends its heartbeats over WebSockets, at a fraction of an HTTP request's CPU time. A
+heartbeat is empty if the report is unchanged.
 """
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 import aiohttp
 from aiohttp import web
@@ -17,12 +19,13 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
 from layerfair.rpc.handshake import MISMATCH_STATUS
-from layerfair.rpc.hedging import call_with_duplicate
 from layerfair.rpc.timing import DUPLICATE_SECONDS, FAILURE_SECONDS, HEARTBEAT_SECONDS
 
 logger = logging.getLogger(__name__)
 
 _HEARTBEAT_PATH = "/heartbeat"
+# It ends FAILURE_SECONDS after the missing heartbeat was due.
+_LAST_REQUEST_SECONDS = HEARTBEAT_SECONDS + FAILURE_SECONDS - DUPLICATE_SECONDS
 
 
 def _get_terms(report: ServerHealth) -> tuple[int, int]:
@@ -39,7 +42,7 @@ class ReportPublisher:
     _published: asyncio.Event = field(default_factory=asyncio.Event)
 
     def publish_report(self, report: ServerHealth) -> None:
-        """Record `report`, and answer the waiting servers."""
+        """Record `report`, and send a heartbeat."""
         if self.table.set_health(self.server_index, report) or self._report is None:
             self._report = report
         self._published.set()
@@ -63,12 +66,11 @@ class ReportPublisher:
         stream, sent_report = web.WebSocketResponse(compress=False), None
         await stream.prepare(request)
         with suppress(ConnectionError):
-            async for _ in stream:
-                if self._report is sent_report:
-                    await self.wait_for_report()
+            while True:
                 content = b"" if self._report is sent_report else encode_json(self._report)
                 sent_report = self._report
                 await stream.send_bytes(content)
+                await self.wait_for_report()
         return stream
 
 
@@ -83,24 +85,14 @@ class PeerMonitor:
     server_index: int
     server_name: str
     on_change: Callable[[], None]
-    _stream: tuple[str, aiohttp.ClientWebSocketResponse] | None = None
-    """The idle stream with its URL, which changes when the server's machine is replaced."""
 
     async def follow_reports(self) -> None:
-        """Record the server's reports until one fails to arrive, and then mark it down."""
+        """Record the server's reports until they stop, and then mark it down."""
         table, index = self.client.table, self.server_index
         try:
-            # Unlike a stream, a request verifies both identities and describes a mismatch.
-            content = await self._receive_report(self._request_report)
-            if not table.is_up(index):
-                logger.info("%s is up", self.server_name)
+            await self._request_report(FAILURE_SECONDS)
             while True:
-                previous = table.get_health(index)
-                report = decode_json(ServerHealth, content) if content else previous
-                table.set_health(index, report)
-                if _get_terms(report) != _get_terms(previous):
-                    self.on_change()
-                content = await self._receive_report(self._read_stream)
+                await self._follow_stream()
         except PeerError as error:
             was_up, is_mismatch = table.is_up(index), error.status == MISMATCH_STATUS
             problem = ServerProblem(code="identity_mismatch", detail=error.body)
@@ -110,37 +102,45 @@ class PeerMonitor:
                 logger.warning("%s is down: %s", self.server_name, error)
                 self.on_change()
 
-    async def _receive_report(self, receive: Callable[[], Awaitable[bytes]]) -> bytes:
-        """Return the result of `receive`, or of a request on another connection if it stalls."""
-        calls = iter((receive, self._request_report))
+    async def _follow_stream(self) -> None:
+        """Return once a request has replaced a stream that ended or stalled, or raise PeerError."""
+        get_age = partial(self.client.table.get_health_age, self.server_index)
+        stream, started_at = asyncio.create_task(self._read_stream()), time.monotonic()
         try:
-            async with asyncio.timeout(HEARTBEAT_SECONDS + FAILURE_SECONDS):
-                return await call_with_duplicate(lambda: next(calls)(), DUPLICATE_SECONDS)
-        except TimeoutError:
-            message = f"no heartbeat arrived within {FAILURE_SECONDS:g} s"
-            raise PeerError(self.server_index, message) from None
-
-    async def _request_report(self) -> bytes:
-        return await self.client.request_unconditionally(
-            self.server_index, _HEARTBEAT_PATH, b"", None, FAILURE_SECONDS
-        )
-
-    async def _read_stream(self) -> bytes:
-        """Return the stream's next message. If the stream ends, a request finds out why."""
-        url = self.client.get_url(self.server_index) + _HEARTBEAT_PATH
-        (stream_url, stream), self._stream = self._stream or (url, None), None
-        is_new = stream is None
-        try:
-            with suppress(aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError):
-                stream = stream or await self.client.open_stream(self.server_index, _HEARTBEAT_PATH)
-                await stream.send_bytes(b"")
-                content = await stream.receive_bytes()
-                if stream_url == url:
-                    self._stream = url, stream
-                    return content
+            while not stream.done():
+                await asyncio.wait([stream], timeout=DUPLICATE_SECONDS - get_age())
+                if get_age() >= DUPLICATE_SECONDS:
+                    try:
+                        return await self._request_report(_LAST_REQUEST_SECONDS)
+                    except PeerError:
+                        if get_age() >= _LAST_REQUEST_SECONDS:  # Else the stream has resumed.
+                            raise
+            stream.result()
+            # Streams that always fail must not make this a busy loop.
+            await asyncio.sleep(started_at + HEARTBEAT_SECONDS - time.monotonic())
+            await self._request_report(_LAST_REQUEST_SECONDS)
         finally:
-            if stream and not self._stream:
-                await stream.close()
-        if is_new:  # Otherwise streams that always fail would make this a busy loop.
-            await asyncio.sleep(HEARTBEAT_SECONDS)
-        return await self._request_report()
+            stream.cancel()
+
+    async def _request_report(self, timeout: float) -> None:
+        """Unlike a stream, a request verifies both identities and describes a mismatch."""
+        send = self.client.request_unconditionally
+        self._record_report(await send(self.server_index, _HEARTBEAT_PATH, b"", None, timeout))
+
+    async def _read_stream(self) -> None:
+        """Return when the stream ends, or the server's machine is replaced."""
+        url = self.client.get_url(self.server_index)
+        with suppress(aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError):
+            async with await self.client.open_stream(self.server_index, _HEARTBEAT_PATH) as stream:
+                while url == self.client.get_url(self.server_index):
+                    self._record_report(await stream.receive_bytes())
+
+    def _record_report(self, content: bytes) -> None:
+        table, index = self.client.table, self.server_index
+        if not table.is_up(index):
+            logger.info("%s is up", self.server_name)
+        previous = table.get_health(index)
+        report = decode_json(ServerHealth, content) if content else previous
+        table.set_health(index, report)
+        if _get_terms(report) != _get_terms(previous):
+            self.on_change()

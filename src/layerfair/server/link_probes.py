@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import socket
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -11,7 +10,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
-from layerfair._support.sockets import reset_on_close
+from layerfair._support.sockets import reset_connection
 from layerfair.config import ServerAddress, ServerConfig
 from layerfair.rpc import PeerClient, PeerError
 from layerfair.rpc.backoff import Backoff
@@ -77,12 +76,9 @@ class _LinkProbe:
         async def open_connection() -> None:
             loop = asyncio.get_running_loop()
             transport, _ = await loop.create_connection(asyncio.Protocol, address, port)
-            connection: socket.socket = transport.get_extra_info("socket")
-            try:
-                self._ip_addresses[endpoint] = connection.getpeername()[0]
-            finally:
-                reset_on_close(connection)
-                transport.abort()
+            peer_name = transport.get_extra_info("peername")
+            self._ip_addresses[endpoint] = peer_name[0] if peer_name else host
+            reset_connection(transport)
 
         with suppress(OSError):
             async with asyncio.timeout(FAILURE_SECONDS):
@@ -122,7 +118,8 @@ class _LinkProbe:
         if is_slow != self.is_slow:
             self.is_slow = is_slow
             self._log_change(not is_slow, "bandwidth probes")
-        if is_slow:
+        # A link without heartbeats may be cut instead, and is probed as soon as they resume.
+        if is_slow and table.get_health_age(index) < BANDWIDTH_PROBE_SECONDS:
             self.backoff.record_failure(time.monotonic())
         else:
             await asyncio.sleep(BANDWIDTH_PROBE_SECONDS)  # Bounds the traffic of probes.

@@ -66,7 +66,9 @@ class MetadataMonitor:
     def _record_slow_read(self) -> None:
         if self.leader_index is not None:
             self.is_slow = True
-            self._table.set_probe_requested(self.leader_index, True)
+            # No other request flows meanwhile, and a successor must not have slow links too.
+            for index in range(self._table.server_count):
+                self._table.set_probe_requested(index, True)
 
     async def _confirm_contact(self) -> bool:
         """A read is a Raft entry, so it is skipped while nothing has changed since the last one."""
@@ -95,12 +97,14 @@ class MetadataMonitor:
         successor_index = self._succession.choose_successor(
             self._server_index, self.leader_index, roles, time.monotonic()
         )
-        if self._etcd and successor_index is not None:
-            try:
-                await self._etcd.transfer_leadership(successor_index)
-            except UnavailableError:
-                is_leader = (await self._etcd.read_status()).leader_index == self._server_index
-                if not is_leader or self._pause_backoff.is_active(time.monotonic()):
+        if self._etcd is None or successor_index is None:
+            return
+        try:
+            await self._etcd.transfer_leadership(successor_index)
+        except UnavailableError:
+            if (await self._etcd.read_status()).leader_index == self._server_index:
+                if self._pause_backoff.is_active(time.monotonic()):
                     raise
                 self._pause_backoff.record_failure(time.monotonic())
                 await self._etcd.force_election(LEADER_PAUSE_SECONDS)
+        self.leader_index = None

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from layerfair._support.sockets import reset_on_close
+from layerfair._support.sockets import reset_connection
 from layerfair.errors import UnavailableError
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
@@ -45,9 +45,7 @@ class MemberConnections:
             self._protocols = set(transports)
             if timer.measure_duration(self.is_congested(), time.monotonic()) >= SETTLING_SECONDS:
                 for transport in transports.values():
-                    if connection := transport.get_extra_info("socket"):
-                        reset_on_close(connection)
-                    transport.abort()
+                    reset_connection(transport)
 
 
 MEMBER_CONNECTIONS = web.AppKey("member_connections", MemberConnections)
