@@ -1,18 +1,24 @@
-"""Compare two models from each member's scores of both on the same rows."""
+"""Compare two models from each member's scores of both on the same rows.
+
+Measurements: journal/release-decision.md.
+"""
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
 import numpy as np
 
-from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER
+from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import EvaluationSummary, FloatArray
+from layerfair.aggregation.settings import AggregationSettings
 
 Metric = Literal["auc", "balanced_accuracy", "accuracy", "loss"]
-# In order of preference.
-METRICS: tuple[Metric, ...] = get_args(Metric)
+# The worst-off members: twice the tenth that reports show, because their ranking is noisy.
+_WORST_OFF_SHARE = 0.2
+# A member that has missed more candidates no longer delays releases: a day, with the defaults.
+MAX_MISSED_COUNT = 15
 
 
 @dataclass(frozen=True)
@@ -24,46 +30,143 @@ class PairedEvaluation:
 
 
 @dataclass(frozen=True)
-class Comparison:
-    """Gains are positive if the candidate is better, and are relative for the loss."""
+class MemberScore:
+    """A member's earlier scores. Higher is better, so a loss is negated."""
+
+    smoothed: float
+    # Its highest score of a candidate that was released.
+    best_released: float | None = None
+    # The number of consecutive candidates that it has not evaluated.
+    missed_count: int = 0
+
+
+@dataclass(frozen=True)
+class ScorePairs:
+    """One entry per member that has `metric` for both models."""
 
     metric: Metric
-    member_count: int
-    mean_gain: float
-    worst_off_gain: float
+    member_ids: list[str]
+    candidate: FloatArray
+    release: FloatArray
+    # Row counts relative to the median member's, at most 1: more rows buy no weight.
+    weights: FloatArray
 
 
-def get_score(evaluation: EvaluationSummary | None, metric: Metric) -> float | None:
-    """Return a score that is higher for a better model, or None if it was not measured."""
-    if evaluation is None or evaluation.loss is None or not evaluation.sample_count:
+@dataclass(frozen=True)
+class Gain:
+    """The mean difference between the candidate's and the release's scores."""
+
+    mean: float
+    standard_error: float
+
+
+def _get_score(evaluation: EvaluationSummary, metric: Metric) -> float | None:
+    if evaluation.loss is None:
         return None
     return -evaluation.loss if metric == "loss" else getattr(evaluation, metric)
 
 
-def compare_scores(
-    evaluations: Mapping[str, PairedEvaluation], metric: Metric
-) -> Comparison | None:
-    """Return None if at most half of `evaluations` have `metric` for both models."""
-    pairs = [
-        (get_score(pair.candidate, metric), get_score(pair.release, metric))
-        for _, pair in sorted(evaluations.items())
-    ]
-    pairs = [pair for pair in pairs if None not in pair]
-    if 2 * len(pairs) <= len(evaluations):
-        return None
-    candidate, release = np.array(pairs).T
-    gains = (candidate - release)[np.argsort(candidate + release, kind="stable")]
-    if metric == "loss":
-        gains /= np.median(np.abs(release)) or 1.0
-    count = math.ceil(len(gains) / MEMBERS_PER_OUTLIER)
-    return Comparison(
-        metric,
-        len(gains),
-        _compute_trimmed_mean(gains, count),
-        _compute_trimmed_mean(gains[: 4 * count], count),
+def list_score_pairs(evaluations: Mapping[str, PairedEvaluation], quorum: int) -> list[ScorePairs]:
+    """Return the scores in each metric that most members report, in order of preference.
+
+    Without a release, the candidate is paired with itself.
+    """
+    # Members with rows of one class must not replace the AUC by the accuracy, which rewards a model
+    # that never predicts a rare class.
+    one_class_count = sum(p.candidate.balanced_sample_count == 0 for p in evaluations.values())
+    min_count = max(
+        min(quorum, len(evaluations) // 2 + 1), (len(evaluations) - one_class_count) // 2 + 1
+    )
+    results = []
+    for metric in get_args(Metric):
+        rows = {}
+        for member_id, pair in evaluations.items():
+            scores = [
+                _get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)
+            ]
+            row_count = pair.candidate.sample_count
+            if metric in ("auc", "balanced_accuracy"):
+                row_count = pair.candidate.balanced_sample_count or row_count
+            if None not in scores:
+                rows[member_id] = (*scores, row_count)
+        if len(rows) >= min_count:
+            candidate, release, row_counts = np.array(list(rows.values()), np.float64).T
+            weights = np.minimum(1, row_counts / np.median(row_counts))
+            results.append(ScorePairs(metric, list(rows), candidate, release, weights))
+    return results
+
+
+def record_scores(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
+    """Average in the mean of each pair. Selecting by one score would bias the difference."""
+    recorded = dict(members)
+    means = (pairs.candidate + pairs.release) / 2
+    for member_id, mean in zip(pairs.member_ids, means.tolist(), strict=True):
+        previous = members.get(member_id, MemberScore(mean))
+        recorded[member_id] = replace(previous, smoothed=(previous.smoothed + mean) / 2)
+    return recorded
+
+
+def record_release(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
+    recorded = dict(members)
+    for member_id, score in zip(pairs.member_ids, pairs.candidate.tolist(), strict=True):
+        best = members[member_id].best_released
+        if best is None or score > best:
+            recorded[member_id] = replace(members[member_id], best_released=score)
+    return recorded
+
+
+def _winsorize(values: FloatArray, outlier_limit: int) -> FloatArray:
+    count = min(outlier_limit, (len(values) - 1) // 2)
+    return np.clip(values, -get_ranked_value(-values, count), get_ranked_value(values, count))
+
+
+def _estimate_gain(gains: FloatArray, weights: FloatArray, outlier_limit: int) -> Gain:
+    gains, shares = _winsorize(gains, outlier_limit), weights / weights.sum()
+    mean = float(shares @ gains)
+    return Gain(mean, float(np.linalg.norm(shares * (gains - mean))))
+
+
+def estimate_gains(
+    pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int
+) -> tuple[Gain, Gain]:
+    """Return the gain of all members, and that of the worst-off, who may include the outliers."""
+    gains = pairs.candidate - pairs.release
+    order = np.argsort([members[key].smoothed for key in pairs.member_ids], kind="stable")
+    worst_off = order[: math.ceil(_WORST_OFF_SHARE * len(gains)) + 2 * outlier_limit]
+    return (
+        _estimate_gain(gains, pairs.weights, outlier_limit),
+        _estimate_gain(gains[worst_off], pairs.weights[worst_off], outlier_limit),
     )
 
 
-def _compute_trimmed_mean(values: FloatArray, max_count: int) -> float:
-    count = min(max_count, (len(values) - 1) // 2)
-    return float(np.sort(values)[count : len(values) - count].mean())
+def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int) -> float:
+    """Return how much the worst tenth's score is presumed to have lost because members are absent.
+
+    Training forgets absent members, and most of all those that it served worst. Each is presumed
+    to lose half of its distance to the median score, over two missed candidates.
+    """
+    scores, missed_counts = np.array([(m.smoothed, m.missed_count) for m in members.values()]).T
+    distances = np.maximum(0, np.median(scores) - _winsorize(scores, outlier_limit))
+    costs = distances / 2 * np.minimum(1, missed_counts / 2) * (missed_counts <= MAX_MISSED_COUNT)
+    return float(np.sort(costs)[:-outlier_limit].sum() / (len(costs) * _WORST_OFF_SHARE / 2))
+
+
+def serves_new_members(
+    pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int, margin: float
+) -> bool:
+    """Return whether a few members that no release has served gain more than the others lose.
+
+    Such a member is twice as far below the median as the others, and its gain is twice as large as
+    their changes. It counts only from the member's best release, so a false gain counts only once.
+    """
+    clipped_count = 2 * outlier_limit  # There may be outliers besides such members.
+    gains = _winsorize(pairs.candidate - pairs.release, clipped_count)
+    median, lowest = np.median(pairs.release), _winsorize(pairs.release, clipped_count).min()
+    best_scores = np.array([members[key].best_released for key in pairs.member_ids], np.float64)
+    max_gain = AggregationSettings.max_priority_ratio * np.median(np.abs(pairs.candidate))
+    references = np.maximum(np.fmax(pairs.release, best_scores), median - max_gain)
+    is_unserved = median - references > 2 * (median - lowest)
+    new_gains = np.minimum(pairs.candidate, median) - references
+    is_credited = is_unserved & (new_gains > 2 * np.abs(gains).max())
+    mean = np.average(np.where(is_credited, new_gains, gains), weights=pairs.weights)
+    return bool(is_credited.any() and mean > margin * _WORST_OFF_SHARE / 2)

@@ -6,16 +6,30 @@ All intervals and ages are in rounds.
 """
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, replace
-from typing import Literal
+from dataclasses import dataclass, field, replace
+from typing import Literal, NamedTuple
 
-from layerfair.aggregation.paired_comparison import METRICS, Comparison, compare_scores
+import numpy as np
+
+from layerfair.aggregation.paired_comparison import (
+    MAX_MISSED_COUNT,
+    MemberScore,
+    Metric,
+    ScorePairs,
+    estimate_absence_cost,
+    estimate_gains,
+    list_score_pairs,
+    record_release,
+    record_scores,
+    serves_new_members,
+)
 from layerfair.aggregation.paired_comparison import PairedEvaluation as PairedEvaluation
+from layerfair.aggregation.ranks import compute_outlier_limit
 
 Outcome = Literal["won", "lost", "undecided"]
 
-_QUORUM = 3
 _STALLED_INTERVAL_COUNT = 3
+# A mean score that is lower by this much is clearly worse, and so is a loss that is higher by half.
 _CLEAR_DECLINE = 0.05
 
 
@@ -27,6 +41,13 @@ class ReleaseState:
     decline_count: int = 0
     # Whether training has already been restored from the current release.
     has_restored: bool = False
+    # The metric of `members` and `absence_cost`.
+    metric: Metric | None = None
+    members: dict[str, MemberScore] = field(default_factory=dict)
+    # The result of `estimate_absence_cost` when the current release won.
+    absence_cost: float = 0.0
+    # Candidates since then that lost only because members were absent.
+    delayed_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -36,13 +57,22 @@ class ReleaseDecision:
     outcome: Outcome
     reason: str
     missing_member_ids: tuple[str, ...] = ()
-    comparison: Comparison | None = None
     # Whether the next round must restore training from the current release.
     should_restore: bool = False
 
 
+class _Result(NamedTuple):
+    has_won: bool
+    reason: str
+    is_clearly_worse: bool = False
+    is_delayed: bool = False
+
+
 def compute_average_weight(version_count: int, interval: int) -> float:
-    """Return the next version's weight in a moving average that has `version_count` versions."""
+    """Return the next version's weight in a moving average that has `version_count` versions.
+
+    The versions' mean age grows to half of `interval`, so the average follows a shift in time.
+    """
     return 1 / min(1 + version_count / interval, (1 + interval) / 2)
 
 
@@ -57,8 +87,8 @@ def have_releases_stalled(version: int, decided_version: int, interval: int) -> 
 
 
 def reset_comparisons(state: ReleaseState) -> ReleaseState:
-    """Return the state after an administrator's release or rollback."""
-    return replace(state, decline_count=0, has_restored=False)
+    """Return the state after a release or a rollback."""
+    return replace(state, decline_count=0, has_restored=False, delayed_count=0)
 
 
 def decide_candidate(
@@ -77,34 +107,104 @@ def decide_candidate(
     the number of versions published since members could first download the candidate.
     """
     missing_ids = tuple(sorted(set(member_ids) - evaluations.keys()))
-    measured = {
-        key: evaluations[key]
-        for key in sorted(evaluations.keys() & set(member_ids))
-        if evaluations[key].candidate.sample_count
-    }
     if missing_ids and age < max(2, interval / 2):
         return None
-    if len(measured) < min(_QUORUM, active_count // 2 + 1):
-        if age < max(2, interval):
+    measured = {
+        member_id: pair
+        for member_id in sorted(evaluations.keys() & set(member_ids))
+        if (pair := evaluations[member_id]).candidate.sample_count
+        and (not has_release or (pair.release and pair.release.sample_count))
+    }
+    outlier_limit = compute_outlier_limit(max(len(state.members), len(measured), active_count))
+    quorum = min(2 * outlier_limit, active_count // 2) + 1
+    if len(measured) < quorum:
+        if missing_ids and age < max(2, interval):
             return None
         return ReleaseDecision("undecided", "too few members evaluated it", missing_ids), state
-    if 2 * sum(pair.candidate.loss is None for pair in measured.values()) > len(measured):
-        return ReleaseDecision("lost", "most of its evaluations failed", missing_ids), state
+    members = {
+        key: replace(member, missed_count=0 if key in evaluations else member.missed_count + 1)
+        for key in sorted(member_ids)
+        if (member := state.members.get(key))
+    }
+    state = replace(state, members=members)
+    result, state = _compare_models(state, measured, has_release, outlier_limit, quorum)
+    if result.has_won:
+        return ReleaseDecision("won", result.reason, missing_ids), reset_comparisons(state)
+    decline_count = state.decline_count + 1 if result.is_clearly_worse else 0
+    should_restore = has_release and decline_count > 1 and not state.has_restored
+    return ReleaseDecision("lost", result.reason, missing_ids, should_restore), replace(
+        state,
+        decline_count=decline_count,
+        has_restored=state.has_restored or should_restore,
+        delayed_count=state.delayed_count + result.is_delayed,
+    )
+
+
+def _compare_models(
+    state: ReleaseState,
+    measured: Mapping[str, PairedEvaluation],
+    has_release: bool,
+    outlier_limit: int,
+    quorum: int,
+) -> tuple[_Result, ReleaseState]:
+    """Return the result, and `state` with the members' scores. A tie goes to the next metric."""
+    result = _compare_failures(measured, outlier_limit)
     if not has_release:
-        return ReleaseDecision("won", "it is the first release", missing_ids), state
-    for metric in METRICS:
-        comparison = compare_scores(measured, metric)
-        if comparison is None or not (comparison.mean_gain or comparison.worst_off_gain):
-            continue
-        if min(comparison.mean_gain, comparison.worst_off_gain) >= 0:
-            reason = f"its {metric} is better for the worst-off members, and no worse overall"
-            return ReleaseDecision("won", reason, missing_ids, comparison), ReleaseState()
-        decline_count = (state.decline_count + 1) * (comparison.mean_gain < -_CLEAR_DECLINE)
-        should_restore = decline_count > 1 and not state.has_restored
-        scope = "overall" if comparison.mean_gain < 0 else "for the worst-off members"
-        reason = f"its {metric} is worse {scope}"
-        return (
-            ReleaseDecision("lost", reason, missing_ids, comparison, should_restore),
-            ReleaseState(decline_count, state.has_restored or should_restore),
-        )
-    return ReleaseDecision("lost", "its scores equal the release's", missing_ids), state
+        result = result or _Result(True, "it is the first release")
+    if all_pairs := list_score_pairs(measured, quorum):
+        pairs = all_pairs[0]
+        if pairs.metric != state.metric:
+            state = replace(state, metric=pairs.metric, members={}, absence_cost=0.0)
+        state = replace(state, members=record_scores(state.members, pairs))
+        absence_cost = estimate_absence_cost(state.members, outlier_limit)
+        margin = max(0.0, absence_cost - state.absence_cost)
+        margin *= state.delayed_count < MAX_MISSED_COUNT
+        result = result or _compare_scores(pairs, state.members, outlier_limit, margin)
+        for other in all_pairs[1:]:
+            result = result or _compare_scores(other, record_scores({}, other), outlier_limit, 0.0)
+        if result and result.has_won:
+            members = record_release(state.members, pairs)
+            state = replace(state, members=members, absence_cost=absence_cost)
+    return result or _Result(False, "its scores equal the release's"), state
+
+
+def _compare_failures(
+    evaluations: Mapping[str, PairedEvaluation], outlier_limit: int
+) -> _Result | None:
+    """Return None unless failed evaluations decide the comparison."""
+    pairs = evaluations.values()
+    failed_count = sum(pair.candidate.loss is None for pair in pairs)
+    excess = failed_count - sum(bool(pair.release and pair.release.loss is None) for pair in pairs)
+    tolerated_count = min(outlier_limit, (len(pairs) - 1) // 2)
+    if 2 * failed_count > len(pairs):
+        return _Result(False, "most of its evaluations failed", 2 * excess > len(pairs))
+    if excess > tolerated_count:
+        return _Result(False, "too many of its evaluations failed")
+    if -excess > tolerated_count:
+        return _Result(True, "members can evaluate it, but no longer the release")
+    return None
+
+
+def _compare_scores(
+    pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int, margin: float
+) -> _Result | None:
+    """Return None for a tie. The sum of the two gains must exceed `margin`."""
+    overall, worst_off = estimate_gains(pairs, members, outlier_limit)
+    total, subject = overall.mean + worst_off.mean, f"its {pairs.metric.replace('_', ' ')}"
+    is_worse = total < 0 or any(gain.mean < -gain.standard_error for gain in (overall, worst_off))
+    if total > margin and not is_worse:
+        if worst_off.mean > 0:
+            return _Result(True, f"{subject} is better for the worst-off, and no worse overall")
+        return _Result(True, f"{subject} is better overall, and no worse for the worst-off")
+    if serves_new_members(pairs, members, outlier_limit, margin):
+        return _Result(True, f"{subject} improves more for the worst-off than it falls for others")
+    if is_worse and overall.mean < 0:
+        limit = np.median(np.abs(pairs.release)) / 2 if pairs.metric == "loss" else _CLEAR_DECLINE
+        is_clear = bool(overall.mean + 2 * overall.standard_error < -limit)
+        return _Result(False, f"{subject} is {'clearly ' * is_clear}worse overall", is_clear)
+    if is_worse:
+        return _Result(False, f"{subject} is worse for the worst-off")
+    if total:
+        reason = f"{subject} is only slightly better, and worst-off members are absent"
+        return _Result(False, reason, is_delayed=True)
+    return None

@@ -221,12 +221,13 @@ def _have_worst_off_gained(
 ) -> bool:
     """Return whether a few members, such as one that just joined, gained what the others lost.
 
-    Each counts at most `max_priority_ratio` times as much as the median member.
+    A loss counts up to `max_priority_ratio` times the median, or twice the median first loss.
     """
     if (pairs := _list_loss_pairs(scale, losses)) is None:
         return False
     latest, good = pairs
-    max_loss = settings.max_priority_ratio * get_lower_median(good)
+    first_loss = get_lower_median(np.array([scale.to_positive(loss.first) for loss in losses]))
+    max_loss = max(settings.max_priority_ratio * get_lower_median(good), 2 * first_loss)
     gains = (good - latest) * np.minimum(1, max_loss / good)
     return bool(np.maximum(gains, -max_loss).sum() >= 0)
 

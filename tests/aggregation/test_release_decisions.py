@@ -1,0 +1,159 @@
+"""The paired comparison of a candidate with the release."""
+
+import numpy as np
+import pytest
+
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.aggregation import EvaluationSummary
+from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+
+
+def report_accuracy(score, row_count=100):
+    return EvaluationSummary(0.5, float(score), int(row_count))
+
+
+def report_loss(score, row_count=100):
+    return EvaluationSummary(None if np.isnan(score) else 1 - float(score), None, int(row_count))
+
+
+class Decisions:
+    """A sequence of decisions, which starts with a release that has the given scores."""
+
+    def __init__(self, scores, report=report_accuracy, row_counts=100):
+        self.state, self.report = ReleaseState(), report
+        self.member_ids = [f"m{index}" for index in range(len(scores))]
+        self.row_counts = np.broadcast_to(row_counts, len(scores))
+        assert self.decide_candidate(scores, None).outcome == "won"
+
+    def decide_candidate(self, candidate, release, absent=(), age=5):
+        evaluations = {
+            member_id: PairedEvaluation(
+                self.report(candidate[index], self.row_counts[index]),
+                None if release is None else self.report(release[index], self.row_counts[index]),
+            )
+            for index, member_id in enumerate(self.member_ids)
+            if index not in absent
+        }
+        result = decide_candidate(
+            self.state,
+            evaluations,
+            self.member_ids,
+            age=age,
+            interval=10,
+            has_release=release is not None,
+            active_count=len(self.member_ids),
+        )
+        if result is None:
+            return None
+        self.state = decode_json(ReleaseState, encode_json(result[1]))
+        return result[0]
+
+
+each_report = pytest.mark.parametrize("report", [report_accuracy, report_loss])
+
+
+@each_report
+@pytest.mark.parametrize("gain", [-0.005, 0.005])
+@pytest.mark.parametrize(
+    ("member_count", "liar_count"),
+    [(1, 0), (2, 0), (3, 1), (5, 1), (40, 1), (600, 12), (3000, 150)],
+)
+def test_liars_neither_force_nor_block_a_release(member_count, liar_count, gain, report):
+    release = np.random.default_rng(0).uniform(0.7, 0.9, member_count)
+    is_liar = np.arange(member_count) < liar_count
+    decisions = Decisions(release, report, np.where(is_liar, 10**12, 100))
+    for _ in range(3):
+        decision = decisions.decide_candidate(
+            np.where(is_liar, gain < 0, release + gain), np.where(is_liar, gain > 0, release)
+        )
+        assert (decision.outcome == "won", decision.should_restore) == (gain > 0, False)
+
+
+@pytest.mark.parametrize(
+    ("worst_gain", "other_gain", "outcome"),
+    [(0.05, -0.002, "won"), (-0.05, 0.02, "lost"), (0.05, -0.02, "lost"), (0, 0, "lost")],
+)
+def test_candidate_must_serve_both_the_worst_off_and_all(worst_gain, other_gain, outcome):
+    is_worst = np.arange(100) < 15
+    release = np.where(is_worst, 0.7, 0.9)
+    candidate = release + np.where(is_worst, worst_gain, other_gain)
+    assert Decisions(release).decide_candidate(candidate, release).outcome == outcome
+
+
+@each_report
+@pytest.mark.parametrize("member_count", [5, 40])
+def test_large_gain_of_one_unserved_member_counts_once(member_count, report):
+    release, candidate = np.full(member_count, 0.95), np.full(member_count, 0.94)
+    release[0], candidate[0] = 0, 0.9
+    decisions = Decisions(release, report)
+    outcomes = [decisions.decide_candidate(candidate, release).outcome for _ in range(2)]
+    assert outcomes == ["won", "lost"]
+
+
+def test_members_with_three_positive_rows_count_less():
+    def report_auc(score, row_count):
+        return EvaluationSummary(0.5, 0.9, 1000, 0.5, float(score), int(row_count))
+
+    release = np.full(12, 0.8)
+    decisions = Decisions(release, report_auc, [12] * 3 + [400] * 9)
+    assert decisions.decide_candidate(release + ([-0.1] * 3 + [0.01] * 9), release).outcome == "won"
+
+
+def test_auc_decides_although_most_members_have_no_positive_rows():
+    def report_classifier(quality, row_count):
+        auc = quality if row_count else None
+        return EvaluationSummary(quality, 1 - quality, 100, auc and 1 - auc, auc, int(row_count))
+
+    decisions = Decisions([0.6] * 10, report_classifier, [40] * 4 + [0] * 6)
+    decision = decisions.decide_candidate([0.9] * 10, [0.6] * 10)
+    assert (decision.outcome, "auc" in decision.reason) == ("won", True)
+
+
+@pytest.mark.parametrize(("loss", "outcome"), [(-3, "won"), (-1, "lost")])
+def test_loss_decides_between_equal_accuracies(loss, outcome):
+    decisions = Decisions([-2] * 3, lambda value, _: EvaluationSummary(value, 1.0, 10))
+    assert decisions.decide_candidate([loss] * 3, [-2] * 3).outcome == outcome
+
+
+@pytest.mark.parametrize(("failed_count", "outcome"), [(1, "won"), (3, "lost"), (10, "lost")])
+def test_candidate_that_several_members_cannot_evaluate_loses(failed_count, outcome):
+    candidate, release = np.where(np.arange(10) < failed_count, np.nan, 0.9), np.full(10, 0.8)
+    assert Decisions(release, report_loss).decide_candidate(candidate, release).outcome == outcome
+
+
+def test_release_that_members_can_no_longer_evaluate_is_replaced():
+    decisions = Decisions([0.8] * 3, report_loss)
+    assert decisions.decide_candidate([0.1] * 3, [np.nan] * 3).outcome == "won"
+
+
+def test_decision_waits_for_missing_members_and_a_quorum_for_bounded_times():
+    candidate, release = np.full(10, 0.9), np.full(10, 0.8)
+    decisions = Decisions(release)
+    assert decisions.decide_candidate(candidate, release, age=0).outcome == "won"
+    assert decisions.decide_candidate(candidate, release, [3], age=4) is None
+    assert decisions.decide_candidate(candidate, release, [3]).missing_member_ids == ("m3",)
+    assert decisions.decide_candidate(candidate, release, range(8), age=9) is None
+    assert decisions.decide_candidate(candidate, release, range(8), age=10).outcome == "undecided"
+
+
+@pytest.mark.parametrize("absent_groups", [[range(10)], [range(10), range(10, 20)]])
+def test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time(absent_groups):
+    release = np.where(np.arange(100) < 20, 0.7, 0.9)
+    decisions = Decisions(release)
+    outcomes = [
+        decisions.decide_candidate(release + 0.002, release, absent).outcome
+        for absent in absent_groups * 16
+    ]
+    assert outcomes.index("won") == 15
+    decisions = Decisions(release)
+    assert decisions.decide_candidate(release + 0.002, release, range(50, 90)).outcome == "won"
+    assert decisions.decide_candidate(release + 0.05, release, range(10)).outcome == "won"
+
+
+@pytest.mark.parametrize(("decline", "expected_indices"), [(0.02, []), (0.2, [1])])
+def test_only_a_lasting_clear_decline_restores_training_and_only_once(decline, expected_indices):
+    decisions = Decisions(release := np.linspace(0.7, 0.9, 10))
+    results = [decisions.decide_candidate(release - decline, release) for _ in range(6)]
+    assert (
+        np.flatnonzero([result.should_restore for result in results]).tolist() == expected_indices
+    )

@@ -1,0 +1,113 @@
+"""The releases of `FairAggregator`."""
+
+import ml_dtypes
+import numpy as np
+import pytest
+from support.paired_rounds import run_paired_round
+
+from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
+from layerfair.errors import ConfigurationError
+
+
+@pytest.mark.parametrize("growth", [1.01, 1.1, 3.0])
+@pytest.mark.parametrize(
+    ("member_count", "live_count"), [(1, 1), (2, 2), (3, 3), (10, 1), (40, 40), (600, 30)]
+)
+def test_decline_leaves_the_release_with_the_lowest_losses(member_count, live_count, growth):
+    generator = np.random.default_rng(0)
+    difficulties = generator.uniform(0.5, 2, member_count)
+    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average", release_interval=1)
+
+    def get_level(weights):
+        return 0.9 ** min(weights[0], 6) * growth ** max(0, weights[0] - 6)
+
+    def evaluate(index, weights):
+        return Evaluation(get_level(weights) * difficulties[index], None, 100)
+
+    levels, members = [], range(member_count)
+    for _ in range(60):
+        run_paired_round(aggregator, members, lambda *_: np.ones(1), evaluate)
+        members = generator.choice(member_count, live_count, replace=False)
+        if release := aggregator.releases.current:
+            levels.append(get_level(release.weights["w"]))
+    assert levels == sorted(levels, reverse=True)
+    # With one report per round, a quorum takes three rounds.
+    delay = 2 if live_count == 1 < member_count else 0
+    assert 6 - delay <= release.weights["w"][0] <= 6 + np.log(1.03) / np.log(growth)
+
+
+def run_quadratic_round(aggregator):
+    """Run a round in which half of eight members move noisily toward weights of 1."""
+    generator = np.random.default_rng(aggregator.version)
+    return run_paired_round(
+        aggregator,
+        generator.choice(8, 4, replace=False),
+        lambda _, weights: 0.1 * (1 - weights) + generator.normal(0, 0.05, len(weights)),
+        lambda _, weights: Evaluation(np.mean((weights - 1) ** 2), None, 100),
+    )
+
+
+def test_release_averages_the_noise_of_the_versions():
+    aggregator = FairAggregator({"w": np.zeros(2000, np.float32)}, strategy="average")
+    for _ in range(100):
+        run_quadratic_round(aggregator)
+    assert aggregator.releases.current.weights["w"].std() < 0.9 * aggregator.weights["w"].std()
+
+
+def test_saved_aggregator_continues_with_the_same_releases(tmp_path):
+    original, loaded = (
+        FairAggregator({"w": np.zeros(2000, np.float32)}, encodings=Encodings(), release_interval=4)
+        for _ in range(2)
+    )
+    for _ in range(20):
+        loaded.save(tmp_path / "state")
+        loaded = FairAggregator.load(tmp_path / "state")
+        run_quadratic_round(original)
+        run_quadratic_round(loaded)
+        assert loaded.releases.record == original.releases.record
+    assert loaded.releases.current.number > 2
+    np.testing.assert_equal(vars(loaded.releases.current), vars(original.releases.current))
+
+
+def test_releases_stall_without_paired_evaluations():
+    aggregator = FairAggregator({"w": np.zeros(2)}, release_interval=2)
+    for _ in range(8):
+        assert aggregator.releases.has_stalled == (aggregator.version > 6)
+        aggregator.aggregate([MemberUpdate("a", {"w": np.ones(2)}, 1.0, 10)])
+    assert aggregator.releases.current is None
+    assert aggregator.releases.last_decision.outcome == "undecided"
+
+
+def test_candidate_keeps_dtypes_and_constant_tensors():
+    weights = {
+        "w": np.zeros(2048, ml_dtypes.bfloat16),
+        "mask": np.array([0, -np.inf], np.float32),
+        "norm.num_batches_tracked": np.array(0),
+    }
+    aggregator = FairAggregator(weights, release_interval=2)
+    delta = {"w": np.ones(2048), "mask": np.zeros(2), "norm.num_batches_tracked": np.array(1)}
+    for version in range(1, 5):
+        aggregator.aggregate([MemberUpdate("a", delta, 1.0, 10)])
+        if version == 2:
+            aggregator.releases.submit_evaluations({"a": Evaluation(1.0, None, 10)})
+    candidate = aggregator.releases.candidate.weights
+    assert all(candidate[name].dtype == array.dtype for name, array in weights.items())
+    assert candidate["mask"].tobytes() == weights["mask"].tobytes()
+    assert candidate["norm.num_batches_tracked"] == 4
+    assert (
+        aggregator.releases.current.weights["w"][0] < candidate["w"][0] < aggregator.weights["w"][0]
+    )
+
+
+def test_invalid_paired_evaluations_are_refused():
+    with pytest.raises(ConfigurationError, match="release_interval"):
+        FairAggregator({"w": np.zeros(2)}, release_interval=0)
+    aggregator, valid = FairAggregator({"w": np.zeros(2)}, release_interval=1), Evaluation(1, 1, 9)
+    with pytest.raises(ValueError, match="no candidate"):
+        aggregator.releases.submit_evaluations({"a": valid})
+    aggregator.aggregate([MemberUpdate("a", {"w": np.ones(2)}, 1.0, 10)])
+    assert "accuracy" in aggregator.releases.submit_evaluations({"a": Evaluation(1, 7, 9)})["a"]
+    aggregator.releases.submit_evaluations({"a": valid})
+    aggregator.aggregate([MemberUpdate("a", {"w": np.ones(2)}, 1.0, 10)])
+    with pytest.raises(ValueError, match="only one has 'a'"):
+        aggregator.releases.submit_evaluations({"a": valid})
