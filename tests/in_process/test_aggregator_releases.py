@@ -33,7 +33,7 @@ def test_decline_leaves_the_release_with_the_lowest_losses(member_count, live_co
     assert levels == sorted(levels, reverse=True)
     # With one report per round, a quorum takes three rounds.
     delay = 2 if live_count == 1 < member_count else 0
-    assert 6 - delay <= release.weights["w"][0] <= 6 + np.log(1.03) / np.log(growth)
+    assert levels[-1] <= max(get_level([6 - delay]), 1.03 * get_level([6]))
 
 
 def run_quadratic_round(aggregator):

@@ -24,6 +24,7 @@ from layerfair.aggregation.paired_comparison import (
     serves_new_members,
 )
 from layerfair.aggregation.paired_comparison import PairedEvaluation as PairedEvaluation
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.ranks import compute_outlier_limit
 
 Outcome = Literal["won", "lost", "undecided"]
@@ -118,7 +119,7 @@ def decide_candidate(
     outlier_limit = compute_outlier_limit(max(len(state.members), len(measured), active_count))
     quorum = min(2 * outlier_limit, active_count // 2) + 1
     if len(measured) < quorum:
-        if missing_ids and age < max(2, interval):
+        if missing_ids and age < max(interval, min(2 * quorum, RECENT_ROUND_COUNT)):
             return None
         return ReleaseDecision("undecided", "too few members evaluated it", missing_ids), state
     members = {

@@ -135,7 +135,10 @@ class ReleaseTracker:
         record = self.record
         record.latest_version = plan.state.version + 1
         record.member_ids = tuple(plan.state.losses)
-        record.active_count = len(plan.updates) or record.active_count
+        record.active_count = sum(
+            loss.version >= plan.state.version - record.interval
+            for loss in plan.state.losses.values()
+        )
         if plan.restore_reason:
             record.averaged_count, record.should_restore = 0, False
             self._models.pop("candidate", None)
@@ -184,7 +187,8 @@ class ReleaseTracker:
             record.state,
             record.evaluations,
             {*record.member_ids, *record.evaluations},
-            age=record.latest_version - record.candidate_version,
+            # On the servers, members learn of a candidate one version later than here.
+            age=record.latest_version - record.candidate_version + 1,
             interval=record.interval,
             has_release=record.release is not None,
             active_count=record.active_count,
