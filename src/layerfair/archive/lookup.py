@@ -1,6 +1,7 @@
 """Look up rounds and receipts, in the metadata or else in the archive's index."""
 
 import asyncio
+import logging
 import random
 import time
 from collections.abc import Sequence
@@ -8,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.archive.frames import decode_content, split_frames
 from layerfair.archive.index import ArchiveIndex
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot
@@ -26,6 +28,10 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.reports import describe_own_results, summarize_round
 from layerfair.rpc import PeerClient, PeerError
+from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import ObjectLostError, read_object
+
+logger = logging.getLogger(__name__)
 
 OUTCOME_PATH = "/archive/outcome"
 _INDEX_WAIT_SECONDS = 2.0
@@ -111,10 +117,33 @@ class RoundLookup:
         await self._wait_for_index(number)
         return self.index.get_round(number)
 
-    async def list_evaluations(self, version: int) -> tuple[StoredEvaluation, ...]:
+    async def read_round_without_index(
+        self, network: ShardNetwork, number: int
+    ) -> CommittedRound | None:
+        """Return None for a round that is lost, or was skipped when a backup was restored.
+
+        An archived round is read from its segment, since the index can take minutes to rebuild.
+        """
+        archive = get_archive(await self.metadata.read(keys.ARCHIVE))
+        if number > archive.watermark:
+            return await self.get_round(number)
+        segment = next(segment for segment in archive.segments if segment.last_round >= number)
+        try:
+            frames = split_frames(await read_object(network, segment.reference), number - 1)
+        except ObjectLostError as error:
+            if get_archive(await self.metadata.read(keys.ARCHIVE)) != archive:
+                raise  # The segment may have been merged into another.
+            logger.warning("the scores of version %d are lost: %s", number, error)
+            return None
+        return decode_content(frames[number]).committed if number in frames else None
+
+    async def list_evaluations(
+        self, network: ShardNetwork, version: int
+    ) -> tuple[StoredEvaluation, ...]:
         """Return the evaluations of a published version. Those of version 0 are not archived."""
         if version:
-            return (await self.get_round(version)).evaluations
+            committed = await self.read_round_without_index(network, version)
+            return committed.evaluations if committed else ()
         return list_evaluations(await self.metadata.read(keys.build_range(keys.EVALUATIONS, 0)), 0)
 
     async def list_summaries(

@@ -262,7 +262,7 @@ async def _list_evaluations(node: Node, version: int) -> tuple[StoredEvaluation,
         await _read_retained_version(node, version)
     except RequestError:
         return ()
-    return await node.lookup.list_evaluations(version)
+    return await node.lookup.list_evaluations(node.network, version)
 
 
 async def _export_weights(
@@ -313,11 +313,7 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await _read_body(request, documents.Rollback)
-    node, evaluations = request.app[NODE], tuple[StoredEvaluation, ...]()
-    # Without a release, a rollback need not wait for the archive's index.
-    releases = get_releases(await node.metadata.read(keys.RELEASES))
-    if releases.current or releases.open_candidate:
-        evaluations = await _list_evaluations(node, body.version)
+    evaluations = await _list_evaluations(request.app[NODE], body.version)
     return await _apply_action(request, round_control.request_rollback(body.version, evaluations))
 
 
