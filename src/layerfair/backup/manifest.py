@@ -9,10 +9,11 @@ from typing import Any, Literal
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
-from layerfair.config import ServerAddress
+from layerfair.config import RoundSettings, ServerAddress
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Entry, Range, Snapshot
-from layerfair.rounds.upgrade import upgrade_entry
+from layerfair.rounds.records import apply_overrides
+from layerfair.rounds.upgrade import pin_older_versions, upgrade_entry
 from layerfair.storage.layout import ObjectReference
 
 MANIFEST_NAME = "backup.json"
@@ -96,8 +97,14 @@ def open_backup(directory: Path) -> Backup:
     digests = {name: digest for digest, _, name in (line.partition("  ") for line in lines)}
     content = _verify_file(directory, MANIFEST_NAME, digests).read_bytes()
     manifest = decode_stored_json(Manifest, content, f"the backup in {directory}")
+    pinned = {}
+    if manifest.format_version == 2:
+        snapshot = manifest.build_snapshot()
+        settings = apply_overrides(snapshot, RoundSettings(**manifest.configured_settings))
+        pinned = pin_older_versions(snapshot, settings.retained_versions)
     entries = tuple(
-        (*upgrade_entry(key, value), revision) for key, value, revision in manifest.entries
+        (*upgrade_entry(key, pinned[key].decode() if key in pinned else value), revision)
+        for key, value, revision in manifest.entries
     )
     upgraded = replace(manifest, format_version=FORMAT_VERSION, entries=entries)
     return Backup(directory, upgraded, digests)

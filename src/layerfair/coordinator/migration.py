@@ -14,8 +14,8 @@ from layerfair.deployment_identity import (
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.records import OpenRound, get_record, get_revisions
-from layerfair.rounds.upgrade import FORMAT_1_CREDENTIALS, upgrade_entry
+from layerfair.rounds.records import OpenRound, Published, get_record, get_revisions, get_settings
+from layerfair.rounds.upgrade import FORMAT_1_CREDENTIALS, pin_older_versions, upgrade_entry
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +28,8 @@ async def migrate_metadata(term: Term) -> None:
     while True:
         snapshot = await term.metadata.read(
             *_COMPARED_KEYS,
-            keys.CONFIGURED_SETTINGS,
+            *keys.SETTINGS_KEYS,
+            keys.build_range(keys.VERSIONS),
             keys.build_range(FORMAT_1_CREDENTIALS),
             keys.build_range(keys.CREDENTIALS),
             keys.build_range(keys.SCHEMAS, keys_only=True),
@@ -58,6 +59,8 @@ def _plan_migration(
             puts[key] = value.encode()
         if key != entry.key and not entry.key.startswith(FORMAT_1_CREDENTIALS):
             moved_keys.append(entry.key)
+    if get_record(snapshot, keys.PUBLISHED, Published).format_version == 2:
+        puts |= pin_older_versions(snapshot, get_settings(snapshot).retained_versions)
     identity = build_identity(term.config)
     if stored:
         identity = replace(identity, schema_version=stored.schema_version)

@@ -42,7 +42,11 @@ async def expire_versions(term: Term) -> None:
     guards = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
     snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
     published = find_record(snapshot, keys.PUBLISHED, Published)
-    if published is None or not snapshot.get(keys.CONFIGURED_SETTINGS):
+    if (
+        published is None
+        or published.format_version < 3
+        or not snapshot.get(keys.CONFIGURED_SETTINGS)
+    ):
         return
     required_versions = {
         (await term.load_checkpoint(published)).state.last_good_version,

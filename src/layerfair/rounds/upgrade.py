@@ -6,12 +6,25 @@ deployment's identity, authenticates nobody. Format 3 gives the administrator's 
 """
 
 import json
+from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
+from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import create_initial_credential
+from layerfair.rounds.records import RetainedVersion, list_records
 
 FORMAT_1_CREDENTIALS = "credential/"
+
+
+def pin_older_versions(snapshot: Snapshot, retained_count: int) -> dict[str, bytes]:
+    """Return the writes that pin what format 2 kept beyond `retained_count`, such as the best."""
+    return {
+        keys.build_key(keys.VERSIONS, retained.version): encode_json(
+            replace(retained, is_pinned=True)
+        )
+        for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)[:-retained_count]
+    }
 
 
 def upgrade_entry(key: str, value: str) -> tuple[str, str]:

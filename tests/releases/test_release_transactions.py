@@ -1,0 +1,63 @@
+"""Of two transactions that were planned from one state of the releases, at most one applies."""
+
+import pytest
+
+from layerfair import Evaluation
+from layerfair._support.serialization import encode_json
+from layerfair.errors import RequestError
+from layerfair.metadata import Transaction
+from layerfair.rounds import keys
+from layerfair.rounds.evaluations import BoundEvaluation
+from layerfair.rounds.members import list_member_records
+from layerfair.rounds.records import Member, Published, RetainedVersion
+from layerfair.rounds.releases import transitions
+from layerfair.rounds.releases.evaluations import record_pair
+from layerfair.storage.layout import ObjectReference, StoredModel
+
+MODEL = StoredModel(ObjectReference("model-1", 1), "digest")
+VERSION = RetainedVersion(5, MODEL, 0)
+
+
+@pytest.fixture(autouse=True)
+async def _deployment(store):
+    puts = list_member_records(Member("a", "a", 0)) | list_member_records(Member("b", "b", 0))
+    puts[keys.PUBLISHED] = encode_json(Published(9, MODEL, 0))
+    await store.commit(Transaction(puts=puts))
+
+
+async def plan_change(store, name):
+    snapshot = await store.read(*transitions.CHANGE_RANGES)
+    change = transitions.ReleaseChange(snapshot, 0)
+    if name == "open":
+        arguments = {"version": 9, "published_version": 9, "now": 0}
+        return transitions.open_candidate(snapshot, MODEL, None, None, **arguments)
+    if name == "close":
+        change.close_candidate("lost", "")
+    elif name == "release":
+        change.add_release(VERSION, (), "administrator", "")
+    else:
+        transitions.discard_later_versions(change, VERSION, (), is_automatic=True)
+    return change.build_transaction()
+
+
+async def send_evaluation(store, member_id):
+    bound = BoundEvaluation(member_id, 1, MODEL.digest, Evaluation(0.5, 0.8, 10))
+    await record_pair(store, 1, bound, None, keys.build_key(keys.CREDENTIALS, member_id))
+
+
+@pytest.mark.parametrize("first", ["open", "release", "rollback"])
+@pytest.mark.parametrize("second", ["open", "release", "rollback"])
+async def test_second_of_two_concurrent_changes_fails(store, first, second):
+    delayed = await plan_change(store, second)
+    assert await store.commit(await plan_change(store, first))
+    assert not await store.commit(delayed)
+
+
+async def test_decision_omits_no_acknowledged_evaluation(store):
+    await store.commit(await plan_change(store, "open"))
+    delayed = await plan_change(store, "close")
+    await send_evaluation(store, "a")
+    assert not await store.commit(delayed)
+    assert await store.commit(await plan_change(store, "close"))
+    with pytest.raises(RequestError, match="has been closed"):
+        await send_evaluation(store, "b")
