@@ -92,6 +92,11 @@ groups:
         expr: max(avg_over_time(layerfair_failed_evaluations[2h])) > 0.5
         labels: {severity: warning}
         annotations: {summary: "Some members get a NaN loss; `layerfair report` lists them first."}
+      - alert: LayerfairLayersBlocked
+        expr: max(layerfair_blocked_layers) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Some layers no longer train: every step conflicts with a member."}
       - alert: LayerfairWeightsRestored
         expr: max(layerfair_round_restored) == 1
         labels: {severity: info}

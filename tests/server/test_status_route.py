@@ -1,6 +1,7 @@
 from support.cluster import start_cluster, wait_until
+from support.commands import run_command
 from support.injection import Injector
-from support.raw_api import connect_members
+from support.raw_api import RawApi, connect_members
 
 
 def test_overdue_publication_names_the_corrupt_shards(tmp_path, monkeypatch):
@@ -14,3 +15,19 @@ def test_overdue_publication_names_the_corrupt_shards(tmp_path, monkeypatch):
         path.unlink()
         expected = "server-1 has 1 missing or corrupt shard;"
         wait_until(lambda: expected in member.get_json("/v1/status")["waiting_reason"])
+
+
+def test_blocked_layer_shows_in_the_status_and_the_metrics(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01, min_updates=2) as cluster:
+        first, second = connect_members(cluster)[:2]
+        assert first.get_json("/v1/status")["blocked_layer_count"] == 0
+        model = first.fetch_model()
+        delta = model.create_delta()
+        opposed = delta | {name: -delta[name] for name in ("fc2.weight", "fc2.bias")}
+        assert first.put_update("a", model, delta).status == 200
+        assert second.put_update("b", model, opposed).status == 200
+        first.fetch_model(0)
+        assert first.get_json("/v1/status")["blocked_layer_count"] == 1
+        metrics = RawApi(cluster.admin_kit).request("GET", "/metrics").body
+        assert b"layerfair_blocked_layers 1.0" in metrics
+        assert "blocked 1 layer in round 1" in run_command(cluster.admin_kit, "status")

@@ -60,6 +60,11 @@ def show_status(
     problem_lines = [
         f"{server.name}: {problem.detail}." for server in servers for problem in server.problems
     ]
+    if status.blocked_layer_count:
+        problem_lines.append(
+            f"Conflicting updates blocked {format_count(status.blocked_layer_count, 'layer')} in "
+            f"round {status.published_version}. Its report lists the layers."
+        )
     if status.lost_rounds:
         problem_lines.append(describe_lost_rounds(status.lost_rounds))
     if status.move:

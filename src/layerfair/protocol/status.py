@@ -135,6 +135,8 @@ class Status(_Document):
     """False during a move's seal, without enough disk space, or while etcd refuses writes."""
     failed_attempt_count: int = 0
     """The coordinator's consecutive failures to compute the closed round."""
+    blocked_layer_count: int = 0
+    """Layers that the last round left unchanged, because every step conflicts with an update."""
     member_id: str | None
     """The caller's ID, or null if it has a named credential."""
     credential_name: str | None = None

@@ -102,11 +102,12 @@ def check_report_statistics(history: History) -> Iterator[Violation]:
             max(1, _MAX_OUTLIER_SHARE * len(report["members"])),
             max(0, len(report["updates"]) - 1) // 3,
         )
+        relaxed_ids = {key for layer in report["layers"] for key in layer["relaxed_member_ids"]}
         for layer in report["layers"]:
             if (
                 (layer["min_cosine"] < MIN_COSINE and report["strategy"] != "average")
                 or layer["history_share"] > _MAX_HISTORY_SHARE
-                or len(layer["relaxed_member_ids"]) > max_outlier_count
+                or len(relaxed_ids) > max_outlier_count
             ):
                 yield Violation("fairness.layer", f"{name} has the layer {layer}")
 

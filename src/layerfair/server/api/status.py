@@ -144,6 +144,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         lost_rounds=get_archive(snapshot).lost_rounds,
         is_accepting_updates=not storage_reasons and not state.is_sealed,
         failed_attempt_count=failed_attempt_count,
+        blocked_layer_count=state.published.blocked_layer_count,
         member_id=member_id,
         member_count=snapshot.count(credentials.key) - snapshot.count(named_credentials.key),
         settings=state.settings.model_dump(),
