@@ -134,3 +134,14 @@ def test_members_that_left_after_tiny_updates_stop_limiting_the_step(member_coun
     updates = [create_update(member) for member in range(member_count // 2)]
     *_, base, last = (aggregator.aggregate(updates).weights["n.weight"] for _ in range(25))
     assert (last - base).mean() > 0.005
+
+
+@pytest.mark.parametrize("early_count", [1, 2])
+def test_long_updates_of_a_few_first_members_do_not_raise_later_bounds(early_count):
+    aggregator = create_aggregator(max_history_age=0)
+    aggregator.aggregate([create_update(member, 1000) for member in range(early_count)])
+    for _ in range(5):
+        aggregator.aggregate([create_update(member) for member in range(40)])
+    base = aggregator.weights["n.weight"]
+    result = aggregator.aggregate([create_update(0, 1000)])
+    assert 0 < np.abs(result.weights["n.weight"] - base).max() < 0.2

@@ -9,11 +9,14 @@ from layerfair import aggregation
 MAX_CONSTANT_COUNT = 30
 # Zero, the identity, and the 2 of a half or a square are not choices, unless they are named.
 ARITHMETIC_VALUES = (0, 1, 2, 0.5)
-# Their numbers set the precision and the cost of a result, not the result.
-NUMERICAL_PATHS = ("solvers", "geometry.py", "kernels.py", "step_rounding.py", "fairness_score.py")
-# Format versions, earlier defaults, valid ranges, and floating-point limits.
+# Their numbers set precision and cost, summarize reports, or describe earlier formats.
+EXEMPT_PATHS = (
+    *("solvers", "geometry.py", "kernels.py", "step_rounding.py"),
+    *("fairness_score.py", "migration.py"),
+)
+# Format versions, valid ranges, and floating-point limits.
 EXEMPT_NAMES = {
-    *("POLICY_VERSION", "STATE_FORMAT_VERSION", "_CHANGED_DEFAULTS", "_RANGES"),
+    *("POLICY_VERSION", "STATE_FORMAT_VERSION", "_RANGES"),
     *("EIGENVALUE_TOLERANCE", "_MIN_UNIT", "_MAX_LOG"),
 }
 
@@ -25,7 +28,8 @@ def list_constants(source):
         is_named = isinstance(statement, ast.Assign)
         if is_named and ast.unparse(statement.targets[0]) in EXEMPT_NAMES:
             continue
-        if getattr(statement, "name", None) == "AggregationSettings":
+        # The caller counts the settings. A layer report's only number is float32's bit count.
+        if getattr(statement, "name", None) in ("AggregationSettings", "LayerReport"):
             continue
         constants += [
             (node.lineno, node.value)
@@ -45,7 +49,7 @@ def test_policy_has_at_most_30_constants():
     settings, root = asdict(aggregation.AggregationSettings()), Path(aggregation.__file__).parent
     lines = [f"{key} = {value}" for key, value in settings.items() if type(value) in (int, float)]
     for path in sorted(root.rglob("*.py")):
-        if path.relative_to(root).parts[0] not in NUMERICAL_PATHS:
+        if path.relative_to(root).parts[0] not in EXEMPT_PATHS:
             constants = list_constants(path.read_text(encoding="utf-8"))
             lines += [f"{path.name}:{line_number}: {value}" for line_number, value in constants]
     print(*lines, sep="\n")

@@ -131,11 +131,9 @@ def test_member_whose_labels_shift_gradually_is_not_named(first_round, duration)
     assert set(alliance.run_rounds(10)) == {()}
 
 
-def test_stored_counts_of_contradictory_rounds_are_converted():
-    suspect = b'{"score": %d, "lowest_loss": 0.5, "version": 3, "norm": 1.0, "alignment": 0.0}'
-    stored = b'{"format_version": 2, "suspects": {"a": %s, "b": %s}}' % (suspect % 9, suspect % 10)
-    suspects = decode_json(AggregatorState, stored).suspects
-    assert (suspects["a"].outlier_score, suspects["b"].outlier_score) == (0, 1)
+def test_outlier_in_state_of_format_2_stays_named():
+    stored = b'{"format_version":2,"suspects":{"a":{"outlier_score":1,"log_losses":[1,2,3]}}}'
+    assert decode_json(AggregatorState, stored).suspects["a"].outlier_score == 1
 
 
 def test_member_that_stops_negating_is_cleared():

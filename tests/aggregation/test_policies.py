@@ -53,25 +53,6 @@ def test_history_fades_with_age_and_expires():
     assert "0009" not in runner.state.stored_member_ids
 
 
-@pytest.mark.parametrize(("jump_count", "has_shifted"), [(1, False), (2, False), (4, True)])
-def test_jump_of_many_losses_resets_the_step_limit(jump_count, has_shifted):
-    runner = RoundRunner([SIZE])
-    runner.run_round(generate_aligned_deltas(30), 0.2)
-    for seed in range(20):
-        runner.run_round(generate_aligned_deltas(10, seed), 0.2)
-    runner.run_round(generate_aligned_deltas(10), np.where(np.arange(10) < jump_count, 0.9, 0.2))
-    assert (runner.state.step.limit_share == 1) == has_shifted
-
-
-def test_group_that_returns_with_a_higher_loss_is_no_shift():
-    runner = RoundRunner([SIZE])
-    runner.run_round(generate_aligned_deltas(30), 0.2)
-    for seed in range(12):
-        runner.run_round(generate_aligned_deltas(10, seed), 0.2)
-    runner.run_round(generate_aligned_deltas(15), [0.2] * 10 + [0.9] * 5)
-    assert runner.state.step.limit_share < 1
-
-
 def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
     step_sizes = {}
     for sign in (1, -1):
@@ -81,30 +62,24 @@ def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
             for seed in range(6)
         ]
     assert step_sizes[1][0] == 1
-    assert min(step_sizes[1][2:]) > 5
+    assert min(step_sizes[1][3:]) > 5
     assert max(step_sizes[-1][1:]) < 0.5
 
 
-@pytest.mark.parametrize("first_loss", [0.5, -0.5])
-@pytest.mark.parametrize("is_falling", [False, True])
-def test_step_size_falls_to_one_unless_the_losses_keep_falling(first_loss, is_falling):
-    _, records = run_rounds_with_losses(first_loss - 0.0045 * is_falling * np.arange(80))
-    assert records[3].outcome.step_size > 2
-    assert records[-1].outcome.step_size == pytest.approx(3.3 if is_falling else 1, abs=0.05)
+def test_noisy_losses_after_an_overshoot_do_not_shorten_the_step():
+    noise = np.random.default_rng(0).lognormal(0, 0.03, 60)
+    losses = np.r_[np.linspace(0.8, 0.5, 12), 0.6, 0.5 * noise]
+    noisy, constant = (run_rounds_with_losses(item)[1] for item in (losses, [0.5] * len(losses)))
+    assert noisy[-1].outcome.step_size == pytest.approx(constant[-1].outcome.step_size)
+    assert min(record.outcome.step_size for record in noisy) >= 1
 
 
-def test_fluctuating_losses_shrink_the_step_limit_faster_than_constant_ones():
-    constant, _ = run_rounds_with_losses([0.5] * 11)
-    fluctuating, _ = run_rounds_with_losses([0.5, 0.515] * 5 + [0.5])
-    assert fluctuating.state.step.limit_share < 0.6 * constant.state.step.limit_share
-
-
-@pytest.mark.parametrize("rate", [0.5, 2.0])
-def test_false_losses_of_a_few_members_do_not_steer_the_step_limit(rate):
-    rates = np.where(np.arange(40) < 2, rate, 1.0)
-    expected, _ = run_rounds_with_losses([0.5] * 20)
-    actual, _ = run_rounds_with_losses([0.5 * rates**index for index in range(20)])
-    assert actual.state.step.limit_share == expected.state.step.limit_share < 1
+def test_step_size_above_one_does_not_multiply_a_suddenly_longer_direction():
+    runner = RoundRunner([SIZE])
+    for seed in range(20):
+        record = runner.run_round(generate_aligned_deltas(40, seed))
+    assert record.outcome.step_size > 3
+    assert runner.run_round(8 * generate_aligned_deltas(40)).outcome.step_size == 1
 
 
 @pytest.mark.parametrize(("noise", "expected"), [(0, 0), (100, 0.8)])
@@ -128,24 +103,9 @@ def test_long_local_training_buys_at_most_twice_the_median_weight():
     assert direction[4] == pytest.approx(2 * direction[0])
 
 
-def test_short_update_is_raised_toward_the_median_norm_by_at_most_a_factor_of_two():
-    direction = RoundRunner([5]).run_round(np.diag([0.1, 0.7, 1, 1, 1])).direction
-    np.testing.assert_allclose(direction / direction[4], [0.2, 1, 1, 1, 1], rtol=1e-5)
-
-
 def test_member_keeps_its_priority_after_one_good_round():
     records = run_rounds_with_losses([[0.9] + [0.3] * 9, 0.3], member_count=10)[1]
     assert records[-1].assessment.priorities[0] > 5 * records[-1].assessment.priorities[1]
-
-
-@pytest.mark.parametrize(("first_loss", "expected"), [(0.8, 0.25), (0.5, 1)])
-def test_losses_that_rise_after_a_fall_take_the_step_size_below_one(first_loss, expected):
-    losses = np.r_[
-        np.linspace(first_loss, 0.5, 12), np.linspace(0.5, 0.58, 19), np.linspace(0.58, 0.4, 20)
-    ]
-    sizes = [record.outcome.step_size for record in run_rounds_with_losses(losses)[1]]
-    assert sizes[30] == pytest.approx(expected)
-    assert sizes[-1] > 1
 
 
 @pytest.mark.parametrize(
@@ -228,7 +188,8 @@ def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_progr
     records = run_rounds_with_losses([first] + [later] * 120)[1]
     early, late = (records[index].assessment.priorities for index in (20, -1))
     assert early[4] > early[0] > 5 * early[8]
-    assert late[8] <= late[0] < late[4] / 3
+    # 0.9 counts as 0.7 * 0.7 / 0.9, and a priority is the squared ratio to the median loss.
+    assert late[::4][:3] == pytest.approx([(0.49 / 0.9 / 0.3) ** 2, 9, 1], rel=0.02)
 
 
 def test_few_members_cannot_dominate_with_scaled_updates_and_inflated_losses():

@@ -5,10 +5,17 @@ from collections.abc import Sequence
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_length, invert_norms, is_negligible
+from layerfair.aggregation.policies.blocking import select_blocking_members
 from layerfair.aggregation.policies.contradictions import update_suspects
 from layerfair.aggregation.policies.history import compute_decay_weight
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
-from layerfair.aggregation.policies.norms import compute_typical_norm, equalize_norms, record_norms
+from layerfair.aggregation.policies.norms import (
+    MAX_WEIGHTED_NORM_RATIO,
+    clip_row_norms,
+    compute_typical_norm,
+    get_peak_norm,
+    record_norms,
+)
 from layerfair.aggregation.policies.outliers import detect_outliers
 from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
@@ -34,15 +41,16 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     if settings.strategy == "average":
         ones = (1.0,) * len(plan.rows)
         return Assessment(ones, ones, (0.0,) * len(ones), ones, update_norms=update_norms)
-    is_outlier, has_blocking_suspect = detect_outliers(plan, rows)
+    is_outlier, is_blocking, has_blocking_suspect = detect_outliers(plan, rows)
     is_live = rows.is_update & ~is_outlier
     is_member = is_live | rows.is_absent
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
 
-    progress = state.step.progress if state.step else 1.0
-    loss_ratios = compute_loss_ratios(rows, is_live, progress) * is_member
-    norms = equalize_norms(settings, rows.norms, update_norms)
-    priorities = compute_priorities(settings, loss_ratios, norms)
+    loss_ratios = compute_loss_ratios(rows, is_live) * is_member
+    norms = clip_row_norms(plan, rows.norms, update_norms, loss_ratios)
+    peak_norm = get_peak_norm(state)
+    plain_influences = np.minimum(rows.norms, MAX_WEIGHTED_NORM_RATIO * peak_norm)
+    priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
     live_priority = priorities[is_live].sum()
     overdue_priority = (priorities * decay_weights)[rows.ages > RECENT_ROUND_COUNT].sum()
     # A stored update counts in the mean like a late one. The freshest live update has weight 1.
@@ -50,6 +58,8 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     priorities *= 0.5**half_lives
 
     mean = norms * priorities * is_live / priorities[is_live].sum()
+    # A member that joins a converged model needs steps as long as the others' once were.
+    weighted_norm = float(mean @ np.minimum(rows.norms, peak_norm) / (mean.sum() or 1.0))
     # Momentum that outweighs the current updates would overshoot a minimum that they have reached.
     norms[rows.is_direction] = np.minimum(
         rows.norms[rows.is_direction], compute_length(rows.cosines, mean)
@@ -61,10 +71,12 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         decay_weights=tuple(decay_weights.tolist()),
         norm_scales=tuple((norms * invert_norms(rows.norms)).tolist()),
         outlier_member_ids=outlier_ids,
+        relaxed_layers=select_blocking_members(plan, rows, is_outlier, is_blocking),
+        max_blocking_count=rows.max_relaxed_count - len(outlier_ids),
         has_blocking_suspect=has_blocking_suspect,
         suspects=update_suspects(plan, rows, mean),
         update_norms={key: norm for key, norm in update_norms.items() if key not in outlier_ids},
-        typical_norm=compute_typical_norm(settings, update_norms),
+        typical_norm=max(compute_typical_norm(plan, update_norms), weighted_norm),
         # Only an update that was trained on the latest version has seen the last step.
         alignment=_measure_alignment(rows, mean * (rows.ages == 0)),
         coverage=float(live_priority / (live_priority + overdue_priority)),

@@ -9,7 +9,7 @@ from layerfair.aggregation.records import BoolArray, FloatArray
 # Products of float32 values lose precision below 1e-38, so a smaller mean square counts as zero.
 _MIN_MEAN_SQUARE = 1e-36
 # Rounding errors hide a direction shorter than this times the L2 norm of its coefficients.
-_MIN_RELATIVE_NORM = 1e-3
+NEGLIGIBLE_RATIO = 1e-3
 
 
 def compute_norms(gram: FloatArray, size: int) -> FloatArray:
@@ -54,11 +54,11 @@ def compare_with_others(cosines: FloatArray, weights: FloatArray | BoolArray) ->
     own_products = weights * cosines.diagonal()
     products = cosines @ weights
     squares = products @ weights - weights * (2 * products - own_products)
-    is_nonzero = squares > _MIN_RELATIVE_NORM**2 * (own_products @ weights)
+    is_nonzero = squares > NEGLIGIBLE_RATIO**2 * (own_products @ weights)
     return np.asarray((products - own_products) * invert_norms(np.sqrt(squares * is_nonzero)))
 
 
 def is_negligible(cosines: FloatArray, coefficients: FloatArray) -> bool:
     """Return whether the rows cancel, so that the direction cannot be told from zero."""
     length = compute_length(cosines, coefficients)
-    return not length > _MIN_RELATIVE_NORM * float(np.linalg.norm(coefficients))
+    return not length > NEGLIGIBLE_RATIO * float(np.linalg.norm(coefficients))

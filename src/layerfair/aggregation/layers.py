@@ -15,6 +15,7 @@ from layerfair.aggregation.geometry import (
     compute_norms,
     invert_norms,
 )
+from layerfair.aggregation.policies.blocking import BLOCKED_PROGRESS, detect_blocking_rows
 from layerfair.aggregation.records import (
     Assessment,
     BoolArray,
@@ -122,13 +123,23 @@ def _solve_trainable(
         status="frozen",
         relaxed_member_ids=assessment.outlier_member_ids,
     )
-    zeros = (0.0,) * len(plan.rows)
     size = sum(layer.size for layer in layers)
     norms = compute_norms(gram, size)
-    is_constraint = is_live & (norms > 0)
-    if not is_constraint.any():
-        return LayerSolution(zeros, replace(report, min_cosine=1.0))
+    is_nonzero = is_live & (norms > 0)
+    if not is_nonzero.any():
+        return LayerSolution((0.0,) * len(plan.rows), replace(report, min_cosine=1.0))
 
+    relaxed_ids = {
+        member_id
+        for member_id, names in assessment.relaxed_layers.items()
+        if names is None or set(names).intersection(report.layer_names)
+    }
+    is_constraint = is_nonzero & [row.member_id not in relaxed_ids for row in plan.rows]
+    if not is_constraint.any():
+        is_constraint, relaxed_ids = is_nonzero, set()
+    report = replace(
+        report, relaxed_member_ids=tuple(sorted(relaxed_ids.union(report.relaxed_member_ids)))
+    )
     cosines = compute_cosines(gram, norms)
     problem = LayerProblem(
         settings=settings,
@@ -143,17 +154,37 @@ def _solve_trainable(
         is_direction=np.array([row.kind == "direction" for row in plan.rows]),
     )
     live_mean = problem.compute_fair_mean(use_history=False)
-    mean_products = cosines @ live_mean
-    report = replace(report, conflict_count=int((mean_products[is_constraint] < 0).sum()))
+    solution = _solve_problem(problem, norms, live_mean, report)
+    coefficients = np.array(solution.coefficients) * norms
+    suspect_products = {
+        update.member_id: float(norms[index] * (cosines[index] @ coefficients))
+        for index, update in enumerate(plan.updates)
+        if update.member_id in assessment.suspects
+    }
+    is_short = solution.length < BLOCKED_PROGRESS * compute_length(cosines, live_mean)
+    # A smaller layer is blocked by chance, and merges with a neighbour instead.
+    if (is_short or relaxed_ids) and size >= is_live.sum():
+        is_blocking, _ = detect_blocking_rows(cosines, is_nonzero, assessment.max_blocking_count)
+        member_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_blocking))
+        solution = replace(solution, blocking_member_ids=member_ids)
+    return replace(solution, suspect_products=suspect_products)
+
+
+def _solve_problem(
+    problem: LayerProblem, norms: FloatArray, live_mean: FloatArray, report: LayerReport
+) -> LayerSolution:
+    settings = problem.settings
+    mean_products = problem.cosines @ live_mean
+    report = replace(report, conflict_count=int((mean_products[problem.is_constraint] < 0).sum()))
 
     if settings.strategy == "average":
-        mean = norms * is_live / is_live.sum()
+        mean = norms * problem.is_live / problem.is_live.sum()
         return _build_solution(problem, norms, mean, replace(report, status="solved"))
 
     solve_strategy = _STRATEGIES[settings.strategy]
     live_direction = solve_strategy(problem, None)
     if live_direction is None:
-        return LayerSolution(zeros, replace(report, status="blocked"))
+        return LayerSolution((0.0,) * len(norms), replace(report, status="blocked"))
     coefficients, history_share = live_direction.coefficients, 0.0
     is_fallback = live_direction.is_fallback
     if settings.max_history_share > 0 and problem.decay_weights.any():
@@ -167,18 +198,12 @@ def _solve_trainable(
     report = replace(
         report, status="fallback" if is_fallback else "solved", history_share=history_share
     )
-    suspect_products = {
-        update.member_id: float(norms[index] * (cosines[index] @ coefficients))
-        for index, update in enumerate(plan.updates)
-        if update.member_id in assessment.suspects
-    }
     update_norm, squared_length = float(live_mean.sum()), float(live_mean @ mean_products)
     return replace(
         _build_solution(problem, norms, coefficients, report),
-        size=size,
+        size=problem.size,
         update_norm=update_norm,
         cancellation=update_norm**2 / squared_length if squared_length > 0 else 1.0,
-        suspect_products=suspect_products,
     )
 
 

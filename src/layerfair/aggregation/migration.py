@@ -1,4 +1,4 @@
-"""Converts format-1 aggregator settings and state to the current format."""
+"""Converts aggregator settings and state of formats 1 and 2 to the current format."""
 
 from dataclasses import replace
 from typing import Any
@@ -24,22 +24,20 @@ def migrate_state(fields: Any) -> Any:
     """Convert the decoded JSON of an older `AggregatorState`. Return other values unchanged."""
     if not isinstance(fields, dict):
         return fields
-    if isinstance(suspects := fields.get("suspects"), dict):
-        fields = fields | {"suspects": {key: _migrate_suspect(suspects[key]) for key in suspects}}
-    if "guard_reports" in fields:
-        fields = _merge_guard_reports(fields)
-    if fields.get("format_version") != 1:
-        return fields
+    if fields.get("format_version") == 1:
+        fields = _convert_format_1(fields)
+    return _convert_format_2(fields) if fields.get("format_version") == 2 else fields
+
+
+def _convert_format_1(fields: dict[str, Any]) -> dict[str, Any]:
     step = fields["step"]
     return _remove_fields(
         fields, "typical_agreement", "recovery_round_count", "has_suspected_veto"
     ) | {
         "has_blocking_suspect": fields["has_suspected_veto"],
         "format_version": 2,
-        # The stored size may have run away. It restarts at 1, with steps of at most one typical
-        # update norm until losses fall.
-        "step": step
-        and {"base_size": 1.0, "applied_size": step["applied_size"], "limit_share": 1 / 3},
+        # The stored size may have run away.
+        "step": step and {"base_size": 1.0, "applied_size": step["applied_size"]},
         "losses": {
             member_id: _remove_fields(loss, "stagnation") | {"good_loss": loss["latest"]}
             for member_id, loss in fields["losses"].items()
@@ -51,20 +49,37 @@ def migrate_state(fields: Any) -> Any:
     }
 
 
-def _merge_guard_reports(fields: dict[str, Any]) -> dict[str, Any]:
-    """Move the references of format 2's regression guard into the members' loss records."""
-    references = {
-        member_id: {"good_loss": report["good_loss"], "good_score": report.get("good_accuracy")}
-        for member_id, report in fields["guard_reports"].items()
+def _convert_format_2(fields: dict[str, Any]) -> dict[str, Any]:
+    step, guard_reports = fields.get("step"), fields.get("guard_reports", {})
+    # The peak norm may be from a discarded version.
+    is_peak_valid = not fields.get("discarded_versions")
+    return _remove_fields(fields, "guard_reports") | {
+        "format_version": 3,
+        "step": step and _remove_fields(step, "limit_share", "progress", "has_loss_fallen"),
+        "losses": {
+            member_id: _convert_loss(loss, guard_reports.get(member_id))
+            for member_id, loss in fields.get("losses", {}).items()
+        },
+        "suspects": {
+            member_id: _remove_fields(suspect, "log_losses")
+            for member_id, suspect in fields.get("suspects", {}).items()
+        },
+        "peak_member_count": len(fields.get("update_norms", {})) * is_peak_valid,
     }
-    losses = {key: loss | references.get(key, {}) for key, loss in fields["losses"].items()}
-    return _remove_fields(fields, "guard_reports") | {"losses": losses}
 
 
-def _migrate_suspect(fields: Any) -> Any:
-    """Convert a count of contradictory rounds, of which 10 made an outlier."""
-    is_count = isinstance(fields, dict) and isinstance(fields.get("score"), int)
-    return {"outlier_score": float(fields["score"] >= 10)} if is_count else fields
+def _convert_loss(loss: dict[str, Any], guard_report: dict[str, Any] | None) -> dict[str, Any]:
+    """Complete a loss record of format 2, which kept the regression guard's references apart."""
+    latest = loss["latest"]
+    added = {
+        "smoothed": latest if loss["smoothed"] is None else loss["smoothed"],
+        "highest": max(latest, loss["first"]),
+        "previous": latest,
+    }
+    if guard_report:
+        added["good_loss"] = guard_report["good_loss"]
+        added["good_score"] = guard_report.get("good_accuracy")
+    return loss | added
 
 
 def _remove_fields(fields: dict[str, Any], *names: str) -> dict[str, Any]:

@@ -6,6 +6,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 from layerfair.aggregation.buffers import collect_buffer_outliers
+from layerfair.aggregation.policies.blocking import collect_blocked_layers
 from layerfair.aggregation.policies.contradictions import record_alignments
 from layerfair.aggregation.policies.history import (
     advance_history,
@@ -13,18 +14,15 @@ from layerfair.aggregation.policies.history import (
 )
 from layerfair.aggregation.policies.layer_scales import compute_layer_scales
 from layerfair.aggregation.policies.losses import (
-    RECENT_ROUND_COUNT,
     Reports,
-    measure_trend,
 )
-from layerfair.aggregation.policies.norms import confirm_steps
+from layerfair.aggregation.policies.norms import confirm_steps, record_peak_norm
 from layerfair.aggregation.policies.regression import (
     check_latest_version,
     discard_versions,
     is_discarded,
 )
 from layerfair.aggregation.policies.step_size import (
-    adapt_limit,
     adapt_momentum,
     choose_step,
     shrink_step,
@@ -34,7 +32,6 @@ from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
     LayerSolution,
-    MemberLoss,
     RoundInputs,
     RoundOutcome,
     RoundPlan,
@@ -65,7 +62,6 @@ def plan_round(
     state, regression = confirm_steps(settings, state)
     if (regression or inputs.restore_release) and state.step:
         state = replace(state, step=shrink_step(state.step))
-    previous_losses = state.losses
     if inputs.restore_version is not None or inputs.restore_release:
         state = replace(state, restore_count=0)
     elif not regression:
@@ -84,7 +80,6 @@ def plan_round(
     elif regression:
         base_version, restore_reason = state.last_good_version, regression
     else:
-        state = _adapt_step_limit(settings, state, previous_losses)
         settings = adapt_momentum(settings, state.step)
         rows = _select_rows(settings, state, updates)
         return RoundPlan(settings, state, rows, tuple(updates), state.version, rejections)
@@ -111,16 +106,16 @@ def finish_round(
         buffer_norms |= solution.buffer_norms
     buffer_outlier_ids = collect_buffer_outliers(plan, assessment, solutions)
     state = replace(
-        plan.state,
+        record_peak_norm(plan, assessment),
         version=version,
         last_good_version=version if plan.restore_reason else plan.state.last_good_version,
         update_norms=assessment.update_norms,
-        peak_norm=max(plan.state.peak_norm, assessment.typical_norm),
         unconfirmed_step_norm=max(plan.state.unconfirmed_step_norm, unconfirmed_norm),
         buffer_norms=buffer_norms,
         step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
+        blocked_layers=collect_blocked_layers(trainable),
         has_blocking_suspect=assessment.has_blocking_suspect,
         suspects=record_alignments(assessment.suspects, solutions),
     )
@@ -160,19 +155,6 @@ def _collect_reports(
         if evaluation.sample_count and member_id not in inputs.removed_member_ids:
             reports[member_id] = (state.version, evaluation.loss)
     return reports
-
-
-def _adapt_step_limit(
-    settings: AggregationSettings, state: AggregatorState, previous: dict[str, MemberLoss]
-) -> AggregatorState:
-    losses = state.losses
-    trend = measure_trend(previous, losses, settings.regression_loss_ratio)
-    # The rise after an early minimum can be transient.
-    if state.good_version_count < RECENT_ROUND_COUNT:
-        trend = replace(trend, has_fallen=False)
-    if trend.has_shifted:
-        losses = {member_id: replace(loss, smoothed=None) for member_id, loss in losses.items()}
-    return replace(state, losses=losses, step=state.step and adapt_limit(state.step, trend))
 
 
 def _remove_members(

@@ -13,6 +13,11 @@ def compute_outlier_limit(known_count: int) -> int:
     return max(1, known_count // MEMBERS_PER_OUTLIER)
 
 
+def compute_relaxed_limit(known_count: int, live_count: int) -> int:
+    """Return how many live updates may be relaxed: the outlier limit, and under a third."""
+    return min(compute_outlier_limit(known_count), (live_count - 1) // 3)
+
+
 def compute_quorum(active_count: int) -> int:
     """Return the fewest reports whose median one outlier cannot choose, or a smaller majority."""
     return min(2 * compute_outlier_limit(1), active_count // 2) + 1

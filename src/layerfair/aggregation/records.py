@@ -18,7 +18,7 @@ RowKind = Literal["live", "stored", "direction"]
 # update. "blocked": no nonzero direction could be verified. "frozen": every live update is zero.
 SolverStatus = Literal["solved", "fallback", "blocked", "frozen"]
 
-STATE_FORMAT_VERSION = 2
+STATE_FORMAT_VERSION = 3
 
 
 @dataclass(frozen=True)
@@ -77,13 +77,16 @@ class RoundInputs:
 
 @dataclass(frozen=True)
 class MemberLoss:
-    """`latest` was measured on `version`. `smoothed` is a moving average since the last shift."""
+    """`latest` was measured on `version`. `smoothed` is a moving average."""
 
     latest: float
-    smoothed: float | None
+    smoothed: float
     version: int
     first: float = 1.0
+    # The lowest, highest and last of the losses before `latest`, or `latest` if there are none.
     lowest: float = 1.0
+    highest: float = 1.0
+    previous: float = 1.0
     # Whether the evaluation of `version` failed. `latest` is then from an earlier version.
     has_failed: bool = False
     # The loss on the last good version: measured, estimated, or None if that evaluation failed.
@@ -97,17 +100,14 @@ class MemberLoss:
 
 @dataclass(frozen=True)
 class StepState:
-    """`applied_size` is `base_size` after the reduction for overdue members."""
+    """`applied_size` is `base_size` after reductions for overdue members and long directions."""
 
     base_size: float
     applied_size: float
-    # The share in [0, 1] of `max_step_ratio` that the recent progress of the losses allows.
-    limit_share: float = 1.0
-    # The latest `LossTrend.progress` and `LossTrend.has_fallen`.
-    progress: float = 0.0
-    has_loss_fallen: bool = False
     # Moving average over the positive part of the alignment. Starting at 1 warms up the momentum.
     mean_square_alignment: float = 1.0
+    # Moving root mean square of the directions' lengths, or 0 before the first.
+    recent_length: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -127,8 +127,8 @@ class Suspect:
     concavity_score: float = 0.0
     # Starts at 1 when that evidence suffices. The member is an outlier until it reaches 0.
     outlier_score: float = 0.0
-    # The lowest, latest and highest loss on the scale of `LossScale.to_log`.
-    log_losses: tuple[float, float, float] | None = None
+    # Rises in each round in which the update opposes the others' alone, and falls in other rounds.
+    opposed_round_count: int = 0
     # The base version of its latest update, or None if that update was late.
     version: int | None = None
     # That update's norm, and its cosine with the direction of the same round.
@@ -150,6 +150,8 @@ class AggregatorState:
     history: dict[str, StoredUpdate] = field(default_factory=dict)
     # Whether a few updates blocked the last round, with no proof yet that they are outliers.
     has_blocking_suspect: bool = False
+    # By member, the layers that its update blocked, or would have, in the last round.
+    blocked_layers: dict[str, tuple[str, ...]] = field(default_factory=dict)
     # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
     discarded_versions: tuple[tuple[int, int], ...] = ()
     # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
@@ -162,8 +164,9 @@ class AggregatorState:
     unconfirmed_step_norm: float = 0.0
     # By member, the clipped norm of its latest nonzero update, over the trainable layers.
     update_norms: dict[str, float] = field(default_factory=dict)
-    # The largest `Assessment.typical_norm` so far.
+    # The largest typical update norm on a good version, and how many members' norms gave it.
     peak_norm: float = 0.0
+    peak_member_count: int = 0
     # By buffer layer, the typical update norm in the last round that enough members attended.
     buffer_norms: dict[str, float] = field(default_factory=dict)
     suspects: dict[str, Suspect] = field(default_factory=dict)
@@ -227,6 +230,10 @@ class Assessment:
     # Factor that clips the whole-model norm of the row.
     norm_scales: tuple[float, ...] = ()
     outlier_member_ids: tuple[str, ...] = ()
+    # By member that keeps its priority, the layers in which it is relaxed. None means all layers.
+    relaxed_layers: dict[str, tuple[str, ...] | None] = field(default_factory=dict)
+    # The most members that `relaxed_layers` may have.
+    max_blocking_count: int = 0
     has_blocking_suspect: bool = False
     suspects: dict[str, Suspect] = field(default_factory=dict)
     # The next value of `AggregatorState.update_norms`, and the norm that bounds the step.
@@ -274,6 +281,8 @@ class LayerSolution:
     cancellation: float = 1.0
     # By live suspect, the inner product of its update and that direction.
     suspect_products: dict[str, float] = field(default_factory=dict)
+    # The few members whose constraints block these layers, whether or not they were relaxed.
+    blocking_member_ids: tuple[str, ...] = ()
     # For a buffer layer: its entry of `AggregatorState.buffer_norms`, and who sent extreme values.
     buffer_norms: dict[str, float] = field(default_factory=dict)
     outlier_member_ids: tuple[str, ...] = ()

@@ -6,12 +6,10 @@ import numpy as np
 
 from layerfair.aggregation.geometry import compute_cosines, compute_norms
 from layerfair.aggregation.policies.losses import LossScale
-from layerfair.aggregation.ranks import compute_outlier_limit, get_ranked_value
+from layerfair.aggregation.ranks import compute_outlier_limit, compute_relaxed_limit
 from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss, RoundPlan
 
-_UNIT_LOSS = MemberLoss(1.0, None, 0)
-# Relative to the median first loss. Honest losses that a confident model gets wrong stay below it.
-INFLATED_LOSS_RATIO = 5.0
+_UNIT_LOSS = MemberLoss(1.0, 1.0, 0)
 
 
 @dataclass(frozen=True)
@@ -22,14 +20,14 @@ class RowSummary:
     cosines: FloatArray
     # On the scale of `LossScale.to_positive`. A member that measured none has the median one's.
     losses: list[MemberLoss]
-    # The latest loss relative to the highest plausible loss. A value above 1 is inflated.
-    loss_inflation: FloatArray
     is_update: BoolArray
     is_absent: BoolArray
     is_direction: BoolArray
     # Versions between the row's base version and the latest.
     ages: FloatArray
     outlier_limit: int
+    # At most `outlier_limit`, and under a third of the live updates.
+    max_relaxed_count: int
     # (live row index, stored row index) of each probe.
     probe_pairs: list[tuple[int, int]]
 
@@ -41,10 +39,12 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
     positive_losses = {
         member_id: MemberLoss(
             scale.to_positive(loss.latest),
-            None if loss.smoothed is None else scale.to_positive(loss.smoothed),
+            scale.to_positive(loss.smoothed),
             loss.version,
             scale.to_positive(loss.first),
             scale.to_positive(loss.lowest),
+            scale.to_positive(loss.highest),
+            scale.to_positive(loss.previous),
         )
         for member_id, loss in sorted(state.losses.items())
     }
@@ -61,26 +61,19 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
             base_versions.append(plan.updates[live_indices[row.member_id]].base_version)
         else:
             base_versions.append(state.history[row.member_id].base_version)
-    outlier_limit = compute_outlier_limit(len(state.losses))
-    # A member that training left behind is about as badly off as members were at their start, or
-    # has more than `outlier_limit` peers.
-    max_plausible_loss = INFLATED_LOSS_RATIO * max(
-        float(np.median([loss.first for loss in known_losses])),
-        get_ranked_value(np.array([loss.latest for loss in known_losses]), outlier_limit),
-    )
     norms = compute_norms(gram, size=1)
     return RowSummary(
         norms=norms,
         cosines=compute_cosines(gram, norms),
         losses=losses,
-        loss_inflation=np.array([loss.latest for loss in losses]) / max_plausible_loss,
         is_update=np.array([row.kind == "live" for row in plan.rows]),
         is_absent=np.array(
             [row.kind == "stored" and row.member_id not in live_indices for row in plan.rows]
         ),
         is_direction=np.array([row.kind == "direction" for row in plan.rows]),
         ages=state.version - np.array(base_versions, np.float64),
-        outlier_limit=outlier_limit,
+        outlier_limit=compute_outlier_limit(len(state.losses)),
+        max_relaxed_count=compute_relaxed_limit(len(state.losses), len(plan.updates)),
         probe_pairs=[
             (live_indices[row.member_id], index)
             for index, row in enumerate(plan.rows)

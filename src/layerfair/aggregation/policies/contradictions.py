@@ -14,27 +14,34 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from layerfair.aggregation.geometry import compare_with_others
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, LossScale
+from layerfair.aggregation.geometry import NEGLIGIBLE_RATIO, compare_with_others
+from layerfair.aggregation.policies.losses import (
+    RECENT_ROUND_COUNT,
+    SIGNIFICANT_CHANGE,
+    compute_loss_ceiling,
+)
 from layerfair.aggregation.ranks import get_lower_median
-from layerfair.aggregation.records import FloatArray, LayerSolution, MemberLoss, RoundPlan, Suspect
+from layerfair.aggregation.records import (
+    BoolArray,
+    FloatArray,
+    LayerSolution,
+    MemberLoss,
+    RoundPlan,
+    Suspect,
+)
 from layerfair.aggregation.row_summary import RowSummary
 
 # Below this cosine with the others' mean, an update opposes them. Noise alone rarely reaches it.
 OPPOSED_COSINE = -0.3
 # Honest updates can be concave too. At -0.7, that named members with wrong labels.
 _NEGATED_COSINE = -0.8
-# The unexplained change of the log loss that names a member. Honest members reached 0.15.
-_MAX_CHANGE = 0.2
-# The most that one step adds to a score. Neither noise nor an abrupt shift of the data gives six
-# large steps beyond the earlier range.
-_MAX_EVIDENCE = 0.17
+_DECAY = 1 / RECENT_ROUND_COUNT
+# The most that one step adds to a score. Neither noise nor an abrupt shift of the data gives large
+# changes beyond the earlier range in most of the recent rounds.
+_MAX_EVIDENCE = 2 / (RECENT_ROUND_COUNT + 1)
 # By chance, the loss on n rows with random labels falls by up to 10 / n. Fewer rows than this
 # therefore count in proportion.
 _FULL_SAMPLE_COUNT = 50
-# A numerical tolerance: the rounding margin of a binding constraint is below this cosine.
-_ZERO_COSINE = 1e-3
-_DECAY = 1 / RECENT_ROUND_COUNT
 _CLEARED = Suspect()
 
 
@@ -63,39 +70,47 @@ class _Observation:
     change: float = 0.0
     fall: float = 0.0
     rise: float = 0.0
-    # The next value of `Suspect.log_losses`.
-    log_losses: tuple[float, float, float] | None = None
 
 
 def update_suspects(plan: RoundPlan, rows: RowSummary, mean: FloatArray) -> dict[str, Suspect]:
     """Return the suspects after this round. `mean` has the unit rows' weights in the fair mean."""
-    version, suspects = plan.state.version, dict(plan.state.suspects)
-    scale, step = LossScale.from_losses(plan.state.losses), _describe_step(plan, rows)
+    version, suspects, step = (
+        plan.state.version,
+        dict(plan.state.suspects),
+        _describe_step(plan, rows),
+    )
     similarities = [compare_with_others(rows.cosines, item) for item in (rows.is_update, mean)]
     cosines = np.column_stack([rows.cosines @ rows.is_direction, *similarities]).tolist()
+    is_lone_opponent = _detect_lone_opponents(rows, np.max(similarities, axis=0))
     for index, update in enumerate(plan.updates):
         suspect, loss = suspects.pop(update.member_id, _CLEARED), rows.losses[index]
+        opposed_count = suspect.opposed_round_count + (1 if is_lone_opponent[index] else -1)
         alignment, similarity, weighted_similarity = cosines[index]
         is_fresh = update.base_version == version
         is_paired = is_fresh and suspect.version == version - 1 and step.ratio > 0
         observation = _Observation(alignment, similarity, weighted_similarity, is_paired)
-        floor, ceiling = math.log(loss.lowest), _compute_log_ceiling(loss, step)
+        ceiling = compute_loss_ceiling(loss, step.median_first_loss)
         if update.sample_count and update.loss is not None:
-            log_losses = (floor, scale.to_log(update.loss), ceiling)
-            observation = _observe_loss(observation, suspect, log_losses, update.sample_count)
+            observation = _observe_loss(observation, loss, ceiling, update.sample_count)
         if suspect.outlier_score:
             suspect = _score_outlier(suspect, observation)
         else:
             suspect = _score_suspect(suspect, observation, step)
-        is_rising = weighted_similarity < 0 and math.log(loss.latest) > ceiling
-        if similarity < OPPOSED_COSINE or is_rising or suspect != _CLEARED:
+        is_rising = weighted_similarity < 0 and loss.latest > ceiling
+        if similarity < OPPOSED_COSINE or is_rising or opposed_count > 0 or suspect != _CLEARED:
             suspects[update.member_id] = replace(
                 suspect,
-                log_losses=observation.log_losses,
+                opposed_round_count=min(RECENT_ROUND_COUNT, max(0, opposed_count)),
                 version=version if is_fresh else None,
                 norm=float(rows.norms[index]),
             )
     return suspects
+
+
+def _detect_lone_opponents(rows: RowSummary, similarities: FloatArray) -> BoolArray:
+    """Flag the opposed updates that stand out from every group that is too large to relax."""
+    group_similarity = np.sort(similarities[rows.is_update])[rows.max_relaxed_count]
+    return np.asarray(similarities < min(OPPOSED_COSINE, group_similarity + OPPOSED_COSINE / 2))
 
 
 def _describe_step(plan: RoundPlan, rows: RowSummary) -> _Step:
@@ -107,28 +122,16 @@ def _describe_step(plan: RoundPlan, rows: RowSummary) -> _Step:
     return _Step(median_norm and length / median_norm, get_lower_median(falls), first_loss)
 
 
-def _compute_log_ceiling(loss: MemberLoss, step: _Step) -> float:
-    """Return the highest expected log loss. One that once fell can rise as far if labels shift."""
-    return math.log(max(loss.first, step.median_first_loss) * loss.first / loss.lowest)
-
-
 def _observe_loss(
-    observation: _Observation,
-    suspect: Suspect,
-    log_losses: tuple[float, float, float],
-    sample_count: int,
+    observation: _Observation, loss: MemberLoss, ceiling: float, sample_count: int
 ) -> _Observation:
-    """Add the latest log loss to `observation`. `log_losses` has it between its expected bounds."""
-    floor, latest, ceiling = log_losses
-    lowest, previous, highest = suspect.log_losses or (latest, latest, latest)
-    highest = max(highest, ceiling)
+    """Add the latest change of `loss` to `observation`. A rise counts only above `ceiling`."""
     weight = min(1.0, sample_count / _FULL_SAMPLE_COUNT)
     return replace(
         observation,
-        change=latest - previous,
-        fall=weight * max(0.0, lowest - latest),
-        rise=weight * max(0.0, latest - highest),
-        log_losses=(min(lowest, latest, floor), latest, max(highest, latest)),
+        change=math.log(loss.latest / loss.previous),
+        fall=weight * max(0.0, math.log(loss.lowest / loss.latest)),
+        rise=weight * max(0.0, math.log(loss.latest / max(loss.highest, ceiling))),
     )
 
 
@@ -149,13 +152,14 @@ def _measure_fall(suspect: Suspect, observation: _Observation) -> float:
     """Return the evidence that a member gains from the steps that it opposes."""
     if observation.similarity >= 0:
         return -_DECAY
-    is_favoured = suspect.alignment > max(_ZERO_COSINE, -observation.alignment)
+    # A binding constraint's cosine is a negligible rounding margin.
+    is_favoured = suspect.alignment > max(NEGLIGIBLE_RATIO, -observation.alignment)
     if is_favoured or not observation.is_paired:
         return 0.0
     # Noise hides a negating member's opposition just when its loss falls fastest.
     weight = max(observation.similarity**2, -OPPOSED_COSINE)
     expected_rise = max(0.0, observation.change) * (observation.alignment < 0)
-    return weight * (observation.fall - expected_rise) / _MAX_CHANGE
+    return weight * (observation.fall - expected_rise) / SIGNIFICANT_CHANGE
 
 
 def _measure_rise(observation: _Observation, step: _Step) -> float:
@@ -170,10 +174,10 @@ def _measure_rise(observation: _Observation, step: _Step) -> float:
         return 0.0
     weight = -observation.weighted_similarity * (observation.similarity >= OPPOSED_COSINE)
     # Unless the other members' losses have fallen, the model may be overfitting.
-    weight *= min(1.0, max(0.0, step.total_progress / _MAX_CHANGE))
+    weight *= min(1.0, max(0.0, step.total_progress / SIGNIFICANT_CHANGE))
     # A step as long as an update changes a log loss by less than 1. Any more is due to the data.
     rise = min(observation.rise, observation.alignment * step.ratio)
-    return (weight * rise + min(0.0, observation.change)) / _MAX_CHANGE
+    return (weight * rise + min(0.0, observation.change)) / SIGNIFICANT_CHANGE
 
 
 def _measure_concavity(suspect: Suspect, observation: _Observation, step: _Step) -> float:
@@ -182,7 +186,7 @@ def _measure_concavity(suspect: Suspect, observation: _Observation, step: _Step)
         return -_DECAY
     # After a short step, the change of the alignment is mostly noise.
     increase = (observation.alignment - suspect.alignment) * min(1.0, step.ratio)
-    return observation.is_paired * increase / _MAX_CHANGE
+    return observation.is_paired * increase / SIGNIFICANT_CHANGE
 
 
 def _score_outlier(suspect: Suspect, observation: _Observation) -> Suspect:

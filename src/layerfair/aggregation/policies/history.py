@@ -5,18 +5,16 @@ Measurements: journal/history.md and journal/policy-redesign.md.
 
 from collections.abc import Collection
 
+from layerfair.aggregation.geometry import NEGLIGIBLE_RATIO
+from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER
 from layerfair.aggregation.records import AggregatorState, Assessment, RoundPlan, StoredUpdate
 from layerfair.aggregation.settings import AggregationSettings
-
-# Limits on cost: each stored row is one more model-sized read.
-_MAX_PROBE_COUNT = 32
-_NEGLIGIBLE_WEIGHT = 1e-3
 
 
 def compute_decay_weight(settings: AggregationSettings, age: float) -> float:
     """Return the weight in [0, 1] of the constraint from a stored update of `age` versions."""
     weight: float = 0.5 ** (age / settings.history_half_life)
-    return weight if age <= settings.max_history_age and weight >= _NEGLIGIBLE_WEIGHT else 0.0
+    return weight if age <= settings.max_history_age and weight >= NEGLIGIBLE_RATIO else 0.0
 
 
 def select_stored_members(
@@ -35,7 +33,8 @@ def select_stored_members(
     if not state.has_blocking_suspect:
         return absent_ids
     probe_ids = [member_id for member_id in usable_ids if member_id in live_ids]
-    return absent_ids + probe_ids[:_MAX_PROBE_COUNT]
+    # Each probe is one more model-sized read, and the outlier policy compares no more rows.
+    return absent_ids + probe_ids[:MEMBERS_PER_OUTLIER]
 
 
 def advance_history(plan: RoundPlan, assessment: Assessment) -> dict[str, StoredUpdate]:

@@ -11,9 +11,6 @@ from collections.abc import Mapping
 
 from layerfair.aggregation.records import LayerReport, LayerSolution, RoundPlan
 
-# 3 keeps only part of the gain on embeddings, and 30 adds nothing.
-_MAX_LAYER_SCALE = 10.0
-
 
 def compute_layer_scales(
     plan: RoundPlan, solutions: Mapping[LayerReport, LayerSolution]
@@ -21,7 +18,7 @@ def compute_layer_scales(
     """Return a factor on each layer's step. Together they keep the length of the whole step.
 
     A layer whose updates are smaller per coordinate than the model's is raised toward that level,
-    by at most its `cancellation`. So a lone update, or equal ones, keep their proportions.
+    by at most `max_norm_ratio` and its `cancellation`. So equal updates keep their proportions.
     """
     moving = {report: solution for report, solution in solutions.items() if solution.length}
     scales = dict.fromkeys(solutions, 1.0)
@@ -32,7 +29,9 @@ def compute_layer_scales(
     for report, solution in moving.items():
         if solution.update_norm:
             ratio = model_norm * math.sqrt(solution.size / model_size) / solution.update_norm
-            scales[report] = max(1.0, min(ratio, solution.cancellation, _MAX_LAYER_SCALE))
+            scales[report] = max(
+                1.0, min(ratio, solution.cancellation, plan.settings.max_norm_ratio)
+            )
     length = math.hypot(*(solution.length for solution in moving.values()))
     scaled_length = math.hypot(*(scales[report] * moving[report].length for report in moving))
     return {report: scale * length / scaled_length for report, scale in scales.items()}

@@ -1,7 +1,8 @@
 """The typical update norm, which bounds each row and the step.
 
 It is taken over the latest update of every known member, so members that are alone in a round
-are not their own reference, however many rounds they are alone for.
+are not their own reference, however many rounds they are alone for. Norms shrink as a model
+converges, so one member's norm may also reach the peak: the largest typical norm so far.
 """
 
 from dataclasses import replace
@@ -10,13 +11,12 @@ import numpy as np
 
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
-from layerfair.aggregation.records import AggregatorState, FloatArray, RoundPlan
+from layerfair.aggregation.records import AggregatorState, Assessment, FloatArray, RoundPlan
 from layerfair.aggregation.settings import AggregationSettings
 
 # A norm grows with the number of local steps, so larger ones would let row counts buy weight. Up to
-# this multiple of the median, it mostly shows how much the member has left to learn. A norm below
-# the median is raised by up to the same factor.
-_MAX_WEIGHTED_NORM_RATIO = 2.0
+# this multiple of the median, it mostly shows how much the member has left to learn.
+MAX_WEIGHTED_NORM_RATIO = 2.0
 # A limit on input that has no other update to be compared with. Training moves weights far less.
 MAX_UNCONFIRMED_NORM = 1e6
 
@@ -40,10 +40,10 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
     if len(extreme_ids) <= max(1, len(plan.updates) // 2):
         live = {key: norm for key, norm in live.items() if key in earlier or key not in extreme_ids}
     median, live_median = _get_median_norm(live | earlier), _get_median_norm(live)
-    limit = plan.settings.max_norm_ratio * median
+    limit = max(plan.settings.max_norm_ratio * median, get_peak_norm(plan.state))
     outlier_limit = compute_outlier_limit(len(earlier))
     has_quorum = len(live) > max(outlier_limit, min(2 * outlier_limit, (len(earlier) - 1) // 2))
-    if has_quorum and live_median > _MAX_WEIGHTED_NORM_RATIO * median:
+    if has_quorum and live_median > MAX_WEIGHTED_NORM_RATIO * median:
         # Members that have left must not keep most of the remaining members clipped.
         recent_ids = {
             member_id
@@ -75,19 +75,40 @@ def confirm_steps(
     )
 
 
-def equalize_norms(
-    settings: AggregationSettings, norms: FloatArray, update_norms: dict[str, float]
+def clip_row_norms(
+    plan: RoundPlan, norms: FloatArray, update_norms: dict[str, float], loss_ratios: FloatArray
 ) -> FloatArray:
-    """Return the norms with which the rows enter the mean update."""
-    ratio = min(_MAX_WEIGHTED_NORM_RATIO, settings.max_norm_ratio)
+    """Return the norms with which the rows enter the mean update.
+
+    A norm grows with the loss, so a higher loss justifies a longer update, up to the peak.
+    """
     median = _get_median_norm(update_norms)
-    return np.clip(norms, np.minimum(ratio * norms, median), ratio * median)
+    limit = min(MAX_WEIGHTED_NORM_RATIO, plan.settings.max_norm_ratio) * median
+    justified_norms = np.minimum(loss_ratios * median, get_peak_norm(plan.state))
+    return np.asarray(np.minimum(norms, np.maximum(limit, justified_norms)))
 
 
-def compute_typical_norm(settings: AggregationSettings, update_norms: dict[str, float]) -> float:
-    """Return the mean of `update_norms`, each clipped to `max_norm_ratio` times their median."""
-    limit = settings.max_norm_ratio * _get_median_norm(update_norms)
-    return float(np.minimum(sorted(update_norms.values()), limit).mean()) if limit else 0.0
+def compute_typical_norm(plan: RoundPlan, update_norms: dict[str, float]) -> float:
+    """Return the mean of `update_norms`, each clipped to the peak or `max_norm_ratio` medians."""
+    median = _get_median_norm(update_norms)
+    limit = max(plan.settings.max_norm_ratio * median, get_peak_norm(plan.state))
+    return float(np.minimum(sorted(update_norms.values()), limit).mean()) if median else 0.0
+
+
+def get_peak_norm(state: AggregatorState) -> float:
+    """Return the peak, or 0 if dishonest members could have been most of those that gave it."""
+    is_trusted = state.peak_member_count >= 2 * compute_outlier_limit(len(state.losses))
+    return state.peak_norm if is_trusted else 0.0
+
+
+def record_peak_norm(plan: RoundPlan, assessment: Assessment) -> AggregatorState:
+    """Raise the peak to this round's typical norm, unless the model may be diverging."""
+    state, peak_norm = plan.state, get_peak_norm(plan.state)
+    is_good = state.last_good_version == state.version or not peak_norm
+    if not is_good or assessment.typical_norm <= peak_norm:
+        return state
+    member_count = len(assessment.update_norms)
+    return replace(state, peak_norm=assessment.typical_norm, peak_member_count=member_count)
 
 
 def _get_median_norm(update_norms: dict[str, float]) -> float:

@@ -5,51 +5,51 @@ Measurements: journal/policy-redesign.md.
 
 import numpy as np
 
+from layerfair.aggregation.policies.losses import SIGNIFICANT_CHANGE, compute_loss_ceiling
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, get_ranked_value
 from layerfair.aggregation.records import BoolArray, FloatArray
 from layerfair.aggregation.row_summary import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 
-# A loss 1.5 times its ceiling counts as a fifth of itself, which takes members with wrong labels
-# back to the median priority.
-_EXCESS_LOSS_EXPONENT = 4.0
-# While losses fall faster than this, a member above its ceiling may just not be fitted yet.
-_FAST_PROGRESS = 0.1
 # At 2, one member of 40 with a negated update and a false loss costs the others over 2 points.
 _MAX_INFLUENCE_RATIO = 1.5
 
 
-def compute_loss_ratios(rows: RowSummary, is_live: BoolArray, progress: float) -> FloatArray:
+def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
     """Return losses relative to the live median, without the excess that priority cannot remove.
 
-    An inflated loss comes from a false report. A loss that is still above the member's first one
-    when `progress` has slowed comes from labels that no model can fit.
+    A loss that has risen above the member's first one while most losses fell comes from labels that
+    no model can fit.
 
     A loss counts at least as its moving average. Otherwise two conflicting groups would take turns:
     each would lose its priority after one good step, and the next step would undo it.
     """
-    latest, first, lowest = np.array(
-        [(max(loss.latest, loss.smoothed or 0), loss.first, loss.lowest) for loss in rows.losses]
-    ).T
+    latest = np.array([max(loss.latest, loss.smoothed) for loss in rows.losses])
     median = np.median(latest[is_live])
-    # A loss that once fell is known to respond to training, so a later rise keeps its priority.
-    ceilings = np.maximum(first, np.median(first[~rows.is_direction])) * (first / lowest)
-    reducible = latest * np.maximum(rows.loss_inflation, 1) ** -_EXCESS_LOSS_EXPONENT
-    stagnation = np.clip(1 - progress / _FAST_PROGRESS, 0, 1)
-    # Until the mean loss has halved, a high loss may be the effect of another member's updates.
-    stagnation *= np.clip(first @ ~rows.is_direction / (latest @ ~rows.is_direction) - 1, 0, 1)
-    reducible *= np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * stagnation)
+    median_first = float(np.median([loss.first for loss in rows.losses]))
+    ceilings = np.array([compute_loss_ceiling(loss, median_first) for loss in rows.losses])
+    # Until the median loss has halved, a high loss may be the effect of another member's updates.
+    confidence = np.clip(median_first / median - 1, 0, 1)
+    # While losses fall fast, a member above its ceiling may just not be fitted yet.
+    progress = 1 - np.median([loss.latest / loss.smoothed for loss in rows.losses])
+    confidence *= np.clip(1 - 2 * progress / SIGNIFICANT_CHANGE, 0, 1)
+    # A loss counts as far below its ceiling as it is above it.
+    reducible = latest * np.minimum(ceilings / latest, 1) ** (2 * confidence)
     return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
 
 
 def compute_priorities(
-    settings: AggregationSettings, loss_ratios: FloatArray, norms: FloatArray
+    settings: AggregationSettings,
+    loss_ratios: FloatArray,
+    norms: FloatArray,
+    plain_influences: FloatArray,
 ) -> FloatArray:
     """Return priorities from 1, for a loss up to the median, to `max_priority_ratio`.
 
     A low loss may only mean easy labels, so it never lowers a priority. Sample counts are
     unverifiable, so they are not used. A member's influence is its priority times its norm. The 5%
-    with the most get at most `_MAX_INFLUENCE_RATIO` times that of the next member.
+    with the most get at most `_MAX_INFLUENCE_RATIO` times that of the next member, or else their
+    `plain_influences`: what a plain mean would give them. A member that joins late needs that.
     """
     logarithms = settings.priority_exponent * np.log(np.maximum(loss_ratios, 1))
     priorities = np.exp(np.minimum(logarithms, np.log(settings.max_priority_ratio)))
@@ -57,5 +57,6 @@ def compute_priorities(
     influences = priorities * norms
     if count := int(np.count_nonzero(influences)):
         limit = _MAX_INFLUENCE_RATIO * get_ranked_value(influences, count // MEMBERS_PER_OUTLIER)
-        priorities *= limit / np.maximum(influences, limit)
+        limits = np.maximum(limit, plain_influences)
+        priorities *= limits / np.maximum(influences, limits)
     return np.asarray(priorities)

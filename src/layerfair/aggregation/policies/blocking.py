@@ -1,0 +1,130 @@
+"""Blocking policy: the few members whose constraints are relaxed because they stop training.
+
+Such a member may be honest, so it is not an outlier, and it keeps its priority in the target.
+Measurements: journal/blocking-members.md.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from layerfair.aggregation.geometry import compute_length
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
+from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER
+from layerfair.aggregation.records import (
+    BoolArray,
+    FloatArray,
+    LayerReport,
+    LayerSolution,
+    RoundPlan,
+)
+from layerfair.aggregation.row_summary import RowSummary
+from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
+
+# Constraints block training if they leave less than this fraction of the mean update's length.
+BLOCKED_PROGRESS = 0.15
+# Below this fraction, the updates cancel exactly.
+CANCELLED_PROGRESS = BLOCKED_PROGRESS**2
+DUPLICATE_COSINE = 1 - CANCELLED_PROGRESS
+# Smaller eigenvalues of a cosine matrix are float32 rounding errors.
+EIGENVALUE_TOLERANCE = 1e-4
+
+
+def select_blocking_members(
+    plan: RoundPlan, rows: RowSummary, is_outlier: BoolArray, is_blocking: BoolArray
+) -> dict[str, tuple[str, ...] | None]:
+    """Return, by member, the layers in which it is relaxed, or None for all layers.
+
+    The candidates are the rows that block the whole model (`is_blocking`), the members that blocked
+    a layer in the last round, and those that have opposed all others in most recent rounds.
+    """
+    state, member_ids = plan.state, [update.member_id for update in plan.updates]
+    candidates: dict[str, tuple[str, ...] | None] = {
+        member_ids[index]: None for index in np.flatnonzero(is_blocking)
+    }
+    counts = {key: suspect.opposed_round_count for key, suspect in sorted(state.suspects.items())}
+    for member_id in sorted(counts, key=lambda key: -counts[key]):
+        if 2 * counts[member_id] >= RECENT_ROUND_COUNT:
+            candidates[member_id] = None
+    candidates |= {
+        key: names for key, names in sorted(state.blocked_layers.items()) if key not in candidates
+    }
+    is_eligible = rows.is_update & ~is_outlier & ~_detect_protected_rows(rows)
+    eligible_ids = {member_ids[index] for index in np.flatnonzero(is_eligible)}
+    selected = [item for item in candidates.items() if item[0] in eligible_ids]
+    return dict(selected[: rows.max_relaxed_count - int(is_outlier.sum())])
+
+
+def collect_blocked_layers(
+    solutions: Mapping[LayerReport, LayerSolution],
+) -> dict[str, tuple[str, ...]]:
+    """Return the next value of `AggregatorState.blocked_layers`."""
+    names: dict[str, tuple[str, ...]] = {}
+    for report, solution in solutions.items():
+        for member_id in solution.blocking_member_ids:
+            names[member_id] = names.get(member_id, ()) + report.layer_names
+    return names
+
+
+def _detect_protected_rows(rows: RowSummary) -> BoolArray:
+    """Flag the members that are worse off than most, and whose objective is compatible with theirs.
+
+    Such a member blocks only a Pareto-stationary model, where its constraint preserves its gains.
+    With opposite objectives, one loss rises as far as the other falls, so their sum never falls.
+    """
+    latest, first = np.array([(loss.latest, loss.first) for loss in rows.losses]).T
+    median, median_first = np.median(latest[rows.is_update]), np.median(first[rows.is_update])
+    is_compatible = latest + median < (2 - SIGNIFICANT_CHANGE) * median_first
+    return np.asarray(is_compatible & (latest > (1 + SIGNIFICANT_CHANGE) * median))
+
+
+def detect_blocking_rows(
+    cosines: FloatArray,
+    is_constraint: BoolArray,
+    max_count: int,
+    is_suspect: BoolArray | bool = False,
+) -> tuple[BoolArray, float]:
+    """Flag at most `max_count` rows that block the other constraints, alone or in collusion.
+
+    Also return the progress with every constraint. Any row of an exactly cancelling set unblocks
+    it, so one in `is_suspect` is preferred.
+    """
+    is_blocking, is_kept = np.zeros_like(is_constraint), is_constraint.copy()
+    if not max_count or not is_constraint.any():
+        return is_blocking, 1.0
+    first_progress, multipliers = _measure_progress(cosines, is_kept)
+    if (progress := first_progress) >= BLOCKED_PROGRESS:
+        return is_blocking, progress
+    is_duplicate = cosines > DUPLICATE_COSINE
+    # Each iteration solves a quadratic program, so their number grows slowly with the rows.
+    for _ in range(2 * len(cosines).bit_length()):
+        # Copies of one update share its multiplier.
+        scores = (is_duplicate @ multipliers) * is_kept
+        is_preferred = is_suspect & (scores > BLOCKED_PROGRESS * scores.max())
+        if progress >= CANCELLED_PROGRESS or not 0 < is_preferred.sum() <= max_count:
+            is_preferred = cosines @ is_kept < 0
+        is_kept &= ~is_duplicate[(scores * is_preferred).argmax()]
+        if not scores[is_preferred].any() or (is_constraint & ~is_kept).sum() > max_count:
+            break
+        progress, multipliers = _measure_progress(cosines, is_kept)
+        # A smaller gain would flag rows by chance, where many restrict each other alike.
+        if progress >= 2 * BLOCKED_PROGRESS:
+            return is_constraint & ~is_kept, first_progress
+        if first_progress < CANCELLED_PROGRESS <= progress / 2 and not is_blocking.any():
+            is_blocking = is_constraint & ~is_kept
+    return is_blocking, first_progress
+
+
+def _measure_progress(cosines: FloatArray, is_kept: BoolArray) -> tuple[float, FloatArray]:
+    """Return the share of the mean unit update that constraints leave, and their multipliers."""
+    target = is_kept / max(1, is_kept.sum())
+    bounds = np.where(is_kept, np.inf, 0.0)
+    ridge = EIGENVALUE_TOLERANCE * CANCELLED_PROGRESS
+    problem = BoxProblem(cosines, cosines @ target, bounds, ridge)
+    multipliers = solve_box_qp(problem, np.zeros_like(target)).values
+    # Exactly opposite updates leave no rounding margin, so the solver may verify no direction.
+    is_paired = is_kept & (cosines.min(axis=1, where=is_kept, initial=1) < EIGENVALUE_TOLERANCE - 1)
+    if len(cosines) >= MEMBERS_PER_OUTLIER and is_paired.any():
+        return 0.0, multipliers * is_paired
+    length = compute_length(cosines, target)
+    return length and compute_length(cosines, target + multipliers) / length, multipliers

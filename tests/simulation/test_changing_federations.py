@@ -1,0 +1,57 @@
+"""Training continues when a member joins late, all data shifts, or a large member lies."""
+
+from dataclasses import replace
+
+import pytest
+
+from layerfair.simulation import SCENARIOS, build_federation, run_simulation
+from layerfair.simulation.attacks import Attack
+from layerfair.simulation.attendance import Attendance
+from layerfair.simulation.datasets import DigitsData
+
+DEMO = SCENARIOS["demo"]
+
+
+def get_last_checkpoint(scenario, strategy="fair"):
+    federation, interval = build_federation(scenario), scenario.round_count
+    return run_simulation(federation, strategy, checkpoint_interval=interval).checkpoints[-1]
+
+
+@pytest.mark.parametrize("member_count", [5, 40])
+def test_member_that_joins_a_converged_model_gains_as_much_as_from_a_plain_mean(member_count):
+    scenario = replace(
+        SCENARIOS["digits"],
+        data=DigitsData(member_count, exclusive_classes=(8, 9)),
+        attendance=Attendance(always_present_count=member_count, join_round=100),
+        local_step_count=10,
+        round_count=140,
+    )
+    fair, uniform = (get_last_checkpoint(scenario, name) for name in ("fair", "uniform"))
+    assert fair.minority_mean >= max(0.8, uniform.minority_mean)
+
+
+def test_negating_member_with_16_times_the_rows_does_not_block_a_small_network():
+    data = replace(
+        DEMO.data,
+        majority_count=32,
+        group_sizes=(8,),
+        feature_count=6,
+        class_count=3,
+        largest_row_share=0.13,
+        validation_row_count=200,
+        row_scales=(16,),
+    )
+    scenario = replace(
+        DEMO,
+        data=data,
+        attendance=Attendance(always_present_count=40),
+        width=4,
+        block_count=0,
+        local_step_count=None,
+        learning_rate=0.05,
+    )
+    honest, attacked = (
+        get_last_checkpoint(replace(scenario, attack=Attack(1, "own", scale, loss_scale=1)))
+        for scale in (1, -1)
+    )
+    assert attacked.mean > honest.mean - 0.02
