@@ -13,6 +13,7 @@ import numpy as np
 
 from layerfair.aggregation.policies.losses import (
     RECENT_ROUND_COUNT,
+    SIGNIFICANT_CHANGE,
     LossScale,
     Reports,
     record_losses,
@@ -34,8 +35,6 @@ from layerfair.aggregation.records import (
 )
 from layerfair.aggregation.settings import AggregationSettings
 
-# Share of log(regression_loss_ratio) that is attributed to noise. Any more adds up over versions.
-_TOLERATED_SHARE = 0.2
 # Any version within the tolerance replaces a good version of this age: the data may have changed
 # since, and its losses may have been low by chance.
 _MAX_GOOD_VERSION_AGE = 1000
@@ -47,7 +46,8 @@ def check_latest_version(
     """Return (`state` with `reports` recorded, None), or (`state`, the reason for a restore)."""
     scale = LossScale.from_losses(state.losses)
     limit = math.log(settings.regression_loss_ratio)
-    tolerance = _TOLERATED_SHARE * limit
+    # This much is attributed to noise. Any more adds up over versions.
+    tolerance = SIGNIFICANT_CHANGE * limit
     if state.step and _is_restore_confirmed(state, scale, reports, tolerance):
         state = replace(state, step=shrink_step(state.step))
     recorded = replace(state, losses=_record_reports(state, reports, inputs.evaluations))
