@@ -33,8 +33,8 @@ serves, and running the command again completes it. The other order would let bo
 A restore archives every committed round while it renumbers. A move does not, which exposed two
 dependencies. A report's revisions follow the metadata revisions of its evaluations, so the loader
 writes the k-th evaluation of every version in its k-th transaction, each at most once. And the
-archiver starts as soon as `committed` exists, when it could archive rounds whose receipts were not
-loaded yet; that key is now written last.
+archiver could run on rounds whose receipts were not loaded yet. Writing `committed` last stopped it,
+but not the archiver of releases, so now no task of the coordinator starts before the load has ended.
 
 ## Finding the new servers
 
@@ -42,6 +42,21 @@ An HTTP redirect would not work: released clients take any 3xx for a proxy's fai
 the credential. Old servers therefore forward requests. Released clients adopt a status's server list
 only if it overlaps theirs, so the forwarder adds itself. They ask for it only every 10 minutes, so
 the current client also learns the addresses from a header, before the seal.
+
+## Measurements
+
+One run each, on one shared 32-core machine at a load of 20, over loopback, with a 100 MB model, three
+training members and 10 s rounds.
+
+| Move | Objects | `move finish` | Seal until opening |
+|---|---|---|---|
+| 1 to 3 servers | 545 MB | 5.9 s | 0.10 s |
+| 3 to 5 servers | 1,099 MB | 11.6 s | 0.16 s |
+
+Loading the metadata of 600 members (24,000 evaluations and 16,000 receipts) into three servers took
+6.6 s, all of which falls inside the seal. With the history checker's workload, 8 seeds of 1 to 3 to 5
+servers, 64 kills of a server and 1,690 acknowledgements gave no violation
+(`LAYERFAIR_MOVE_SEED_COUNT=8 pytest tests/faults/test_moves_under_load.py`).
 
 ## Damaged archives
 

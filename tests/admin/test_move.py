@@ -7,7 +7,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 from support.cluster import start_cluster, wait_until
@@ -29,11 +29,19 @@ from support.raw_api import (
     encode_delta,
     read_response,
 )
+from support.raw_releases import ReleaseDriver, put_pair, start_release_cluster
 from support.released import extract_release
 
 from layerfair import Client
+from layerfair.admin_actions.audit import Origin, apply_action
+from layerfair.admin_actions.moves import change_move
+from layerfair.backup.seal import MovedError, SealableStore
 from layerfair.backup.snapshot import EXCLUDED_PREFIXES
 from layerfair.client import StaleUpdateError
+from layerfair.protocol.moves import Move
+from layerfair.rounds import keys
+from layerfair.supervisor.standalone import prepare_database
+from layerfair.supervisor.stores import open_metadata_store
 from layerfair.tensors.model_file import write_model
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
@@ -130,16 +138,21 @@ def test_one_to_three_to_five_servers_while_members_train_and_the_command_is_kil
             wait_for_receipts(receipts)
             source = target
 
-    last_version = publish_next_version(clients[0]).version
+    def commit_last_round():  # A round is committed only once a member has evaluated it.
+        clients[0].submit_evaluation(clients[0].fetch_model(), EVALUATION)
+        return clients[0].get_report(last_round)
+
+    last_round = max(items[-1].round_number for items in receipts.values())
+    wait_until(commit_last_round)
     for client, acknowledged in receipts.items():
-        committed_ids = list_committed_updates(client, last_version - 1)
+        committed_ids = list_committed_updates(client, last_round)
         assert len(committed_ids) == len(set(committed_ids)) >= 6
         for original in acknowledged:
             receipt = client.get_receipt(original.update_id)
             assert receipt.round_number == original.round_number
             if receipt.state == "rejected":
                 assert "superseded" in receipt.reason
-            elif receipt.round_number < last_version:
+            else:
                 assert (receipt.state, receipt.update_id in committed_ids) == ("committed", True)
     assert "All 5 servers are healthy" in run_command(source.admin_kit, "cluster", "wait")
     actions = [entry["action"] for entry in read_json(source.admin_kit, "audit")]
@@ -236,6 +249,19 @@ def test_abandoned_move_never_opens(tmp_path, stack):
     assert "is activated" in run_command(source.admin_kit, "move", "abandon", expected_code=1)
     assert "has moved" in run_command(source.admin_kit, "status")
     assert member.complete_round().version == 3
+
+
+async def test_activated_deployment_refuses_reads_before_its_servers_notice(tmp_path):
+    with closing(start_cluster(tmp_path)) as cluster:
+        prepare_database(config := cluster.servers[0].config)
+    store = SealableStore(open_metadata_store(config), network=None)
+    for state in ("copying", "sealed", "activated"):
+        await store.read(keys.PUBLISHED)
+        move = Move("id", state, ("https://new.example.org:7400",))
+        await apply_action(store, change_move(move), Origin(state, None))
+    with pytest.raises(MovedError):
+        await store.read(keys.PUBLISHED)
+    await store.close()
 
 
 def request_state(cluster, server_index, move, state):
@@ -348,3 +374,22 @@ def test_replaced_model_moves_and_an_old_server_forwards_requests_unchanged(
     update_id = "a/../b %2F?é"
     assert old.put_update(update_id, model).json["round_number"] == 2
     assert new.get_receipt(update_id)["round_number"] == 2
+
+
+def test_release_open_candidate_and_named_credentials_move(tmp_path, stack):
+    source = stack.enter_context(start_release_cluster(tmp_path))
+    old = ReleaseDriver(source)
+    old.decide_candidate()
+    release, notice = old.fetch_release(), old.open_candidate()
+    put_pair(old.member, notice, 0.9, 0.8)
+    credential = {"name": "auditor", "role": "auditor", "credential_hash": "a" * 64}
+    old.admin.request("POST", "/v1/admin/credentials", json.dumps(credential).encode())
+    finish_move(target := prepare_move(stack, source, tmp_path / "new", 1))
+
+    new = ReleaseDriver(target)
+    assert credential in new.admin.get_json("/v1/admin/credentials")["credentials"]
+    assert new.fetch_release() == release
+    for member in new.members[1:]:
+        put_pair(member, notice, 0.9, 0.8)
+    wait_until(lambda: new.get_status()["current"]["number"] == 2)
+    assert new.fetch_release(release).digest == notice.digest

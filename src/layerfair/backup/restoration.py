@@ -96,7 +96,7 @@ def get_batch_key(batch_index: int) -> str:
 
 def _is_final_entry(key: str) -> bool:
     """Return whether requests or the coordinator's tasks start once `key` exists."""
-    return key in (keys.PUBLISHED, keys.COMMITTED) or key.startswith(keys.CREDENTIALS)
+    return key == keys.PUBLISHED or key.startswith(keys.CREDENTIALS)
 
 
 def _iterate_batches(manifest: Manifest) -> Iterator[dict[str, bytes]]:

@@ -17,7 +17,7 @@ from layerfair.archive.index import ArchiveIndex
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.records import Archive, get_archive, get_revisions
+from layerfair.rounds.records import Archive, find_record, get_record, get_revisions
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import ObjectReference, create_reference
 from layerfair.storage.network import ShardNetwork
@@ -26,12 +26,18 @@ from layerfair.storage.writer import create_memory_source, write_object
 
 logger = logging.getLogger(__name__)
 
+_NOUN_BY_KEY = {keys.ARCHIVE: "rounds", keys.RELEASE_ARCHIVE: "releases"}
+
 
 async def repair_archive(term: Term, index: ArchiveIndex) -> None:
     """Replace every segment of which a stripe is unreadable although all servers answer."""
-    snapshot = await term.metadata.read(keys.ARCHIVE, keys.PUBLISHED)
-    references = [segment.reference for segment in get_archive(snapshot).segments]
-    if not references or not snapshot.get(keys.PUBLISHED):
+    snapshot = await term.metadata.read(*_NOUN_BY_KEY)
+    references = {
+        segment.reference: key
+        for key in _NOUN_BY_KEY
+        for segment in (find_record(snapshot, key, Archive) or Archive()).segments
+    }
+    if not references:
         return
     object_ids = [reference.object_id for reference in references]
     reader = await open_reader(term.network, object_ids, is_intact_required=True)
@@ -40,7 +46,9 @@ async def repair_archive(term: Term, index: ArchiveIndex) -> None:
         if reference.size and len(shard_indexes) < term.network.table.majority_count:
             content, is_complete = await _read_remaining_stripes(term.network, reference)
             if not is_complete:
-                await _replace_segment(term, index, reference, content)
+                key = references[reference]
+                own_index = index if key == keys.ARCHIVE else None
+                await _replace_segment(term, key, own_index, reference, content)
 
 
 async def _read_remaining_stripes(
@@ -68,11 +76,11 @@ def _merge_ranges(ranges: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], .
     return tuple(merged)
 
 
-def _recover_rounds(
-    index: ArchiveIndex, damaged_content: bytes, numbers: range
+def _recover_frames(
+    index: ArchiveIndex | None, damaged_content: bytes, numbers: range
 ) -> tuple[bytes, list[tuple[int, int]]]:
-    """Return a new segment for the rounds `numbers`, and the inclusive ranges that it lacks."""
-    is_indexed, indexed = index.read_contents(numbers)
+    """Return a new segment for `numbers`, and the inclusive ranges that it lacks."""
+    is_indexed, indexed = index.read_contents(numbers) if index else (False, {})
     contents = find_intact_frames(damaged_content + join_frames(indexed), numbers)
     if is_indexed:  # Only the index knows which numbers a restore has skipped.
         return join_frames(contents), [(n, n) for n in indexed.keys() - contents.keys()]
@@ -81,28 +89,33 @@ def _recover_rounds(
 
 
 async def _replace_segment(
-    term: Term, index: ArchiveIndex, damaged: ObjectReference, damaged_content: bytes
+    term: Term,
+    key: str,
+    index: ArchiveIndex | None,
+    damaged: ObjectReference,
+    damaged_content: bytes,
 ) -> None:
-    snapshot = await term.metadata.read(keys.ARCHIVE)
-    archive = get_archive(snapshot)
+    snapshot = await term.metadata.read(key)
+    archive = get_record(snapshot, key, Archive)
     segments = list(archive.segments)
     position = next((i for i, item in enumerate(segments) if item.reference == damaged), None)
     if position is None:  # It was merged into another segment, and then deleted.
         return
     first_round = segments[position - 1].last_round + 1 if position else 1
     numbers = range(first_round, segments[position].last_round + 1)
-    content, lost = await asyncio.to_thread(_recover_rounds, index, damaged_content, numbers)
+    content, lost = await asyncio.to_thread(_recover_frames, index, damaged_content, numbers)
     reference = create_reference("archive", len(content))
     segments[position] = replace(segments[position], reference=reference)
     repaired = Archive(tuple(segments), _merge_ranges([*archive.lost_rounds, *lost]))
-    puts = {keys.ARCHIVE: encode_json(repaired)}
+    puts = {key: encode_json(repaired)}
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))
-        transaction = term.fence(Transaction(get_revisions(snapshot, keys.ARCHIVE), puts))
+        transaction = term.fence(Transaction(get_revisions(snapshot, key), puts))
         if await intent.commit(term.metadata, transaction):
             logger.error(
-                "the archive of rounds %s was damaged on more than a minority of servers, and has "
-                "been rebuilt. Rounds whose reports and receipts are lost: %s",
+                "the archive of %s %s was damaged on more than a minority of servers, and has been "
+                "rebuilt; lost: %s",
+                _NOUN_BY_KEY[key],
                 format_ranges([(numbers[0], numbers[-1])]),
                 format_ranges(_merge_ranges(lost)) or "none",
             )

@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 _PAIRS = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
 _CREDENTIALS = keys.build_range(keys.CREDENTIALS, count_only=True)
+_NAMED_CREDENTIALS = keys.build_range(keys.NAMED_CREDENTIALS, count_only=True)
 
 
 @dataclass
@@ -29,11 +30,11 @@ class CandidateDecider:
     async def decide_candidate(self) -> None:
         """Try after a publication, or once all members have evaluated. Then wait for a change."""
         state, snapshot = await read_round_state(
-            self.term.metadata, self._state, _PAIRS, _CREDENTIALS
+            self.term.metadata, self._state, _PAIRS, _CREDENTIALS, _NAMED_CREDENTIALS
         )
         self._state, version = state, state.published.version
-        # Every credential but the administrator's belongs to one enrolled member.
-        is_complete = snapshot.count(_PAIRS.key) >= snapshot.count(_CREDENTIALS.key) - 1
+        member_count = snapshot.count(_CREDENTIALS.key) - snapshot.count(_NAMED_CREDENTIALS.key)
+        is_complete = snapshot.count(_PAIRS.key) >= member_count
         is_due = is_complete or version != self._checked_version
         if is_due and state.releases.open_candidate and not state.is_sealed:
             if not await self._try_decision(state, snapshot):

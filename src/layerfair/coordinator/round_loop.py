@@ -75,6 +75,7 @@ class Coordinator:
     ) -> None:
         self.term = term
         self._lookup = lookup
+        self._is_loaded = asyncio.Event()
         self._pool = pool
         self._attempts = attempts
         # A coordinator whose attempts fail gives way, so its successor continues the count.
@@ -118,12 +119,19 @@ class Coordinator:
             "building candidates": (CandidateBuilder(average).follow_version, _RETRY_SECONDS),
             "deciding candidates": (CandidateDecider(self.term).decide_candidate, _RETRY_SECONDS),
         }
-        loops = (
-            repeat_forever(failures.track_task(name, step), interval)
-            for name, (step, interval) in tasks.items()
-        )
+
+        async def run_tasks() -> None:
+            # A restore or a move loads the metadata in many transactions.
+            await self._is_loaded.wait()
+            await gather_or_cancel(
+                repeat_forever(failures.track_task(name, step), interval)
+                for name, (step, interval) in tasks.items()
+            )
+
         try:
-            await gather_or_cancel([repeat_forever(self._advance_rounds, _RETRY_SECONDS), *loops])
+            await gather_or_cancel(
+                [repeat_forever(self._advance_rounds, _RETRY_SECONDS), run_tasks()]
+            )
         finally:
             average.delete_files()
             self._precomputer.cancel_pass()
@@ -132,6 +140,7 @@ class Coordinator:
     async def _advance_rounds(self) -> None:
         term = self.term
         await bootstrap_deployment(term)
+        self._is_loaded.set()
         await migrate_metadata(term)
         state = None
         while True:
