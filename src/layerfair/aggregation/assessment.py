@@ -12,6 +12,7 @@ from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.policies.norms import (
     MAX_WEIGHTED_NORM_RATIO,
     clip_row_norms,
+    compute_norm_headroom,
     compute_typical_norm,
     get_peak_norm,
     record_norms,
@@ -47,7 +48,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
 
     loss_ratios = compute_loss_ratios(rows, is_live) * is_member
-    norms = clip_row_norms(plan, rows.norms, update_norms, loss_ratios)
+    norms = clip_row_norms(plan, rows.norms, update_norms)
     peak_norm = get_peak_norm(state)
     plain_influences = np.minimum(rows.norms, MAX_WEIGHTED_NORM_RATIO * peak_norm)
     priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
@@ -70,6 +71,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         priorities=tuple(priorities.tolist()),
         decay_weights=tuple(decay_weights.tolist()),
         norm_scales=tuple((norms * invert_norms(rows.norms)).tolist()),
+        norm_headroom=compute_norm_headroom(plan, update_norms),
         outlier_member_ids=outlier_ids,
         relaxed_layers=select_blocking_members(plan, rows, is_outlier, is_blocking),
         max_blocking_count=rows.max_relaxed_count - len(outlier_ids),

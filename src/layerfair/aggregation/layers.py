@@ -145,7 +145,11 @@ def _solve_trainable(
         settings=settings,
         size=size,
         cosines=cosines,
-        clipped_norms=clip_norms(norms * assessment.norm_scales, is_live, settings.max_norm_ratio),
+        clipped_norms=clip_norms(
+            norms * assessment.norm_scales,
+            is_live,
+            settings.max_norm_ratio * assessment.norm_headroom,
+        ),
         loss_ratios=np.array(assessment.loss_ratios),
         priorities=np.array(assessment.priorities),
         decay_weights=np.array(assessment.decay_weights),

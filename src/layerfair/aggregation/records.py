@@ -229,6 +229,8 @@ class Assessment:
     decay_weights: tuple[float, ...] = ()
     # Factor that clips the whole-model norm of the row.
     norm_scales: tuple[float, ...] = ()
+    # Factor on `max_norm_ratio` in each layer.
+    norm_headroom: float = 1.0
     outlier_member_ids: tuple[str, ...] = ()
     # By member that keeps its priority, the layers in which it is relaxed. None means all layers.
     relaxed_layers: dict[str, tuple[str, ...] | None] = field(default_factory=dict)

@@ -40,7 +40,7 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
     if len(extreme_ids) <= max(1, len(plan.updates) // 2):
         live = {key: norm for key, norm in live.items() if key in earlier or key not in extreme_ids}
     median, live_median = _get_median_norm(live | earlier), _get_median_norm(live)
-    limit = max(plan.settings.max_norm_ratio * median, get_peak_norm(plan.state))
+    limit = plan.settings.max_norm_ratio * _compute_reference_norm(plan, live | earlier)
     outlier_limit = compute_outlier_limit(len(earlier))
     has_quorum = len(live) > max(outlier_limit, min(2 * outlier_limit, (len(earlier) - 1) // 2))
     if has_quorum and live_median > MAX_WEIGHTED_NORM_RATIO * median:
@@ -75,24 +75,27 @@ def confirm_steps(
     )
 
 
-def clip_row_norms(
-    plan: RoundPlan, norms: FloatArray, update_norms: dict[str, float], loss_ratios: FloatArray
-) -> FloatArray:
-    """Return the norms with which the rows enter the mean update.
+def compute_norm_headroom(plan: RoundPlan, update_norms: dict[str, float]) -> float:
+    """Return the factor on every bound that is a multiple of a median norm.
 
-    A norm grows with the loss, so a higher loss justifies a longer update, up to the peak.
+    It is 1 until the model has converged so far that `max_norm_ratio` medians are below the peak.
     """
-    median = _get_median_norm(update_norms)
-    limit = min(MAX_WEIGHTED_NORM_RATIO, plan.settings.max_norm_ratio) * median
-    justified_norms = np.minimum(loss_ratios * median, get_peak_norm(plan.state))
-    return np.asarray(np.minimum(norms, np.maximum(limit, justified_norms)))
+    limit = plan.settings.max_norm_ratio * _get_median_norm(update_norms)
+    return max(1.0, get_peak_norm(plan.state) / limit) if limit else 1.0
+
+
+def clip_row_norms(
+    plan: RoundPlan, norms: FloatArray, update_norms: dict[str, float]
+) -> FloatArray:
+    """Return the norms with which the rows enter the mean update."""
+    ratio = min(MAX_WEIGHTED_NORM_RATIO, plan.settings.max_norm_ratio)
+    return np.minimum(norms, ratio * _compute_reference_norm(plan, update_norms))
 
 
 def compute_typical_norm(plan: RoundPlan, update_norms: dict[str, float]) -> float:
-    """Return the mean of `update_norms`, each clipped to the peak or `max_norm_ratio` medians."""
-    median = _get_median_norm(update_norms)
-    limit = max(plan.settings.max_norm_ratio * median, get_peak_norm(plan.state))
-    return float(np.minimum(sorted(update_norms.values()), limit).mean()) if median else 0.0
+    """Return the mean of `update_norms`, each clipped to `max_norm_ratio` times the reference."""
+    limit = plan.settings.max_norm_ratio * _compute_reference_norm(plan, update_norms)
+    return float(np.minimum(sorted(update_norms.values()), limit).mean()) if limit else 0.0
 
 
 def get_peak_norm(state: AggregatorState) -> float:
@@ -109,6 +112,10 @@ def record_peak_norm(plan: RoundPlan, assessment: Assessment) -> AggregatorState
         return state
     member_count = len(assessment.update_norms)
     return replace(state, peak_norm=assessment.typical_norm, peak_member_count=member_count)
+
+
+def _compute_reference_norm(plan: RoundPlan, update_norms: dict[str, float]) -> float:
+    return _get_median_norm(update_norms) * compute_norm_headroom(plan, update_norms)
 
 
 def _get_median_norm(update_norms: dict[str, float]) -> float:
