@@ -1,6 +1,6 @@
 """Train a task through a real local cluster with default settings, and compare it with one process.
 
-    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wages --seeds 200 201 202
+    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wages --seeds 1000 1001
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wabash
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task large --strategies fedavg
 
@@ -18,7 +18,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
-from fairness_support.figures import format_estimate, get_finals, print_table
+from fairness_support.figures import format_estimate, get_finals, get_releases, print_table
 from fairness_support.runs import (
     FIRST_REPORTED_SEED,
     POLICY_SOURCE,
@@ -36,8 +36,8 @@ from layerfair.client import Client, Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.simulation import SimulationResult
-from layerfair.simulation.runner import generate_versions, record_checkpoints
-from layerfair.simulation.weights import flatten_weights, unflatten_weights
+from layerfair.simulation.runner import generate_versions, measure_checkpoint, record_checkpoints
+from layerfair.simulation.weights import get_tensor_slices
 from layerfair.tensors.model_file import write_model
 
 TIMEOUT_SECONDS = 600
@@ -52,22 +52,23 @@ class ClusterStrategy:
         self._federation, self._admin, self._clients = federation, admin, clients
         self._model = clients[0].fetch_model(timeout=TIMEOUT_SECONDS)
         self._previous_indices = np.zeros(0, int)
+        self.release_checkpoints = []
 
     def aggregate(self, updates):
         model, template = self._model, self._federation.initial_weights
-        base = flatten_weights(model.weights, template)
+        tensor_slices = get_tensor_slices(template).items()
+        for index in updates.member_indices:
+            self._compare_candidate(index, updates.round_number)
         patch = {"min_updates": len(updates.member_indices)}
         self._admin.request_json("PATCH", "/v1/admin/settings", body=patch, timeout=TIMEOUT_SECONDS)
 
         def submit_result(index, loss, accuracy, delta=None):
-            evaluation = Evaluation(loss, accuracy, self._federation.validation_row_counts[index])
+            evaluation = self._build_evaluation(index, loss, accuracy)
             if delta is None:
                 self._clients[index].submit_evaluation(model, evaluation, TIMEOUT_SECONDS)
             else:
-                trained = unflatten_weights(base + delta, template)
-                self._clients[index].submit_update(
-                    model, trained, evaluation, None, TIMEOUT_SECONDS
-                )
+                tensors = {n: delta[part].reshape(template[n].shape) for n, part in tensor_slices}
+                self._clients[index].submit_delta(model, tensors, evaluation, None, TIMEOUT_SECONDS)
 
         departed = np.setdiff1d(self._previous_indices, updates.member_indices)
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
@@ -84,6 +85,28 @@ class ClusterStrategy:
             sys.exit(f"round {updates.round_number} produced version {self._model.version}")
         print(f"version {self._model.version}", end="\r", file=sys.stderr)
         return self._model.weights
+
+    def measure_release(self, round_number):
+        deployed = self._clients[0].fetch_release(TIMEOUT_SECONDS) or self._model
+        checkpoint = measure_checkpoint(self._federation, deployed.weights, round_number)
+        self.release_checkpoints.append(checkpoint)
+
+    def _compare_candidate(self, index, round_number):
+        def evaluate_model(model):
+            (loss,), (accuracy,) = self._federation.evaluate_members(
+                model.weights, np.array([index]), round_number, "validation"
+            )
+            return self._build_evaluation(index, loss, accuracy)
+
+        client = self._clients[index]
+        if candidate := client.fetch_candidate(TIMEOUT_SECONDS):
+            pair = [model and evaluate_model(model) for model in (candidate, candidate.release)]
+            client.submit_candidate_evaluation(candidate, *pair, TIMEOUT_SECONDS)
+
+    def _build_evaluation(self, index, loss, accuracy):
+        whole_results = getattr(self._federation, "validation_results", {})
+        row_count = self._federation.validation_row_counts[index]
+        return whole_results.get(index) or Evaluation(loss, accuracy, row_count)
 
 
 def train_on_cluster(task, seed, server_count):
@@ -111,8 +134,11 @@ def train_on_cluster(task, seed, server_count):
         )
         versions = generate_versions(federation, strategy)
         interval = get_task_interval(task)
+        checkpoints = record_checkpoints(
+            federation, versions, task.round_count, interval, None, strategy.measure_release
+        )
         return SimulationResult(
-            tuple(record_checkpoints(federation, versions, task.round_count, interval))
+            tuple(checkpoints), release_checkpoints=tuple(strategy.release_checkpoints)
         )
 
 
@@ -138,7 +164,8 @@ def format_row(label, results):
     ]
     return [
         label,
-        *(format_estimate(get_finals(results, name)) for name in names),
+        *(format_estimate(get_releases(results, name)) for name in names),
+        format_estimate(get_finals(results)),
         ", ".join(f"{100 * value:.1f}" for value in lowest_means),
     ]
 
@@ -162,7 +189,8 @@ def main():
     for label in arguments.strategies:
         rows.append(format_row(label, [run_cached(cache, name, label, seed) for seed in seeds]))
     lowest_header = f"Lowest mean from round {WARMUP_ROUND_COUNT}, by seed"
-    print_table([arguments.task, "Worst 10%", "Mean", "Five largest", lowest_header], rows)
+    headers = ["Release: worst 10%", "Mean", "Five largest", "Latest: worst 10%", lowest_header]
+    print_table([arguments.task, *headers], rows)
 
 
 if __name__ == "__main__":
