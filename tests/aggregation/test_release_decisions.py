@@ -25,7 +25,7 @@ class Decisions:
         self.row_counts = np.broadcast_to(row_counts, len(scores))
         assert self.decide_candidate(scores, None).outcome == "won"
 
-    def decide_candidate(self, candidate, release, absent=(), age=5):
+    def decide_candidate(self, candidate, release, absent=(), age=6):
         evaluations = {
             member_id: PairedEvaluation(
                 self.report(candidate[index], self.row_counts[index]),
@@ -130,10 +130,10 @@ def test_decision_waits_for_missing_members_and_a_quorum_for_bounded_times():
     candidate, release = np.full(10, 0.9), np.full(10, 0.8)
     decisions = Decisions(release)
     assert decisions.decide_candidate(candidate, release, age=0).outcome == "won"
-    assert decisions.decide_candidate(candidate, release, [3], age=4) is None
+    assert decisions.decide_candidate(candidate, release, [3], age=5) is None
     assert decisions.decide_candidate(candidate, release, [3]).missing_member_ids == ("m3",)
-    assert decisions.decide_candidate(candidate, release, range(8), age=9) is None
-    assert decisions.decide_candidate(candidate, release, range(8), age=10).outcome == "undecided"
+    assert decisions.decide_candidate(candidate, release, range(8), age=10) is None
+    assert decisions.decide_candidate(candidate, release, range(8), age=11).outcome == "undecided"
 
 
 @pytest.mark.parametrize("absent_groups", [[range(10)], [range(10), range(10, 20)]])

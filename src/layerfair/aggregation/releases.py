@@ -108,6 +108,7 @@ def decide_candidate(
     the number of versions published since members could first download the candidate.
     """
     missing_ids = tuple(sorted(set(member_ids) - evaluations.keys()))
+    age -= 1  # Members may learn of a candidate only with the next version.
     if missing_ids and age < max(2, interval / 2):
         return None
     measured = {

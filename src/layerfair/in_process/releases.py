@@ -142,18 +142,10 @@ class ReleaseTracker:
         if plan.restore_reason:
             record.averaged_count, record.should_restore = 0, False
             self._models.pop("candidate", None)
-        weight = compute_average_weight(record.averaged_count, record.interval)
-        average = self._models.get("average", {})
-        self._models["average"] = {
-            tensor.name: update_average(
-                average.get(tensor.name), weights[tensor.name].ravel(), weight
-            )
-            for tensor in self._schema.tensors
-            if not tensor.is_frozen
-        }
-        record.averaged_count += 1
         if "candidate" in self._models:
             self._decide_candidate()
+        if record.release:
+            self._update_average(weights)
         if "candidate" not in self._models and is_candidate_due(
             record.latest_version, record.candidate_version, record.interval
         ):
@@ -168,6 +160,16 @@ class ReleaseTracker:
             for kind, weights in self._models.items()
             for name, array in weights.items()
         }
+
+    def _update_average(self, weights: Weights) -> None:
+        weight = compute_average_weight(self.record.averaged_count, self.record.interval)
+        average = self._models.get("average", {})
+        self._models["average"] = {
+            name: update_average(average.get(name), values.ravel(), weight)
+            for name, values in weights.items()
+            if not self._schema.tensor_by_name[name].is_frozen
+        }
+        self.record.averaged_count += 1
 
     def _build_candidate(self, encodings: Encodings) -> Weights:
         weights = dict(self._models["release"])
@@ -187,8 +189,8 @@ class ReleaseTracker:
             record.state,
             record.evaluations,
             {*record.member_ids, *record.evaluations},
-            # On the servers, members learn of a candidate one version later than here.
-            age=record.latest_version - record.candidate_version + 1,
+            # On the servers, evaluations arrive up to two versions later than here.
+            age=record.latest_version - record.candidate_version + 2,
             interval=record.interval,
             has_release=record.release is not None,
             active_count=record.active_count,
