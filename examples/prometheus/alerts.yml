@@ -83,6 +83,10 @@ groups:
           < max(avg_over_time(layerfair_headline_worst_decile[1h] offset 1d)) - 0.05
         labels: {severity: warning}
         annotations: {summary: "The worst 10% lost five points in a day; see `layerfair report`."}
+      - alert: LayerfairReleasesStalled
+        expr: max(layerfair_releases_stalled) == 1
+        labels: {severity: warning}
+        annotations: {summary: "No recent candidate was decided, so the release is getting old."}
       - alert: LayerfairLowCoverage
         expr: max(layerfair_coverage_ratio) < 0.2
         for: 2h

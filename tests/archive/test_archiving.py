@@ -12,6 +12,7 @@ from layerfair.protocol.receipts import Receipt
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import Published, get_archive, get_record
+from layerfair.rounds.releases.records import get_releases
 
 FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}
 FIRST_ARCHIVING_ROUND = EVALUATION_WINDOW_ROUNDS + 8
@@ -175,8 +176,13 @@ def test_metadata_and_objects_stop_growing_and_a_pinned_version_stays(tmp_path):
 
         def has_only_retained_objects():
             kinds = sorted(path.name.partition("-")[0] for path in sealed_directory.iterdir())
-            steps = get_record(read_metadata(cluster), keys.PUBLISHED, Published).steps
-            expected = sorted(expected_kinds + ["step"] * len(steps))
+            snapshot = read_metadata(cluster)
+            published = get_record(snapshot, keys.PUBLISHED, Published)
+            candidate = get_releases(snapshot).open_candidate
+            has_expired = candidate is not None and candidate.version <= published.version - 3
+            expected = sorted(
+                expected_kinds + ["step"] * len(published.steps) + ["model"] * has_expired
+            )
             return [kind for kind in kinds if kind != "archive"] == expected
 
         key_counts = []
@@ -185,7 +191,9 @@ def test_metadata_and_objects_stop_growing_and_a_pinned_version_stays(tmp_path):
             wait_for_watermark(cluster, last_version - EVALUATION_WINDOW_ROUNDS)
             wait_until(has_only_retained_objects)
             entries = read_metadata(cluster).list("")
-            key_counts.append(sum(not e.key.startswith(("intent", "object/")) for e in entries))
+            # test_release_durability.py runs until the candidates' reports reach their limit.
+            prefixes = ("intent", "object/", keys.CANDIDATE_RESULTS)
+            key_counts.append(sum(not entry.key.startswith(prefixes) for entry in entries))
         assert key_counts[0] == key_counts[1]
         assert len(get_archive(read_metadata(cluster)).segments) <= 4
         assert administrator.request("GET", "/v1/admin/versions/1/model").body == pinned.content
