@@ -56,7 +56,11 @@ def monitor_servers(arguments: argparse.Namespace, group_ids: dict[str, int]) ->
     create_output(path)
     if arguments.kill_round:
         plan = monitor.KillPlan(
-            arguments.kill_round, arguments.kill_count, arguments.kill_servers, arguments.admin_kit
+            arguments.kill_round,
+            arguments.kill_count,
+            arguments.kill_seconds,
+            arguments.kill_servers,
+            arguments.admin_kit,
         )
         threading.Thread(
             target=monitor.kill_at_close, args=(plan, group_ids, path), daemon=True

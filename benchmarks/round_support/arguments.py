@@ -66,12 +66,21 @@ def _add_load_options(parser: ArgumentParser) -> None:
     _add_option(parser, "--upload-dtype", str, LoadOptions.upload_dtype, "encoding of updates")
     choices = ("steps", "whole")
     _add_option(parser, "--downloads", str, choices[0], "what members request", choices=choices)
+    parser.add_argument(
+        "--observer",
+        action="store_true",
+        dest="has_observer",
+        help="also time a whole download of each version",
+    )
     _add_option(parser, "--timeout", float, LoadOptions.timeout, "seconds for any one wait")
 
 
 def _add_kill_options(parser: ArgumentParser) -> None:
     _add_option(parser, "--kill-round", parse_count, None, "send SIGKILL when this round closes")
     _add_option(parser, "--kill-count", int, 1, "servers to kill, starting at the coordinator")
+    _add_option(
+        parser, "--kill-seconds", float, 0, "time from the first of those kills to the last"
+    )
     _add_option(parser, "--kill-servers", str, (), "names of more servers to kill", nargs="+")
 
 
@@ -118,7 +127,9 @@ def build_parser(description: str) -> ArgumentParser:
     _add_option(disk, "--writers", parse_count, 8, "threads")
 
     for command in (members, monitor):
-        _add_option(command, "--admin-kit", Path, None, "for --close-delay and --kill-round")
+        _add_option(
+            command, "--admin-kit", Path, None, "for --close-delay, --observer and --kill-round"
+        )
     export = add_command("export", help="copy a finished run's reports and models")
     _add_workload_options(export)
     _add_option(export, "--admin-kit", Path, ..., "the administrator's kit")

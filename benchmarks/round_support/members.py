@@ -49,6 +49,7 @@ class LoadOptions:
     admin_kit: Path | None = None
     upload_dtype: str = DEFAULT_UPLOAD_ENCODING
     downloads: str = "steps"
+    has_observer: bool = False
 
 
 def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -> Any:
@@ -176,6 +177,18 @@ def _delay_closes(workload: Workload, options: LoadOptions, admin: Transport) ->
         _set_paused(admin, round_number < workload.round_count)
 
 
+def _download_whole_models(workload: Workload, options: LoadOptions) -> None:
+    timeout = options.timeout + workload.arrival_seconds
+    with Client(options.admin_kit) as client:
+        version = 0
+        while version < workload.round_count:
+            HeldModel(client.transport.state_directory).path.unlink(missing_ok=True)
+            version = client.fetch_model(after_version=version, timeout=timeout).version
+            append_record(
+                options.output_path, "whole_download", round_number=version, finished_at=time.time()
+            )
+
+
 def _set_paused(admin: Transport, is_paused: bool) -> None:
     admin.request_json("PATCH", "/v1/admin/settings", body={"paused": is_paused})
 
@@ -214,9 +227,11 @@ def run_members(workload: Workload, options: LoadOptions) -> None:
         (_run_process, workload, options, indices[offset::process_count], barrier)
         for offset in range(process_count)
     ]
+    if (options.close_delay or options.has_observer) and options.admin_kit is None:
+        raise BenchmarkError("--close-delay and --observer require --admin-kit")
+    if options.has_observer and options.shard_index == 0:
+        tasks.append((_download_whole_models, workload, options))
     if options.close_delay and options.shard_index == 0:
-        if options.admin_kit is None:
-            raise BenchmarkError(f"close_delay={options.close_delay} requires --admin-kit")
         with Transport(options.admin_kit) as admin:
             _set_paused(admin, True)
         tasks.append((_delay_closes, workload, options, Transport(options.admin_kit)))

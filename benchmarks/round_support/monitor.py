@@ -16,15 +16,21 @@ from round_support.errors import BenchmarkError
 from round_support.records import append_record
 
 _SAMPLE_SECONDS = 0.5
-_STATUS_POLL_SECONDS = 0.02
+# Frequent polls would load the servers, so the interval shrinks only as the close approaches.
+_POLL_SECONDS_PER_AWAITED_UPDATE = 0.01
+_MAX_POLL_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
 class KillPlan:
-    """Kills `server_names`, and `count` consecutive servers starting at the coordinator."""
+    """Kills `server_names`, and `count` consecutive servers starting at the coordinator.
+
+    The kills of the consecutive servers are evenly spaced over `seconds`.
+    """
 
     round_number: int
     count: int
+    seconds: float
     server_names: tuple[str, ...]
     kit_directory: Path
 
@@ -79,12 +85,19 @@ def kill_at_close(plan: KillPlan, group_ids: dict[str, int], output_path: Path) 
         # The last coordinator before the close counts, so that no machine kills its successor.
         while (status := transport.get_status())["open_round"] <= plan.round_number:
             coordinator = status["coordinator"] or coordinator
-            time.sleep(_STATUS_POLL_SECONDS)
+            awaited_count = max(2, status["settings"]["min_updates"] - status["update_count"])
+            time.sleep(min(_MAX_POLL_SECONDS, awaited_count * _POLL_SECONDS_PER_AWAITED_UPDATE))
+    closed_at = time.monotonic()
     if coordinator is None:
         raise BenchmarkError(f"round {plan.round_number} closed before a coordinator was observed")
     names = [server["name"] for server in status["servers"]]
-    selected = {*plan.server_names, *(2 * names)[names.index(coordinator) :][: plan.count]}
-    for name in sorted(selected & group_ids.keys()):
+    consecutive = (2 * names)[names.index(coordinator) :][: plan.count]
+    delays = dict.fromkeys(plan.server_names, 0.0) | {
+        name: plan.seconds * index / max(1, plan.count - 1)
+        for index, name in enumerate(consecutive)
+    }
+    for name in sorted(delays.keys() & group_ids.keys(), key=delays.get):
+        time.sleep(max(0.0, closed_at + delays[name] - time.monotonic()))
         os.killpg(group_ids[name], signal.SIGKILL)
         append_record(
             output_path,

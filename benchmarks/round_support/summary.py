@@ -22,7 +22,8 @@ _LABELS = {
     "last_ack_to_close": "Last acknowledgement to close (s)",
     "close_to_publish": "Close to publication (s)",
     "close_to_first_byte": "Close to first response with the version (s)",
-    "close_to_first_download": "Close to first complete download (s)",
+    "close_to_first_download": "Close to a member's first verified download (s)",
+    "close_to_whole_download": "Close to a verified whole download (s)",
     "all_downloads": "First response to last complete download (s)",
     "download_gb_per_second": "Download (GB/s)",
     "whole_round": "Whole round (s)",
@@ -114,6 +115,13 @@ def summarize_round(run: Run, round_number: int) -> Record:
         "close_to_publish": report["published_at"] - closed_at,
         "close_to_first_byte": first_response_at - closed_at,
         "close_to_first_download": min(download_times) - closed_at,
+        "close_to_whole_download": min(
+            (
+                r["finished_at"] - closed_at
+                for r in run.select_records("whole_download", round_number)
+            ),
+            default=None,
+        ),
         "all_downloads": all_downloads,
         "download_gb_per_second": len(downloads) * download_mb / 1e3 / all_downloads,
         "whole_round": finished_at - started_at,

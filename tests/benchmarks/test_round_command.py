@@ -51,6 +51,13 @@ def test_close_delay(tmp_path):
     assert min(delays) > 0.5
 
 
+def test_observer_times_a_whole_download(tmp_path):
+    json_path = tmp_path / "figures.json"
+    run_script("local", "--servers", 1, *WORKLOAD, "--observer", "--json", json_path)
+    figures = json.loads(json_path.read_text())["rounds"][-1]
+    assert figures["close_to_whole_download"] > figures["close_to_publish"]
+
+
 def test_shards_and_monitors_run_against_an_existing_deployment(tmp_path):
     run_script("model", *WORKLOAD, "--output", tmp_path / "model.safetensors")
     weights = load_file(tmp_path / "model.safetensors")
