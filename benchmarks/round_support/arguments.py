@@ -45,6 +45,7 @@ def _add_workload_options(parser: ArgumentParser) -> None:
         ("--layers", "layer_count", parse_count, "layers of one tensor each"),
         ("--layer-sizes", "layer_sizes", str, "uneven, even, or relative sizes such as 8,1,1"),
         ("--arrival-seconds", "arrival_seconds", float, "duration of a spread arrival"),
+        ("--first-spread-round", "first_spread_round", parse_count, "earlier rounds are bursts"),
         ("--seed", "seed", int, "seed of the model and all updates"),
     ):
         _add_option(parser, flag, parse, getattr(Workload, field), text, dest=field)

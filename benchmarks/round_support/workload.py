@@ -82,6 +82,7 @@ class Workload:
     attendance: Literal["fixed", "rotating"] = "rotating"
     arrival: Literal["burst", "spread"] = "burst"
     arrival_seconds: float = 60.0
+    first_spread_round: int = 1
     seed: int = 0
 
     def __post_init__(self) -> None:
@@ -190,7 +191,8 @@ class Workload:
         """Yield (member index, seconds). "spread" puts half of them in the last minute."""
         indices = self.list_live_indices(round_number)
         ranks = self._create_generator(_ARRIVALS, round_number).permutation(len(indices))
-        duration = self.arrival_seconds if self.arrival == "spread" else 0
+        is_spread = self.arrival == "spread" and round_number >= self.first_spread_round
+        duration = self.arrival_seconds if is_spread else 0
         # Under 100 s there is no room for a whole minute, so the last 60% stands for it.
         knots = (0, duration - min(60, 0.6 * duration), duration)
         delays = np.interp((ranks + 1) / len(indices), (0, 0.5, 1), knots)
