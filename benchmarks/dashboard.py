@@ -52,6 +52,7 @@ BYTES_PER_MEGABIT = 125_000
 def list_expected_texts(report):
     return {
         "overview": f"{report['evaluation_count']:,} of {report['member_count']:,} evaluated",
+        "releases": "SHA-256",
         "members": "Against the mean",
         "layers": report["layers"][-1]["layer_names"][-1],
         "rounds": f"Round {report['round_number']}:",

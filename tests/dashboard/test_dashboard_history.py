@@ -247,3 +247,11 @@ def test_names_and_restore_reasons_stay_readable_on_a_phone(page, cluster):
     open_page(page, "rounds")
     box = page.locator("#round-rows").get_by_text("restored the weights").bounding_box()
     assert box["x"] + box["width"] <= 360
+
+
+@pytest.mark.parametrize("history_range", ["all", "50"])
+def test_an_older_round_has_a_row_when_it_is_selected(admin_page, history_range):
+    open_page(admin_page, "rounds")
+    admin_page.get_by_label("History").select_option(history_range)
+    show_round(admin_page, 7)
+    assert admin_page.locator("#round-rows .is-selected a").all_inner_texts() == ["7"]

@@ -9,7 +9,7 @@ from playwright.sync_api import sync_playwright
 from layerfair.protocol.kit import load_kit
 
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
-PAGE_NAMES = ("overview", "members", "layers", "rounds", "cluster")
+PAGE_NAMES = ("overview", "releases", "members", "layers", "rounds", "cluster")
 TIMEOUT_MILLISECONDS = 60_000
 _CHROMIUM_ARGUMENTS = (
     "--disable-gpu",
@@ -70,6 +70,18 @@ def show_round(page, round_number):
 def get_tile_value(page, label):
     tiles = page.locator(".tile:visible").filter(has=page.locator("dt", has_text=label))
     return tiles.locator(".value")
+
+
+def list_chart_symbols(page):
+    return page.locator("#accuracy-chart .event").all_text_contents()
+
+
+def read_tooltip(page, round_number):
+    """Return the overview's tooltip of `round_number`. The chart must start at round 1."""
+    page.locator("#accuracy-chart").focus()
+    for key in ("Home", *["ArrowRight"] * (round_number - 1)):
+        page.keyboard.press(key)
+    return page.inner_text("#accuracy-chart .tooltip")
 
 
 def list_member_names(page):

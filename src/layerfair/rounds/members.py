@@ -8,7 +8,7 @@ from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
-from layerfair.rounds.records import Identity, Member, find_record, get_record
+from layerfair.rounds.records import Identity, Member, find_record, get_record, list_records
 
 
 @dataclass(frozen=True)
@@ -47,3 +47,14 @@ async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
     if credential := find_record(snapshot, named_key, NamedCredential):
         return Caller(None, named_key, credential)
     raise create_authentication_error()
+
+
+async def count_enrolled_submitters(metadata: MetadataStore, round_number: int) -> int:
+    """Count the round's updates without those of revoked members, which it will reject."""
+    admissions = keys.build_range(keys.ADMISSIONS, round_number, keys_only=True)
+    snapshot = await metadata.read(admissions, keys.build_range(keys.MEMBERS))
+    submitter_ids = {keys.parse_last_part(entry.key) for entry in snapshot.list(admissions.key)}
+    return sum(
+        member.revoked_at is None and member.member_id in submitter_ids
+        for member in list_records(snapshot, keys.MEMBERS, Member)
+    )

@@ -21,12 +21,22 @@ export function createName(name) {
   return createElement("bdi", {}, name);
 }
 
+export function listNames(names) {
+  return names.map((name, index) => [index > 0 && ", ", createName(name)]);
+}
+
 export function createCell(content, className) {
   return createElement("td", { class: className }, content);
 }
 
 export function createRow(cells, isSelected = false) {
   return createElement("tr", { class: isSelected ? "is-selected" : null }, cells);
+}
+
+/** Returns a row of text about the previous one, which stays readable on a narrow screen. */
+export function createDetailRow(paragraphs, columnCount, isSelected = false) {
+  const content = paragraphs.map((text) => createElement("p", { class: "row-detail" }, text));
+  return createRow(createElement("td", { colspan: columnCount }, content), isSelected);
 }
 
 export function createEmptyRow(text, columnCount) {
@@ -45,11 +55,21 @@ export function createBar(fraction, text, color) {
   );
 }
 
+export function createSymbol({ symbol, color }) {
+  return createElement("span", { class: `symbol ${color}`, "aria-hidden": true }, symbol);
+}
+
+function createLegendEntry(entry) {
+  return entry.symbol
+    ? createElement("span", {}, createSymbol(entry), entry.label)
+    : createElement("span", { class: `swatch ${entry.color}` }, entry.label);
+}
+
 export function createLegend(entries, note) {
   return createElement(
     "div",
     { class: "legend" },
-    entries.map(({ label, color }) => createElement("span", { class: `swatch ${color}` }, label)),
+    entries.map(createLegendEntry),
     note && createElement("span", { class: "muted" }, note),
   );
 }

@@ -4,6 +4,7 @@ export const MISSING = "–";
 
 const COUNT_FORMAT = new Intl.NumberFormat("en-US");
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+const UNIT_SECONDS = { day: 86_400, hour: 3600, minute: 60 };
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
 export function formatNumber(value) {
@@ -69,6 +70,11 @@ export function formatDuration(seconds) {
   if (seconds > 0 && seconds < 0.1) return `${roundValue(seconds * 1000)} ms`;
   if (seconds < 600) return `${roundValue(seconds)} s`;
   return seconds < 7200 ? `${roundValue(seconds / 60)} min` : `${roundValue(seconds / 3600)} h`;
+}
+
+export function formatAge(seconds) {
+  const unit = Object.keys(UNIT_SECONDS).find((name) => seconds >= UNIT_SECONDS[name]);
+  return unit ? formatCount(Math.floor(seconds / UNIT_SECONDS[unit]), unit) : "under a minute";
 }
 
 export function formatBytes(byteCount) {

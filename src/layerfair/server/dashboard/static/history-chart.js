@@ -1,14 +1,16 @@
 // A line chart of report summaries by round, with a cursor for the pointer and the keyboard.
 
 import { addMarker, createPlot, listTicks } from "./axes.js";
-import { createLegend } from "./components.js";
+import { createLegend, createSymbol } from "./components.js";
 import { createElement, createSvgElement, setChildren } from "./dom.js";
+import { EVENT_KINDS } from "./events.js";
 import { formatTime } from "./format.js";
 import { computeExtent, computeMean } from "./statistics.js";
 import { changeView } from "./view.js";
 
 const PIXELS_PER_POINT = 4;
 const PIXELS_PER_Y_TICK = 36;
+const PIXELS_PER_SYMBOL = 11;
 const MAX_MARKED_POINT_COUNT = 60;
 const KEY_STEPS = {
   ArrowLeft: -1,
@@ -56,7 +58,7 @@ function createSeries(runs, color) {
   );
 }
 
-function describeRound(summary, { series, formatValue }) {
+function describeRound(summary, { series, events, formatValue }) {
   return [
     createElement("strong", {}, `Round ${summary.round_number}`),
     createElement("p", { class: "muted" }, formatTime(summary.closed_at)),
@@ -68,9 +70,34 @@ function describeRound(summary, { series, formatValue }) {
         createElement("b", {}, formatValue(getValue(summary))),
       ),
     ),
-    summary.restored_version != null &&
-      createElement("p", {}, `Restored version ${summary.restored_version}`),
+    events
+      .get(summary.round_number)
+      ?.map(({ kind, text }) => createElement("p", {}, createSymbol(kind), text)),
   ];
+}
+
+/** Marks the events in `xDomain`, stacking symbols that coincide, and returns their kinds. */
+function addEventMarkers(plot, events, [firstRound, lastRound], hasSymbols) {
+  const visibleEvents = [...events.values()]
+    .flat()
+    .filter(({ round }) => round >= firstRound && round <= lastRound);
+  const eventsByKind = Map.groupBy(visibleEvents, (event) => event.kind);
+  const kinds = Object.values(EVENT_KINDS).filter((kind) => eventsByKind.has(kind));
+  const symbolCounts = new Map();
+  const getColumn = ({ round }) => Math.round(plot.scaleX(round) / PIXELS_PER_SYMBOL);
+  for (const kind of kinds) {
+    for (const [column, [{ round }]] of Map.groupBy(eventsByKind.get(kind), getColumn)) {
+      if (!kind.isFrequent) addMarker(plot, round, kind.color);
+      if (!hasSymbols) continue;
+      const row = symbolCounts.get(column) ?? 0;
+      symbolCounts.set(column, row + 1);
+      const position = { x: plot.scaleX(round), y: plot.bottom - 3 - row * PIXELS_PER_SYMBOL };
+      plot.svg.append(
+        createSvgElement("text", { class: `event ${kind.color}`, ...position }, kind.symbol),
+      );
+    }
+  }
+  return kinds;
 }
 
 function attachCursor(container, plot, options) {
@@ -120,8 +147,8 @@ function attachCursor(container, plot, options) {
 
 /**
  * `options` has `title`, `summaries` (at least one), `series` ({label, color, getValue}), `height`,
- * `formatValue`, `minimumTickStep` and `selectedRound`. Optional: `formatTick`, `hasKey`, which
- * explains the band and the markers, and `includedValues`, which the vertical axis must span.
+ * `events`, `formatValue`, `minimumTickStep` and `selectedRound`. Optional: `formatTick`, `hasKey`,
+ * which explains the band and the markers, and `includedValues`, which the vertical axis must span.
  */
 export function renderHistoryChart(container, options) {
   const { summaries, series, height, selectedRound, includedValues = [], hasKey = true } = options;
@@ -145,12 +172,11 @@ export function renderHistoryChart(container, options) {
   for (const { getValue, color } of series.toReversed()) {
     plot.svg.append(createSeries(listRuns(plot, summaries, getValue, bucketSize), color));
   }
-  const restores = summaries.filter((summary) => summary.restored_version != null);
-  for (const summary of restores) addMarker(plot, summary.round_number, "red");
+  const eventKinds = addEventMarkers(plot, options.events, xDomain, hasKey);
   if (selectedRound >= xDomain[0] && selectedRound <= xDomain[1]) {
     addMarker(plot, selectedRound, "gray", hasKey && `Round ${selectedRound}`);
   }
-  const key = hasKey && restores.length ? [{ label: "Restore (dashed)", color: "red" }] : [];
+  const key = hasKey ? eventKinds : [];
   const note = hasKey && bucketSize > 1 && `Line: mean of ${bucketSize} rounds. Band: their range.`;
   container.tabIndex = 0;
   container.role = "application";

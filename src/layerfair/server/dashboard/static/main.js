@@ -1,4 +1,4 @@
-// Sign-in and the refresh loop.
+// Sign-in, and the refreshes of the status and of the reports.
 
 import {
   ApiError,
@@ -17,6 +17,8 @@ import { renderOutage, renderStatus } from "./status-bar.js";
 import { readView } from "./view.js";
 
 const REFRESH_MILLISECONDS = 5000;
+// A status that takes longer is awaited, but the previous one is no longer shown as current.
+const STATUS_OVERDUE_MILLISECONDS = 2000;
 // Late evaluations revise a report without changing the status.
 const MAX_REPORT_AGE_MILLISECONDS = 30_000;
 const SIGN_OUT_REASON_KEY = "layerfair-sign-out-reason";
@@ -24,15 +26,18 @@ const SIGN_OUT_REASON_KEY = "layerfair-sign-out-reason";
 const state = {
   view: readView(),
   status: null,
-  isStatusCurrent: false,
-  readiness: null,
+  statusError: null,
+  // Undefined until it is requested in an outage, and null if the server does not answer.
+  readiness: undefined,
   updatedAt: null,
   reports: null,
+  reportError: null,
   failedView: null,
 };
 const mainElement = document.querySelector("main");
-let refreshController = null;
-let refreshTimer = null;
+let reportController = null;
+let statusTimer = null;
+let isStatusRequested = false;
 
 function showSignIn(message) {
   clearCredential();
@@ -48,64 +53,90 @@ function signOut(reason = "") {
   location.reload();
 }
 
-function reportError(error) {
-  if (error.code === "unauthenticated") return signOut(error.message);
-  renderOutage(state, error);
+/** Sets `statusError` or `reportError`. An `error` of null clears it. */
+function setError(field, error) {
+  if (error?.code === "unauthenticated") return signOut(error.message);
+  state[field] = error;
+  renderOutage(state);
+  if (error === null) return;
   if (state.reports?.view !== state.view) {
     state.failedView = state.view;
     renderPage(state);
   }
+  mainElement.ariaBusy = "false";
   if (!(error instanceof ApiError)) console.error(error);
 }
 
-async function refreshStatus(signal) {
-  try {
-    state.status = await requestJson("status", signal);
-  } catch (error) {
-    const readiness = signal.aborted ? null : await requestReadiness();
-    if (!signal.aborted) Object.assign(state, { isStatusCurrent: false, readiness });
-    throw error;
-  }
-  Object.assign(state, { isStatusCurrent: true, updatedAt: new Date() });
-  renderStatus(state);
-}
-
-/** Renders the page only if its data or the view changed. */
-async function refreshReports(maxAgeMilliseconds, signal) {
-  const reports = await loadReports(state.view, state.status, maxAgeMilliseconds, signal);
-  signal.throwIfAborted();
-  if (Object.entries(reports).every(([name, value]) => state.reports?.[name] === value)) return;
-  state.reports = reports;
-  renderPage(state);
-  mainElement.ariaBusy = "false";
-}
-
 /**
- * Cancels the refresh in progress, whose late response could belong to another view. With
- * `isViewNew`, the page is first rendered from cached data, which also works in an outage.
+ * Cancels the load in progress, whose late response could belong to another view. Renders the page
+ * only if its data or the view changed.
  */
-async function refreshData(isViewNew = false) {
-  clearTimeout(refreshTimer);
-  refreshController?.abort();
-  const { signal } = (refreshController = new AbortController());
+async function refreshReports(maxAgeMilliseconds) {
+  reportController?.abort();
+  const { signal } = (reportController = new AbortController());
+  const { view, status } = state;
   try {
-    if (isViewNew && state.status) await refreshReports(Infinity, signal);
-    await refreshStatus(signal);
-    await refreshReports(MAX_REPORT_AGE_MILLISECONDS, signal);
-    renderOutage(state, null);
+    const reports = await loadReports(view, status, maxAgeMilliseconds, signal);
+    signal.throwIfAborted();
+    if (Object.entries(reports).some(([name, value]) => state.reports?.[name] !== value)) {
+      state.reports = reports;
+      renderPage(state);
+    }
+    setError("reportError", null);
   } catch (error) {
     if (signal.aborted) return;
-    reportError(error);
+    setError("reportError", error);
   }
   mainElement.ariaBusy = "false";
-  if (!document.hidden) refreshTimer = setTimeout(refreshData, REFRESH_MILLISECONDS);
+  reportController = null;
+  if (state.status !== status && !state.reportError) refreshReports(MAX_REPORT_AGE_MILLISECONDS);
 }
 
+/** Returns the status. While the response is overdue, the page shows the server's readiness. */
+async function requestStatus() {
+  let isSettled = false;
+  const timer = setTimeout(async () => {
+    const error = state.statusError ?? new ApiError("unreachable", "the response is overdue");
+    setError("statusError", error);
+    const readiness = await requestReadiness();
+    if (isSettled) return;
+    state.readiness = readiness;
+    renderOutage(state);
+  }, STATUS_OVERDUE_MILLISECONDS);
+  try {
+    return await requestJson("status");
+  } finally {
+    isSettled = true;
+    clearTimeout(timer);
+  }
+}
+
+/** Navigation never cancels this request, since that would postpone the detection of an outage. */
+async function refreshStatus() {
+  if (isStatusRequested) return;
+  isStatusRequested = true;
+  clearTimeout(statusTimer);
+  try {
+    const status = await requestStatus();
+    Object.assign(state, { status, readiness: undefined, updatedAt: new Date() });
+    renderStatus(state);
+    setError("statusError", null);
+    if (reportController === null) refreshReports(MAX_REPORT_AGE_MILLISECONDS);
+  } catch (error) {
+    state.readiness = await requestReadiness();
+    setError("statusError", error);
+  }
+  isStatusRequested = false;
+  if (!document.hidden) statusTimer = setTimeout(refreshStatus, REFRESH_MILLISECONDS);
+}
+
+/** The page is first rendered from cached data, which also works in an outage. */
 function showView() {
   state.view = readView();
   mainElement.ariaBusy = "true";
   renderPage(state);
-  refreshData(true);
+  if (state.status) refreshReports(Infinity);
+  refreshStatus();
 }
 
 function startApplication() {
@@ -114,7 +145,7 @@ function startApplication() {
   window.onhashchange = showView;
   window.onresize = () => renderPage(state);
   document.onvisibilitychange = () => {
-    if (!document.hidden && hasCredential()) refreshData();
+    if (!document.hidden && hasCredential()) refreshStatus();
   };
   showView();
 }

@@ -8,7 +8,7 @@ import {
   formatSigned,
 } from "./format.js";
 
-const SCORE_LABELS = {
+export const SCORE_LABELS = {
   accuracy: "Accuracy",
   balanced_accuracy: "Balanced accuracy",
   recall: "Recall",
@@ -37,10 +37,7 @@ function getOwnProperty(object, name) {
   return object && Object.hasOwn(object, name) ? object[name] : null;
 }
 
-/** As in a report's headline, a member without a confusion matrix enters with its accuracy. */
 export function createScoreMeasure(name) {
-  const names = name === "balanced_accuracy" ? [name, "accuracy"] : [name];
-  const findValue = (getValue) => names.map(getValue).find((value) => value !== undefined) ?? null;
   return {
     ...FRACTION_FORMATS,
     key: name,
@@ -48,11 +45,19 @@ export function createScoreMeasure(name) {
     shortLabel: SCORE_LABELS[name].split(" ")[0],
     getGroups: (summary) =>
       summary.headline?.metric === name ? summary.headline : summary.scores[name],
-    getValue: (member) => findValue((field) => member[field]),
-    getLastKnownValue: (member) => findValue((field) => member[`last_known_${field}`]),
-    getInterval: (member) => findValue((field) => member[INTERVAL_FIELDS[field]]),
+    getValue: (member) => member[name] ?? null,
+    getLastKnownValue: (member) => member[`last_known_${name}`] ?? null,
+    getInterval: (member) => member[INTERVAL_FIELDS[name]] ?? null,
     getOwnValue: (summary) => summary.own_scores[name] ?? null,
   };
+}
+
+/** As in a report's headline, a member without a confusion matrix is ranked by its accuracy. */
+export function selectMemberMeasure(measure, member) {
+  const hasMatrix = "balanced_accuracy" in member || "last_known_balanced_accuracy" in member;
+  const hasAccuracy = (member.accuracy ?? member.last_known_accuracy) != null;
+  const usesAccuracy = measure.key === "balanced_accuracy" && hasAccuracy && !hasMatrix;
+  return usesAccuracy ? createScoreMeasure("accuracy") : measure;
 }
 
 function createMetricMeasure(name) {

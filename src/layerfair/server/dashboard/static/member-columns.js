@@ -5,7 +5,13 @@ import { createBadge } from "./components.js";
 import { createElement, createSvgElement } from "./dom.js";
 import { formatInterval, formatNumber } from "./format.js";
 import { listMeasures } from "./measures.js";
-import { createMemberName, createStateBadges, formatKnownValue, listStates } from "./standings.js";
+import {
+  DIRECTION_LABELS,
+  createMemberName,
+  createStateBadges,
+  formatKnownValue,
+  listStates,
+} from "./standings.js";
 import { computeExtent } from "./statistics.js";
 import { buildViewUrl } from "./view.js";
 
@@ -30,15 +36,15 @@ function createIntervalPlot(standing, scale, mean) {
 }
 
 /** An absent member's interval is in the report that it last evaluated. */
-function describeInterval({ memberId, interval, last_known_version: round }) {
-  if (!round) return formatInterval(interval);
+function describeInterval({ memberId, interval, usesAccuracy, last_known_version: round }) {
+  if (!round) return [usesAccuracy && interval && "accuracy ", formatInterval(interval)];
   const href = buildViewUrl({ round, search: memberId, filter: null });
   return createElement("a", { href }, `See round ${round}`);
 }
 
-function describeUpdate({ hasUpdate, rejectionReason }) {
+function describeUpdate({ hasUpdate, updateDirection, rejectionReason }) {
   if (rejectionReason) return [createBadge("Rejected", "red"), rejectionReason];
-  return hasUpdate && "Included";
+  return hasUpdate && `Included (${DIRECTION_LABELS[updateDirection]})`;
 }
 
 function createMeasureColumn(measure) {
@@ -47,17 +53,12 @@ function createMeasureColumn(measure) {
     key: measure.key,
     getSortValue: (standing) => measure.getValue(standing) ?? measure.getLastKnownValue(standing),
     className: "number",
-    createContent: (standing) => formatKnownValue(selectScores(standing, measure), measure),
+    createContent: (standing) => formatKnownValue(standing, measure),
     csvFields: {
-      [measure.key]: (standing) => measure.getValue(selectScores(standing, measure)),
+      [measure.key]: measure.getValue,
       [`last_known_${measure.key}`]: measure.getLastKnownValue,
     },
   };
-}
-
-/** An anonymous member's accuracy must not stand in for its hidden balanced accuracy. */
-function selectScores(standing, measure) {
-  return standing.memberId === null && measure.key !== "accuracy" ? {} : standing;
 }
 
 function createPlotColumn(standings, measure, mean) {
@@ -70,7 +71,7 @@ function createPlotColumn(standings, measure, mean) {
 }
 
 /** A column with a `key` can be sorted. `csvFields` maps CSV headers to functions of a standing. */
-export function listColumns(standings, report, measure, baseline) {
+export function listColumns(standings, report, measure, baseline, ownId) {
   const mean = measure.getGroups(report)?.all_members.mean;
   const otherMeasures = listMeasures(report).filter(({ key }) => key !== measure.key);
   return [
@@ -78,10 +79,13 @@ export function listColumns(standings, report, measure, baseline) {
       label: "Member",
       key: "member",
       getSortValue: (standing) => standing.memberId,
-      createContent: createMemberName,
+      createContent: (standing) => [
+        createMemberName(standing),
+        ownId !== null && standing.memberId === ownId && createBadge("You", "purple"),
+      ],
       csvFields: { member_id: (standing) => standing.memberId },
     },
-    createMeasureColumn(measure),
+    { ...createMeasureColumn(measure), getSortValue: (standing) => standing.knownValue },
     {
       label: "State",
       key: "state",
@@ -96,8 +100,8 @@ export function listColumns(standings, report, measure, baseline) {
       className: "muted",
       createContent: describeInterval,
       csvFields: {
-        [`${measure.key}_low`]: (standing) => standing.interval?.[0],
-        [`${measure.key}_high`]: (standing) => standing.interval?.[1],
+        [`${measure.key}_low`]: (standing) => measure.getInterval(standing)?.[0],
+        [`${measure.key}_high`]: (standing) => measure.getInterval(standing)?.[1],
         last_known_version: (standing) => standing.last_known_version,
       },
     },
@@ -126,6 +130,7 @@ export function listColumns(standings, report, measure, baseline) {
       csvFields: {
         update: ({ hasUpdate, rejectionReason }) =>
           rejectionReason ? `Rejected: ${rejectionReason}` : hasUpdate ? "Included" : null,
+        update_direction: (standing) => standing.updateDirection,
       },
     },
   ].filter(Boolean);

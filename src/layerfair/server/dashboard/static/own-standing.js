@@ -1,9 +1,9 @@
 // The card that compares the signed-in member with the alliance.
 
 import { createElement, getElement, setChildren } from "./dom.js";
-import { formatCount, formatInterval, formatScore } from "./format.js";
+import { formatCount, formatInterval, formatPercent, formatScore } from "./format.js";
 import { createScoreMeasure } from "./measures.js";
-import { listStandings } from "./standings.js";
+import { DIRECTION_LABELS, listStandings } from "./standings.js";
 
 const STATE_SENTENCES = {
   absent: "You did not evaluate this version.",
@@ -12,13 +12,16 @@ const STATE_SENTENCES = {
 };
 
 function describeValue(own, measure, report) {
+  if (own.usesAccuracy) {
+    return "You sent no confusion matrix, so the alliance's figures count your plain accuracy.";
+  }
   if (own.knownValue === null) return null;
   const name = measure.isFraction ? measure.label.toLowerCase() : measure.label;
   const value = createElement("strong", {}, measure.formatValue(own.knownValue));
   if (own.value === null) {
     return [`Your ${name} was `, value, ` on version ${own.last_known_version}.`];
   }
-  const mean = measure.getGroups(report).all_members.mean;
+  const mean = measure.getGroups(report)?.all_members.mean;
   return [
     `Your ${name} is `,
     value,
@@ -27,16 +30,24 @@ function describeValue(own, measure, report) {
   ];
 }
 
-function describeRank(own, standings) {
-  const accuracies = standings.map(({ value }) => value).filter((value) => value !== null);
-  const rank = 1 + accuracies.filter((accuracy) => accuracy > own.value).length;
-  return `By accuracy, you rank ${rank} of ${formatCount(accuracies.length, "evaluated member")}.`;
+/** An anonymous report rounds the others' accuracies, so the member's own is rounded alike. */
+function describeRank(own, standings, { visibility }) {
+  const getComparedValue = ({ value }) =>
+    visibility === "anonymous" ? parseFloat(formatPercent(value)) : value;
+  const values = standings.filter(({ value }) => value !== null).map(getComparedValue);
+  const ownValue = getComparedValue(own);
+  const rank = 1 + values.filter((value) => value > ownValue).length;
+  const tieCount = values.filter((value) => value === ownValue).length - 1;
+  const ties = tieCount ? `, tied with ${formatCount(tieCount, "other")}` : "";
+  const members = formatCount(values.length, "evaluated member");
+  return `By accuracy, you rank ${rank} of ${members}${ties}.`;
 }
 
 function describeUpdate(own) {
   if (own.rejectionReason) return `Your update was rejected: ${own.rejectionReason}.`;
   if (own.isOutlier) return "Your update was treated as an outlier in this round.";
-  return own.hasUpdate ? "Your update is in this round." : "You have no update in this round.";
+  if (!own.hasUpdate) return "You have no update in this round.";
+  return `Your update is in this round, as a ${DIRECTION_LABELS[own.updateDirection]}.`;
 }
 
 function listSentences(memberId, report, measure) {
@@ -48,13 +59,13 @@ function listSentences(memberId, report, measure) {
   const hasOnlyLoss = own.state === "evaluated" && own.value === null && measure.key !== "loss";
   return [
     own.absentRoundCount === null
-      ? "You have not evaluated any version of this model yet."
+      ? "You have not evaluated any version yet."
       : STATE_SENTENCES[own.state],
     measure.key !== "accuracy" &&
       describeValue(findOwn(listStandings(report, measure)), measure, report),
     describeValue(own, accuracyMeasure, report),
     hasOnlyLoss && `Your loss is ${formatScore(own.loss)}.`,
-    own.value !== null && describeRank(own, standings),
+    own.value !== null && describeRank(own, standings, report),
     describeUpdate(own),
   ].filter(Boolean);
 }

@@ -80,15 +80,16 @@ function renderServers({ servers, coordinator, member_id: memberId }) {
   updateChildren(getElement("server-rows"), rows);
 }
 
-/** `status` is the last one received. `reachableUrls` is null if the server did not list them. */
-export function renderClusterOutage(status, { label, color }, reachableUrls) {
+/** `status` is the last one received. `readiness` is null if this server does not answer. */
+export function renderClusterOutage(status, { label, color }, readiness) {
+  const reachableUrls = readiness?.reachableUrls;
   const detail = reachableUrls
     ? `${reachableUrls.length} of ${formatCount(status.servers.length, "server")} reachable`
     : "Open another server to see its view";
   updateChildren(getElement("cluster-tiles"), createTile("Servers", label, detail, color));
   const getState = ({ url }) => {
     if (reachableUrls) return reachableUrls.includes(url) ? "reachable" : "down";
-    return new URL(url).origin === location.origin ? "down" : "unknown";
+    return readiness === null && new URL(url).origin === location.origin ? "down" : "unknown";
   };
   const servers = status.servers.map((server) => ({
     ...server,

@@ -5,9 +5,9 @@ import {
   createBar,
   createCell,
   createEmptyRow,
-  createName,
   createRow,
   createTile,
+  listNames,
 } from "./components.js";
 import { getElement, setChildren } from "./dom.js";
 import { MISSING, formatCount, formatFixed, formatNumber, formatPercent } from "./format.js";
@@ -16,18 +16,18 @@ import { computeExtent } from "./statistics.js";
 const COLUMN_COUNT = 6;
 // History must never outweigh the live updates, so a full bar is one half.
 const HISTORY_SHARE_LIMIT = 0.5;
-const DEGRADED_STATUSES = ["fallback", "blocked"];
 const SOLVER_COLORS = { solved: "green", fallback: "orange", blocked: "red", frozen: "gray" };
+const PROJECTION_EXPLANATION =
+  "The conflicts were corrected, so the minimum cosine is at least −1e-6. A blocked layer had no " +
+  "direction without conflicts, and did not change.";
+const AVERAGE_EXPLANATION =
+  "This round used plain averaging, which leaves conflicts in the step. A negative cosine means " +
+  "that the step opposes a member's update.";
 
 function formatCosine(cosine) {
   if (cosine === null) return MISSING;
   const isTiny = cosine !== 0 && Math.abs(cosine) < 0.001;
   return isTiny ? cosine.toExponential(1) : formatFixed(cosine, 3);
-}
-
-function listNames(names) {
-  if (!names.length) return MISSING;
-  return names.map((name, index) => [index > 0 && ", ", createName(name)]);
 }
 
 /** A frozen layer has no step, and therefore no cosine. */
@@ -42,11 +42,18 @@ function countComparedUpdates(report) {
 }
 
 function describeRelaxedMembers({ relaxed_member_ids: memberIds, relaxed_count: count }) {
+  if (count === 0) return MISSING;
   if (count === memberIds.length) return listNames(memberIds);
   return listNames([...memberIds, formatCount(count - memberIds.length, "anonymous member")]);
 }
 
-function createLayerRow(layer, updateCount) {
+function createSolverBadge({ status }, strategy) {
+  if (strategy === "average" && status === "solved") return createBadge("averaged", "gray");
+  return createBadge(status, SOLVER_COLORS[status] ?? "gray");
+}
+
+function createLayerRow(layer, report) {
+  const updateCount = countComparedUpdates(report);
   const { conflict_count: conflictCount, history_share: historyShare } = layer;
   const nameCell = createCell(listNames(layer.layer_names), "wrap");
   nameCell.title = layer.tensor_names.join(", ");
@@ -57,7 +64,7 @@ function createLayerRow(layer, updateCount) {
     ),
     createCell(createBar(historyShare / HISTORY_SHARE_LIMIT, formatPercent(historyShare), "blue")),
     createCell(formatCosine(findMinimumCosine([layer])), "number"),
-    createCell(createBadge(layer.status, SOLVER_COLORS[layer.status] ?? "gray")),
+    createCell(createSolverBadge(layer, report.strategy)),
     createCell(describeRelaxedMembers(layer), "wrap"),
   ]);
 }
@@ -66,15 +73,15 @@ function listTiles(report) {
   const { layers, step_size: stepSize, strategy } = report;
   const outlierCount = layers[0].relaxed_count;
   const getExtent = (field) => computeExtent(layers.map((layer) => layer[field]));
-  const degradedCount = layers.filter(({ status }) => DEGRADED_STATUSES.includes(status)).length;
+  const [blockedCount, fallbackCount] = ["blocked", "fallback"].map(
+    (expected) => layers.filter(({ status }) => status === expected).length,
+  );
   return [
     createTile(
       "Layers",
       formatNumber(layers.length),
-      degradedCount
-        ? `${degradedCount} blocked or on the fallback`
-        : "None blocked or on the fallback",
-      degradedCount ? "red" : null,
+      `${blockedCount} blocked, ${fallbackCount} on the fallback`,
+      blockedCount ? "red" : fallbackCount ? "orange" : null,
     ),
     createTile(
       "Most conflicts in a layer",
@@ -88,7 +95,7 @@ function listTiles(report) {
     createTile(
       "Largest history share",
       formatPercent(getExtent("history_share")[1]),
-      "Always below 50%",
+      strategy === "average" ? "Averaging uses no history" : "Always below 50%",
       "blue",
     ),
     createTile(
@@ -101,7 +108,9 @@ function listTiles(report) {
 }
 
 export function renderLayers({ reports: { report } }) {
-  const rows = report.layers.map((layer) => createLayerRow(layer, countComparedUpdates(report)));
+  const rows = report.layers.map((layer) => createLayerRow(layer, report));
+  getElement("layer-guarantee").textContent =
+    report.strategy === "average" ? AVERAGE_EXPLANATION : PROJECTION_EXPLANATION;
   const hasStep = rows.length > 0 && report.restored_version === null;
   setChildren(getElement("layer-tiles"), hasStep && listTiles(report));
   setChildren(

@@ -36,9 +36,11 @@ const BASE_LETTERS = {
 let pageIndex = 0;
 let table = null;
 
-/** Search ignores case and accents. */
+/** Search ignores case, accents, apostrophes and quotation marks, and the kind of a dash. */
 function normalizeText(text) {
   return text
+    .replace(/[\p{Quotation_Mark}`´′″ʹʻʼʽʾʿ׳]/gu, "")
+    .replace(/\p{Dash}/gu, "-")
     .normalize("NFKD")
     .toLowerCase()
     .replace(/\p{Mark}/gu, "")
@@ -80,26 +82,31 @@ function renderHeader({ sortColumn, order }) {
   if (focusedKey) row.querySelector(`[value="${CSS.escape(focusedKey)}"]`)?.focus();
 }
 
+const isOwnStanding = ({ memberId }) => memberId !== null && memberId === table.memberId;
+
 function createMemberRow(standing) {
   const cells = table.columns.map(({ createContent, className }) =>
     createCell(createContent(standing), className),
   );
-  return createRow(cells, standing.memberId !== null && standing.memberId === table.memberId);
+  return createRow(cells, isOwnStanding(standing));
 }
 
 function renderTable() {
   const selection = readSelection();
-  const matches = listMatches(selection);
+  const matches = sortStandings(listMatches(selection), isOwnStanding, true);
   const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_SIZE) - 1);
   pageIndex = Math.min(pageIndex, lastPageIndex);
   const start = pageIndex * PAGE_SIZE;
   const rows = matches.slice(start, start + PAGE_SIZE).map(createMemberRow);
+  // The member's own row is the first of every page.
+  const pinnedRow = start > 0 && isOwnStanding(matches[0]) && createMemberRow(matches[0]);
   const searchInput = getElement("member-search");
   if (searchInput.value !== selection.search) searchInput.value = selection.search;
   getElement("member-filter").value = selection.filter;
   renderHeader(selection);
   updateChildren(
     getElement("member-rows"),
+    pinnedRow,
     rows.length ? rows : createEmptyRow("No member matches.", table.columns.length),
   );
   const span = rows.length ? `${start + 1} to ${start + rows.length}` : "0";
@@ -155,12 +162,15 @@ export function renderMembers({ view, status, reports: { report, baseline } }) {
   const isAnonymous = report.visibility === "anonymous";
   const measure = selectMeasure(report, isAnonymous ? "accuracy" : view.metric);
   const standings = listStandings(report, measure, baseline);
+  // Links and the back button change the view. A refresh does not, and keeps the page.
+  if (view !== table?.view) pageIndex = 0;
   table = {
+    view,
     roundNumber: report.round_number,
     memberId: status.member_id,
     measure,
     standings,
-    columns: listColumns(standings, report, measure, baseline),
+    columns: listColumns(standings, report, measure, baseline, status.member_id),
   };
   getElement("anonymity-notice").hidden = !isAnonymous;
   for (const option of getElement("member-filter").options) {

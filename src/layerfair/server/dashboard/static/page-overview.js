@@ -2,7 +2,14 @@
 
 import { createCell, createRow, createTile } from "./components.js";
 import { getElement, setChildren } from "./dom.js";
-import { formatFixed, formatNumber, formatPercent, formatPercentTick } from "./format.js";
+import { groupEventsByRound } from "./events.js";
+import {
+  formatCount,
+  formatFixed,
+  formatNumber,
+  formatPercent,
+  formatPercentTick,
+} from "./format.js";
 import { renderHistogram } from "./histogram.js";
 import { renderHistoryChart } from "./history-chart.js";
 import { findScoredSummary, selectMeasure } from "./measures.js";
@@ -10,7 +17,7 @@ import { renderOwnStanding } from "./own-standing.js";
 import {
   createMemberName,
   createStateBadges,
-  formatKnownValue,
+  formatRankedValue,
   listStandings,
 } from "./standings.js";
 
@@ -65,7 +72,21 @@ function renderTiles(report, measure) {
   );
 }
 
-function renderHistory(summaries, view, measure, memberId) {
+function renderMatrixNotice(report, measure) {
+  const countMembers = (groups) => groups?.all_members.member_count ?? 0;
+  const count = countMembers(measure.getGroups(report)) - countMembers(report.scores[measure.key]);
+  const notice = getElement("matrix-notice");
+  notice.hidden = measure.key !== "balanced_accuracy" || count === 0;
+  notice.textContent =
+    `These figures use the accuracy of ${formatCount(count, "member")} ` +
+    "without a confusion matrix.";
+}
+
+function renderHistory(reports, view, measure, memberId) {
+  const { summaries } = reports;
+  const shared = { summaries, events: groupEventsByRound(reports), selectedRound: view.round };
+  const hasOwnSeries =
+    memberId !== null && summaries.some((summary) => measure.getOwnValue?.(summary) != null);
   const title = `${measure.label} by round`;
   const ownSeries = { label: "You", color: "purple", getValue: measure.getOwnValue };
   const series = listStatistics(measure).map(([label, color, field]) => ({
@@ -75,18 +96,16 @@ function renderHistory(summaries, view, measure, memberId) {
   }));
   getElement("history-title").textContent = title;
   renderHistoryChart(getElement("accuracy-chart"), {
-    summaries,
-    selectedRound: view.round,
+    ...shared,
     title,
     height: 280,
     formatValue: measure.formatValue,
     formatTick: measure.formatTick,
     minimumTickStep: measure.isFraction ? 0.001 : 0,
-    series: memberId !== null && measure.getOwnValue ? [ownSeries, ...series] : series,
+    series: hasOwnSeries ? [ownSeries, ...series] : series,
   });
   renderHistoryChart(getElement("coverage-chart"), {
-    summaries,
-    selectedRound: view.round,
+    ...shared,
     title: "Coverage by round",
     height: 100,
     formatValue: formatPercent,
@@ -116,7 +135,7 @@ function renderLowestMembers(standings, measure, own) {
   const rows = standings.slice(0, LOWEST_MEMBER_COUNT).map((standing) => {
     const cells = [
       createCell(createMemberName(standing)),
-      createCell(formatKnownValue(standing, measure), "number"),
+      createCell(formatRankedValue(standing, measure), "number"),
       createCell(createStateBadges(standing)),
     ];
     return createRow(cells, standing === own);
@@ -126,11 +145,12 @@ function renderLowestMembers(standings, measure, own) {
 }
 
 export function renderOverview({ view, status: { member_id: memberId }, reports }) {
-  const { report, summaries } = reports;
+  const { report } = reports;
   const measure = selectMeasure(findScoredSummary(reports), view.metric);
   renderOwnStanding(memberId, report, measure);
   renderTiles(report, measure);
-  renderHistory(summaries, view, measure, memberId);
+  renderMatrixNotice(report, measure);
+  renderHistory(reports, view, measure, memberId);
 
   // An anonymous report has no other score of single members than their accuracy.
   const memberMeasure =

@@ -1,9 +1,16 @@
 // Round timing and participation.
 
-import { createBadge, createBar, createCell, createRow, createTile } from "./components.js";
-import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
 import {
-  capitalizeText,
+  createBadge,
+  createBar,
+  createCell,
+  createDetailRow,
+  createRow,
+  createTile,
+} from "./components.js";
+import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
+import { groupEventsByRound } from "./events.js";
+import {
   formatCount,
   formatDuration,
   formatNumber,
@@ -15,7 +22,7 @@ import { computeExtent, computeMedian } from "./statistics.js";
 import { buildViewUrl } from "./view.js";
 
 const RECENT_ROUND_COUNT = 10;
-const RECENT_RESTORE_COUNT = 20;
+const EVENT_ROUND_COUNT = 20;
 const CHART_HEIGHT = 200;
 const STAGE_LABELS = {
   gram: "Gram matrices",
@@ -55,8 +62,8 @@ function renderTiles(summaries) {
   );
 }
 
-function renderCharts(summaries, selectedRound) {
-  const shared = { summaries, selectedRound, height: CHART_HEIGHT, includedValues: [0] };
+function renderCharts(summaries, events, selectedRound) {
+  const shared = { summaries, events, selectedRound, height: CHART_HEIGHT, includedValues: [0] };
   const durationAxis = { ...shared, formatValue: formatDuration, minimumTickStep: 0.001 };
   renderHistoryChart(getElement("publication-chart"), {
     ...durationAxis,
@@ -99,8 +106,7 @@ function renderStages(report) {
   setChildren(getElement("stage-rows"), rows);
 }
 
-/** A restore's reason gets a row of its own, so that it stays readable on a narrow screen. */
-function createRoundRows(summary, selectedRound) {
+function createRoundRows(summary, events, selectedRound) {
   const round = summary.round_number;
   const cells = [
     createCell(createElement("a", { href: buildViewUrl({ round }) }, round)),
@@ -113,28 +119,34 @@ function createRoundRows(summary, selectedRound) {
     createCell(formatDuration(getCommitSeconds(summary)), "number"),
   ];
   const isSelected = round === selectedRound;
-  if (summary.restore_reason === null) return createRow(cells, isSelected);
-  const reason = createElement(
-    "p",
-    { class: "restore-reason" },
-    createBadge("Restore", "red"),
-    capitalizeText(summary.restore_reason),
-  );
-  const reasonCell = createElement("td", { colspan: cells.length }, reason);
-  return [createRow(cells, isSelected), createRow(reasonCell, isSelected)];
+  const details = events
+    .get(round)
+    ?.map(({ kind, text, detail }) => [createBadge(kind.label, kind.color), detail ?? text]);
+  return [
+    createRow(cells, isSelected),
+    details && createDetailRow(details, cells.length, isSelected),
+  ];
 }
 
-export function renderRounds({ view, reports: { report, summaries } }) {
-  renderTiles(summaries);
-  renderCharts(summaries, view.round);
-  renderStages(report);
-  const earlierRestores = summaries
+/** Returns the latest rounds, earlier ones with events, and that of `report`, newest first. */
+function selectListedRounds({ report, summaries }, events) {
+  const eventRounds = summaries
     .slice(0, -RECENT_ROUND_COUNT)
-    .filter((summary) => summary.restored_version != null)
-    .slice(-RECENT_RESTORE_COUNT);
-  const listed = [...earlierRestores, ...summaries.slice(-RECENT_ROUND_COUNT)].reverse();
+    .filter((summary) => events.get(summary.round_number)?.some(({ kind }) => !kind.isFrequent))
+    .slice(-EVENT_ROUND_COUNT);
+  return [...eventRounds, ...summaries.slice(-RECENT_ROUND_COUNT)]
+    .filter((summary) => summary.round_number !== report.round_number)
+    .concat(report)
+    .sort((left, right) => right.round_number - left.round_number);
+}
+
+export function renderRounds({ view, reports }) {
+  const events = groupEventsByRound(reports);
+  renderTiles(reports.summaries);
+  renderCharts(reports.summaries, events, view.round);
+  renderStages(reports.report);
   updateChildren(
     getElement("round-rows"),
-    listed.map((summary) => createRoundRows(summary, view.round)),
+    selectListedRounds(reports, events).map((round) => createRoundRows(round, events, view.round)),
   );
 }

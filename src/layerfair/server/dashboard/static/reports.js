@@ -9,14 +9,14 @@ const REVISABLE_ROUND_COUNT = 48;
 const BASELINE_DISTANCE = 25;
 
 export const HISTORY_PAGES = ["overview", "rounds"];
+export const ROUND_PAGES = [...HISTORY_PAGES, "members", "layers"];
 
 const cache = new Map();
 
-/** Returns null for a round that is not committed, or that a restore from backup skipped. */
-async function findReport(roundNumber, signal) {
-  if (roundNumber < 1) return null;
+/** Returns null for a report that does not exist yet, or that a restore from backup skipped. */
+async function findReport(path, signal) {
   try {
-    return await requestJson(`reports/${roundNumber}`, signal);
+    return await requestJson(path, signal);
   } catch (error) {
     if (error.code === "report_not_found") return null;
     throw error;
@@ -52,6 +52,22 @@ async function loadCached(name, key, maxAgeMilliseconds, load) {
   return value;
 }
 
+/** The reports of releases and candidates never change, so only a new number reloads them. */
+async function loadReleases(page, { current, last_candidate: last }, signal) {
+  const loadList = (name, latest) =>
+    loadCached(name, latest?.number ?? 0, Infinity, async () =>
+      latest ? (await requestJson(name, signal))[name] : [],
+    );
+  const loadLastCandidate = () => findReport(`candidates/${last.number}`, signal);
+  const isReleasePage = page === "releases";
+  const [releases, candidates, lastCandidate] = await Promise.all([
+    isReleasePage || HISTORY_PAGES.includes(page) ? loadList("releases", current) : null,
+    isReleasePage ? loadList("candidates", last) : null,
+    isReleasePage ? last && loadCached("candidate", last.number, Infinity, loadLastCandidate) : null,
+  ]);
+  return { releases, candidates, lastCandidate };
+}
+
 /**
  * Loads only what `view.page` shows. `report` is the selected round's, and `baseline` an earlier
  * one, against which each member's change is measured. Either is null if it does not exist.
@@ -62,14 +78,26 @@ export async function loadReports(view, status, maxAgeMilliseconds, signal) {
   const roundNumber = view.round ?? lastRound;
   const baselineNumber = Math.min(roundNumber - 1, Math.max(1, roundNumber - BASELINE_DISTANCE));
   const loadReport = (name, number) =>
-    loadCached(name, number, maxAgeMilliseconds, () => findReport(number, signal));
+    number < 1 || number > lastRound
+      ? null
+      : loadCached(name, number, maxAgeMilliseconds, () => findReport(`reports/${number}`, signal));
   const loadHistory = (previous) => loadSummaries(firstRound, status, previous, signal);
-  const [report, baseline, history] = await Promise.all([
-    view.page === "cluster" || roundNumber > lastRound ? null : loadReport("report", roundNumber),
+  const [report, baseline, history, releaseReports] = await Promise.all([
+    ROUND_PAGES.includes(view.page) ? loadReport("report", roundNumber) : null,
     view.page === "members" ? loadReport("baseline", baselineNumber) : null,
     HISTORY_PAGES.includes(view.page)
       ? loadCached("history", `${firstRound}-${lastRound}`, maxAgeMilliseconds, loadHistory)
       : null,
+    loadReleases(view.page, status.releases, signal),
   ]);
-  return { view, lastRound, roundNumber, report, baseline, summaries: history?.summaries };
+  return {
+    view,
+    lastRound,
+    roundNumber,
+    report,
+    baseline,
+    summaries: history?.summaries,
+    pendingRollbackVersion: status.pending_rollback?.version ?? null,
+    ...releaseReports,
+  };
 }

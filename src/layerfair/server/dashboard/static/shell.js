@@ -1,21 +1,25 @@
 // Everything around the pages: navigation, the toolbar and notices.
 
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { EVENT_KINDS, groupEventsByRound } from "./events.js";
 import { capitalizeText, formatCount, formatTime } from "./format.js";
 import { findScoredSummary, listMeasures, selectMeasure } from "./measures.js";
 import { renderLayers } from "./page-layers.js";
 import { renderMembers } from "./page-members.js";
 import { renderOverview } from "./page-overview.js";
+import { renderReleases } from "./page-releases.js";
 import { renderRounds } from "./page-rounds.js";
-import { HISTORY_PAGES } from "./reports.js";
+import { HISTORY_PAGES, ROUND_PAGES } from "./reports.js";
 import { buildViewUrl, changeView, DEFAULT_TABLE_SELECTION } from "./view.js";
 
 const REPORT_PAGES = {
   overview: renderOverview,
+  releases: renderReleases,
   members: renderMembers,
   layers: renderLayers,
   rounds: renderRounds,
 };
+const RELEASE_PAGES = ["overview", "releases"];
 
 // The view that was last rendered, and the one in which the round number was last edited.
 let renderedView = null;
@@ -56,7 +60,7 @@ function renderMetricControl(view, reports, report) {
 
 /** `report` is the one on the screen, or null. While the next one loads, it is the previous one. */
 function renderToolbar(view, reports, report) {
-  getElement("toolbar").hidden = view.page === "cluster" || !reports?.lastRound;
+  getElement("toolbar").hidden = !ROUND_PAGES.includes(view.page) || !reports?.lastRound;
   if (!reports) return;
   const roundInput = getElement("round");
   // A refresh must not overwrite a number that is being typed, but navigation must.
@@ -77,7 +81,10 @@ function renderToolbar(view, reports, report) {
   );
 }
 
-function listNotices(report) {
+function listNotices(reports) {
+  const { report } = reports;
+  const events = reports.summaries && groupEventsByRound(reports).get(report.round_number);
+  const blockedCount = report.layers.filter((layer) => layer.status === "blocked").length;
   return [
     report.restore_reason && `This round restored earlier weights: ${report.restore_reason}.`,
     report.is_replacement && "In this round, an administrator replaced the model.",
@@ -86,12 +93,22 @@ function listNotices(report) {
     report.failed_evaluation_count > 0 &&
       `${report.failed_evaluation_count} of ${formatCount(report.evaluation_count, "evaluation")}` +
         " of this version failed with a NaN or infinite loss.",
+    blockedCount > 0 &&
+      `${blockedCount} of ${formatCount(report.layers.length, "layer")} blocked: the updates ` +
+        "left no direction without conflicts, so this round changed nothing there.",
+    ...(events ?? [])
+      .filter(({ kind }) => kind === EVENT_KINDS.members || kind === EVENT_KINDS.settings)
+      .map(({ text }) => `${text}.`),
   ].filter(Boolean);
 }
 
 /** Returns why a page that needs a report cannot be shown, or null if it can. */
 function explainMissingReport({ view, reports, failedView }) {
   const isOtherPage = reports?.view.page !== view.page;
+  if (view.page === "releases") {
+    if (!isOtherPage) return null;
+    return failedView === view ? "The releases cannot be loaded." : "Loading…";
+  }
   if (failedView === view && (isOtherPage || reports.view.round !== view.round)) {
     return `${view.round === null ? "The latest round" : `Round ${view.round}`} cannot be loaded.`;
   }
@@ -111,17 +128,19 @@ export function renderPage(state) {
   renderedView = view;
   const isCluster = view.page === "cluster";
   const explanation = isCluster && status ? null : explainMissingReport(state);
-  const report = explanation === null && !isCluster ? reports.report : null;
-  const notices = report ? listNotices(report) : [];
+  const report = explanation === null && ROUND_PAGES.includes(view.page) ? reports.report : null;
+  const notices = report ? listNotices(reports) : [];
   renderNavigation(view);
   renderToolbar(view, reports, report);
   getElement("placeholder").hidden = explanation === null;
   updateChildren(getElement("placeholder"), explanation);
   getElement("restore-notice").hidden = notices.length === 0;
   updateChildren(getElement("restore-notice"), notices.join(" "));
+  getElement("release-card").hidden = !status || !RELEASE_PAGES.includes(view.page);
+  getElement("release-link").hidden = view.page === "releases";
   // A chart measures its container, so the page must be visible before it is rendered.
   for (const page of document.querySelectorAll(".page")) {
     page.hidden = explanation !== null || page.id !== `page-${view.page}`;
   }
-  if (report) REPORT_PAGES[view.page](state);
+  if (explanation === null) REPORT_PAGES[view.page]?.(state);
 }

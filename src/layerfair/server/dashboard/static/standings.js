@@ -3,7 +3,9 @@
 import { createBadge, createName } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
+import { selectMemberMeasure } from "./measures.js";
 
+export const DIRECTION_LABELS = { gradient: "gradient", weights: "weight change" };
 const NAME_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 
 /**
@@ -13,7 +15,9 @@ const NAME_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 export function listStandings(report, measure, baseline) {
   // Member IDs are arbitrary text such as "constructor", so they are not used as property names.
   const earlierMembers = new Map(Object.entries(baseline?.members ?? {}));
-  const participantIds = new Set(report.updates.map((update) => update.member_id));
+  const directions = new Map(
+    report.updates.map((update) => [update.member_id, update.update_direction]),
+  );
   const rejections = new Map(
     report.rejected_updates.map((update) => [update.member_id, update.reason]),
   );
@@ -27,20 +31,25 @@ export function listStandings(report, measure, baseline) {
     ]),
   ];
   const standings = members.map(([memberId, member]) => {
-    const value = measure.getValue(member);
-    const earlierValue = measure.getValue(earlierMembers.get(memberId) ?? {});
-    const lastVersion = member.state ? report.version : member.last_known_version;
+    const ownMeasure = selectMemberMeasure(measure, member);
+    const value = ownMeasure.getValue(member);
+    const earlierValue = ownMeasure.getValue(earlierMembers.get(memberId) ?? {});
+    const lastVersion = member.state
+      ? report.version
+      : (member.last_evaluated_version ?? member.last_known_version);
     return {
       ...member,
       memberId,
       state: member.state ?? "absent",
       value,
-      knownValue: value ?? measure.getLastKnownValue(member),
-      interval: measure.getInterval(member),
+      knownValue: value ?? ownMeasure.getLastKnownValue(member),
+      interval: ownMeasure.getInterval(member),
+      usesAccuracy: ownMeasure !== measure,
       absentRoundCount: lastVersion == null ? null : report.version - lastVersion,
       isBehind: behindIds.has(memberId),
       isOutlier: outlierIds.has(memberId),
-      hasUpdate: participantIds.has(memberId),
+      hasUpdate: directions.has(memberId),
+      updateDirection: directions.get(memberId),
       rejectionReason: rejections.get(memberId),
       change: value === null || earlierValue === null ? null : value - earlierValue,
     };
@@ -64,6 +73,12 @@ export function formatKnownValue(member, measure) {
   return lastKnownValue === null
     ? measure.formatValue(measure.getValue(member))
     : `(${measure.formatValue(lastKnownValue)})`;
+}
+
+/** Formats the value by which `measure` ranks `member`, and names it if it is another score. */
+export function formatRankedValue(member, measure) {
+  const ownMeasure = selectMemberMeasure(measure, member);
+  return `${ownMeasure === measure ? "" : "accuracy "}${formatKnownValue(member, ownMeasure)}`;
 }
 
 export function createMemberName({ memberId }) {

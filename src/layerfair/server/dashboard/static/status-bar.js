@@ -4,6 +4,35 @@ import { createBadge } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { capitalizeText, formatCount } from "./format.js";
 import { assessHealth, renderCluster, renderClusterOutage } from "./page-cluster.js";
+import { renderReleaseCard } from "./release-card.js";
+
+const MOVE_DESCRIPTIONS = {
+  copying: "A move to other servers is in progress, and training continues.",
+  sealed: "Updates are refused until an administrator finishes or abandons the move.",
+  activated: "The deployment has moved, and this server only forwards requests.",
+};
+
+function renderDeploymentNotice({ move, lost_rounds: lostRounds }) {
+  const formatRange = ([first, last]) => (first === last ? first : `${first} to ${last}`);
+  const paragraphs = [
+    MOVE_DESCRIPTIONS[move?.state] && [
+      `${MOVE_DESCRIPTIONS[move.state]} New servers:`,
+      move.server_urls.map((href) => [" ", createElement("a", { href }, href)]),
+    ],
+    lostRounds.length > 0 &&
+      `Reports of rounds ${lostRounds.map(formatRange).join(", ")} are lost: disks were damaged.`,
+  ].filter(Boolean);
+  getElement("deployment-notice").hidden = paragraphs.length === 0;
+  updateChildren(
+    getElement("deployment-notice"),
+    paragraphs.map((content) => createElement("p", {}, content)),
+  );
+}
+
+/** This problem leaves a server healthy, so the count of healthy servers does not show it. */
+function hasSettingsMismatch({ problems }) {
+  return problems.some(({ code }) => code === "settings_mismatch");
+}
 
 export function renderStatus({ status, updatedAt }) {
   const { healthyCount, color } = assessHealth(status.servers);
@@ -17,6 +46,8 @@ export function renderStatus({ status, updatedAt }) {
     ),
     !status.is_accepting_updates && createBadge("Updates refused", "red"),
     status.pending_rollback && createBadge("Rollback pending", "orange"),
+    status.servers.some(hasSettingsMismatch) && createBadge("Settings differ", "orange"),
+    status.releases.is_stalled && createBadge("Releases stalled", "orange"),
     status.settings.paused && createBadge("Paused", "orange"),
     createElement("strong", {}, capitalizeText(status.waiting_reason)),
     createElement(
@@ -26,6 +57,8 @@ export function renderStatus({ status, updatedAt }) {
     ),
     createElement("span", { class: "hint" }, `Updated ${updatedAt.toLocaleTimeString()}`),
   );
+  renderDeploymentNotice(status);
+  renderReleaseCard(status);
   renderCluster(status);
 }
 
@@ -35,20 +68,20 @@ function renderUnavailableStatus({ status, readiness }) {
   const summary = readiness?.detail
     ? { label: hasNoMajority ? "No majority" : "Not ready", color: "red" }
     : { label: "Health unknown", color: "gray" };
-  const detail = capitalizeText(
-    readiness?.detail ?? `this page's server ${readiness ? "sent no status" : "does not answer"}`,
-  );
+  const symptom = readiness === null ? "does not answer" : "has sent no status";
+  const detail = capitalizeText(readiness?.detail ?? `this page's server ${symptom}`);
   updateChildren(
     getElement("status-bar"),
     createBadge(summary.label, summary.color),
     createElement("strong", {}, detail.replace("No majority: ", "")),
   );
-  if (status) renderClusterOutage(status, summary, readiness?.reachableUrls ?? null);
+  if (status) renderClusterOutage(status, summary, readiness);
 }
 
-/** `error` is null when the last refresh succeeded. The status can be current despite an error. */
-export function renderOutage(state, error) {
-  const { status, updatedAt, isStatusCurrent } = state;
+/** The status can be current although the reports cannot be loaded. */
+export function renderOutage(state) {
+  const { status, updatedAt, statusError, reportError } = state;
+  const [error, isStatusCurrent] = [statusError ?? reportError, statusError === null];
   const notice = getElement("outage");
   notice.hidden = error === null;
   if (error === null) return;

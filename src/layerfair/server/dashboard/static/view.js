@@ -1,7 +1,7 @@
 // What the user is looking at. It lives in the URL fragment, so links and the back button work.
 
 const CHOICES = {
-  page: ["overview", "members", "layers", "rounds", "cluster"],
+  page: ["overview", "releases", "members", "layers", "rounds", "cluster"],
   range: ["2000", "50", "200", "all"],
   order: ["ascending", "descending"],
 };

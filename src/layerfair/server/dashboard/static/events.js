@@ -1,0 +1,85 @@
+// The events that move the curves, derived from consecutive report summaries.
+
+import { capitalizeText, formatCount } from "./format.js";
+
+// A frequent kind gets only its symbol in a chart, and no row of its own among the older rounds.
+export const EVENT_KINDS = {
+  restore: { label: "Restore", color: "red", symbol: "▼" },
+  pending: { label: "Rollback pending", color: "red", symbol: "▽" },
+  replacement: { label: "Model replaced", color: "purple", symbol: "■" },
+  members: { label: "Members revoked or added", color: "blue", symbol: "●" },
+  settings: { label: "Setting changed", color: "gray", symbol: "▲" },
+  rejection: { label: "Updates rejected", color: "orange", symbol: "×", isFrequent: true },
+  release: { label: "Release", color: "green", symbol: "◆", isFrequent: true },
+};
+
+function describeMemberChanges(previous, summary) {
+  const growth = summary.member_count - previous.member_count;
+  // A report before 0.3.0 has no count of revoked members, so only the net change is known.
+  const counts = [previous.revoked_member_count, summary.revoked_member_count];
+  const revokedCount = Math.max(0, -growth, counts.includes(null) ? 0 : counts[1] - counts[0]);
+  const addedCount = growth + revokedCount;
+  return [
+    revokedCount > 0 && `${formatCount(revokedCount, "member")} revoked, and no longer counted`,
+    addedCount > 0 && `${formatCount(addedCount, "member")} added`,
+  ];
+}
+
+function getSettings({ strategy, policy_version, policy_settings, round_settings }) {
+  return { strategy, policy_version, ...policy_settings, ...round_settings };
+}
+
+function describeSettingChanges(previous, summary) {
+  const earlier = getSettings(previous);
+  const digests = [previous.member_settings_digest, summary.member_settings_digest];
+  return [
+    ...Object.entries(getSettings(summary))
+      .filter(([name, value]) => Object.hasOwn(earlier, name) && earlier[name] !== value)
+      .map(([name, value]) => `Setting ${name} changed from ${earlier[name]} to ${value}`),
+    !digests.includes(null) && digests[0] !== digests[1] && "The members' settings changed",
+  ];
+}
+
+function describeRestore({ restored_version: version, restored_release: release }) {
+  if (version === null) return null;
+  return release === null ? `Restored version ${version}` : `Restored release ${release}`;
+}
+
+/** Returns the texts of one round's events by kind. `previous` is undefined for the first. */
+function describeEvents(previous, summary) {
+  const rejectedCount = summary.rejected_update_count;
+  return {
+    restore: [describeRestore(summary)],
+    pending: [summary.is_rollback_pending && "Committed early, because a rollback was pending"],
+    replacement: [summary.is_replacement && "An administrator replaced the model"],
+    members: previous ? describeMemberChanges(previous, summary) : [],
+    settings: previous ? describeSettingChanges(previous, summary) : [],
+    rejection: [rejectedCount > 0 && `${formatCount(rejectedCount, "update")} rejected`],
+  };
+}
+
+/**
+ * Returns a Map from round numbers to their events: {kind, text, detail}. A release belongs to
+ * the round of its version. `releases` has the latest ones, which no summary may name yet.
+ */
+export function groupEventsByRound({ summaries, releases, pendingRollbackVersion }) {
+  const events = summaries.flatMap((summary, index) =>
+    Object.entries(describeEvents(summaries[index - 1], summary)).flatMap(([name, texts]) =>
+      texts.filter(Boolean).map((text) => ({
+        round: summary.round_number,
+        kind: EVENT_KINDS[name],
+        text,
+        detail: name === "restore" ? capitalizeText(summary.restore_reason ?? text) : null,
+      })),
+    ),
+  );
+  const knownReleases = summaries.flatMap((one) => one.current_release ?? []).concat(releases);
+  for (const [number, round] of new Map(knownReleases.map((one) => [one.number, one.version]))) {
+    events.push({ round, kind: EVENT_KINDS.release, text: `Release ${number}` });
+  }
+  if (pendingRollbackVersion !== null) {
+    const text = `A rollback to version ${pendingRollbackVersion} is pending`;
+    events.push({ round: summaries.at(-1).round_number, kind: EVENT_KINDS.pending, text });
+  }
+  return Map.groupBy(events, (event) => event.round);
+}

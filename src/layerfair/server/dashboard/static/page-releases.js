@@ -1,0 +1,122 @@
+// The last comparison of a candidate with the release, and the recent releases and candidates.
+
+import {
+  createBadge,
+  createCell,
+  createDetailRow,
+  createEmptyRow,
+  createRow,
+  listNames,
+} from "./components.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { MISSING, capitalizeText, formatCount, formatNumber, formatTime } from "./format.js";
+import { listMeasures, selectMeasure } from "./measures.js";
+import { OUTCOMES } from "./release-card.js";
+import { formatRankedValue } from "./standings.js";
+
+const ORIGIN_BADGES = {
+  comparison: ["Automatic", "green"],
+  administrator: ["Manual", "blue"],
+  rollback: ["Rollback", "red"],
+  backup: ["Backup", "gray"],
+};
+
+const createHeader = (label, className) => createElement("th", { class: className }, label);
+
+/** Returns a [label, getValue] for each statistic of `measure`. `getValue` takes a summary. */
+function listStatistics(measure, isMember) {
+  const fields = measure.isFraction
+    ? { worst_decile: "Worst 10%", mean: "Mean" }
+    : { lowest_decile: "Lowest 10%", mean: "Mean", highest_decile: "Highest 10%" };
+  return [
+    ...Object.entries(fields).map(([field, label]) => [
+      label,
+      (summary) => measure.getGroups(summary)?.all_members[field],
+    ]),
+    ...(isMember ? [["You", (summary) => measure.getValue(summary.own_result ?? {})]] : []),
+  ];
+}
+
+function createComparisonRows(candidate, measure, isMember) {
+  const rows = listStatistics(measure, isMember).map(([label, getValue]) => {
+    const values = [candidate.release && getValue(candidate.release), getValue(candidate)];
+    const difference = values.some((value) => value == null) ? null : values[1] - values[0];
+    const texts = [...values.map(measure.formatValue), measure.formatDifference(difference)];
+    const cells = [createCell(label), texts.map((text) => createCell(text, "number"))];
+    return createRow(cells, label === "You");
+  });
+  return [createRow(createElement("th", { colspan: 4 }, measure.label)), rows];
+}
+
+function renderComparison(candidate, isMember) {
+  getElement("comparison").hidden = candidate === null;
+  if (candidate === null) return;
+  const { number, release_number: releaseNumber, missing_member_ids: missingIds } = candidate;
+  const { label, color } = OUTCOMES[candidate.outcome];
+  updateChildren(getElement("comparison-title"), `Candidate ${number}`, createBadge(label, color));
+  updateChildren(
+    getElement("comparison-coverage"),
+    `${formatCount(candidate.evaluation_count, "member")} evaluated it`,
+    releaseNumber !== null && ` and release ${releaseNumber} on the same rows`,
+    `, and ${formatNumber(candidate.missing_count)} did not.`,
+  );
+  getElement("missing-members").hidden = candidate.visibility !== "named" || !missingIds.length;
+  updateChildren(getElement("missing-member-names"), listNames(missingIds));
+  getElement("comparison-table").hidden = candidate.evaluation_count === 0;
+  const releaseLabel = releaseNumber === null ? "No release" : `Release ${releaseNumber}`;
+  updateChildren(
+    getElement("comparison-columns"),
+    createHeader("Score"),
+    [releaseLabel, `Candidate ${number}`, "Change"].map((text) => createHeader(text, "number")),
+  );
+  updateChildren(
+    getElement("comparison-rows"),
+    listMeasures(candidate).map((measure) => createComparisonRows(candidate, measure, isMember)),
+  );
+}
+
+/** `describeEntry` returns the time of a release or candidate, and its badge. */
+function renderList(noun, entries, isMember, describeEntry) {
+  const numberLabels = ["Worst 10%", "Mean", ...(isMember ? ["You"] : []), "Evaluations"];
+  const headers = [
+    ...[capitalizeText(noun), "Version"].map((label) => createHeader(label)),
+    ...numberLabels.map((label) => createHeader(label, "number")),
+    ...["Score", "Time", "SHA-256"].map((label) => createHeader(label)),
+  ];
+  const rows = entries.toReversed().map((entry) => {
+    const [time, badge] = describeEntry(entry);
+    const measure = selectMeasure(entry, null);
+    const figures = measure.getGroups(entry)?.all_members;
+    const cells = [
+      createCell(entry.number),
+      createCell(entry.version),
+      createCell(measure.formatValue(figures?.worst_decile), "number"),
+      createCell(measure.formatValue(figures?.mean), "number"),
+      isMember && createCell(formatRankedValue(entry.own_result ?? {}, measure), "number"),
+      createCell(formatNumber(entry.evaluation_count), "number"),
+      createCell(figures ? measure.label : MISSING),
+      createCell(formatTime(time)),
+      createElement("td", { class: "muted", title: entry.digest }, `${entry.digest.slice(0, 12)}…`),
+    ];
+    const reason = [badge, capitalizeText(entry.reason)];
+    return [createRow(cells), createDetailRow([reason], headers.length)];
+  });
+  updateChildren(getElement(`${noun}-columns`), headers);
+  updateChildren(
+    getElement(`${noun}-rows`),
+    rows.length ? rows : createEmptyRow("None yet.", headers.length),
+  );
+}
+
+export function renderReleases({ status, reports: { releases, candidates, lastCandidate } }) {
+  const isMember = status.member_id !== null;
+  renderComparison(lastCandidate, isMember);
+  renderList("release", releases, isMember, (release) => [
+    release.released_at,
+    createBadge(...ORIGIN_BADGES[release.origin]),
+  ]);
+  renderList("candidate", candidates, isMember, ({ decided_at: decidedAt, outcome }) => [
+    decidedAt,
+    createBadge(OUTCOMES[outcome].label, OUTCOMES[outcome].color),
+  ]);
+}
