@@ -47,4 +47,18 @@ report, 150 kB uncompressed, of which the members page loads two.
   could not index its archive. The two cases now have separate messages.
 
 Generating that history by training takes about 7 minutes, and with random learning curves 50 s
-(`tests/support/history.py`). Tests and the benchmark use the curves, and the screenshot the training.
+(`tests/support/history.py`). Tests and the benchmark use the curves.
+
+## Outages
+
+One loop used to load the status and then the reports, and navigation cancelled it. Without a majority
+a status request hangs, so a user who kept changing pages never saw one fail. The status now has its own
+loop. A shorter timeout was not built, since a slow link could then never load the status. Instead, the
+page withdraws the old status after 2 s and keeps waiting.
+
+## Events
+
+The audit log has most events, but members cannot read it, and it has times instead of rounds. Each
+summary therefore records the conditions of its round, and the page compares neighbours. The change of
+`member_count` alone would miss a revocation in a round in which another member joins, hence
+`revoked_member_count`. The members' settings can take 2 kB, so a summary has only their digest.

@@ -163,11 +163,15 @@ def test_member_ids_stay_text_in_the_table_and_the_csv(admin_page):
 def test_member_sees_its_standing_and_no_administrator_fields(page, cluster, report):
     member_id = UNUSUAL_IDS[0]
     accuracy = report["members"][member_id]["accuracy"]
-    rank = 1 + sum((entry["accuracy"] or 0) > accuracy for entry in report["members"].values())
+    # An anonymous report has the others' accuracies to 0.001, and no finer order is knowable.
+    rounded = [round(entry["accuracy"] or 0, 3) for entry in report["members"].values()]
+    rank = 1 + sum(value > round(accuracy, 3) for value in rounded)
+    tie_count = rounded.count(round(accuracy, 3)) - 1
     sign_in(page, cluster.servers[0].url, cluster.member_kits[member_id])
     expect(page.locator("#identity")).to_have_text(member_id)
     expect(page.locator("#own-standing")).to_contain_text(f"Your accuracy is {accuracy:.1%}")
     expect(page.locator("#own-standing")).to_contain_text(f"rank {rank} of")
+    expect(page.locator("#own-standing")).to_contain_text(f"tied with {tie_count} other")
     page.locator("#accuracy-chart").focus()
     expect(page.locator("#accuracy-chart .tooltip")).to_contain_text(f"You {accuracy:.1%}")
     open_page(page, "cluster")

@@ -59,14 +59,15 @@ def test_move_in_progress_links_to_the_new_servers(page, tmp_path):
         notice = page.locator("#deployment-notice")
         expect(notice).to_contain_text("A move to other servers is in progress")
         expect(notice.get_by_role("link")).to_have_attribute("href", target.servers[0].url)
-        run_command(None, "move", "abandon", target.directory)
+        run_command(source.admin_kit, "move", "abandon")
         expect(notice).to_be_hidden()
 
 
 def test_differing_settings_are_shown_although_every_server_is_healthy(page, tmp_path):
     with start_cluster(tmp_path, server_count=3) as cluster:
         server = cluster.servers[2]
-        with edit_file(server.config_path, lambda file: file["rounds"].update(min_updates=2)):
+        path = server.config.directory / "layerfair.toml"
+        with edit_file(path, lambda file: file["rounds"].update(min_updates=2)):
             restart_server(server)
         sign_in(page, cluster.servers[0].url, cluster.admin_kit, "cluster")
         expect(page.locator("#status-bar .badge")).to_have_text(

@@ -41,7 +41,7 @@ def test_member_sees_the_release_its_own_scores_and_why_a_candidate_lost(page, c
     assert "Release 1" in read_tooltip(page, winner["version"])
     open_page(page, "releases")
     expect(page.locator("#comparison-rows .is-selected td")).to_have_text(
-        ["You", "88.0%", "86.0%", "\N{MINUS SIGN}2.0"]
+        ["You", "88.0%", "86.0%", "\N{MINUS SIGN}2.0", "You", "0.1200", "0.1400", "+0.02000"]
     )
     expect(page.locator("#candidate-rows .badge")).to_have_text(["Lost", "Won"])
     assert not re.search("member-00[23]|NaN|undefined|null", page.inner_html("main"))
@@ -55,7 +55,7 @@ def test_manual_approval_and_release_are_shown_without_a_reload(page, cluster):
     sign_in(page, cluster.servers[0].url, cluster.admin_kit, "releases")
     expect(card).to_contain_text("layerfair model release --candidate 1")
     run_command(cluster.admin_kit, "model", "release", version)
-    expect(card).to_contain_text(f"old: {driver.get_status()['current']['reason']}")
+    expect(card).to_contain_text(driver.get_status()["current"]["reason"].capitalize())
     expect(card).not_to_contain_text("Awaiting approval")
     expect(page.locator("#release-rows .badge")).to_have_text(["Manual"])
 

@@ -13,7 +13,7 @@ from support.browser import (
     sign_in,
 )
 from support.cluster import create_small_weights, start_cluster
-from support.commands import read_json, run_command
+from support.commands import run_command
 from support.raw_api import connect_members
 
 from layerfair import Client, Evaluation
@@ -132,7 +132,7 @@ def commit_opposed_updates(cluster):
     members = connect_members(cluster)
     delta = members[0].fetch_model().create_delta()
     with Client(cluster.member_kits["member-001"], upload_dtype="float32") as client:
-        client.submit_delta(client.fetch_model(), delta, evaluation)
+        client.submit_delta(client.fetch_model(), delta, evaluation, update_direction="gradient")
     opposite = {name: -2 * array for name, array in delta.items()}
     assert members[1].put_update("update", members[1].fetch_model(), opposite).status == 200
     for member in members:
@@ -154,12 +154,13 @@ def test_blocked_layers_and_the_kind_of_each_update_are_shown(page, tmp_path):
     with start_cluster(tmp_path, member_count=2, min_updates=2) as cluster:
         commit_opposed_updates(cluster)
         sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+        assert "2 layers blocked" in page.inner_text("#status-bar")
         assert "2 of 2 layers blocked" in page.inner_text("main")
         open_page(page, "layers")
         assert "2 blocked, 0 on the fallback" in page.inner_text("#layer-tiles")
         open_page(page, "members")
         expect(page.locator("#member-rows td:last-child")).to_have_text(
-            ["Included (gradient)", "Included (weight change)"]
+            ["Gradient", "Weight change"]
         )
         rows = download_rows(page, "Download CSV")
         assert [row["update_direction"] for row in rows] == ["gradient", "weights"]

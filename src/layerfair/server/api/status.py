@@ -10,6 +10,7 @@ from layerfair._support.text import format_count, format_duration
 from layerfair.protocol.moves import Move
 from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
+from layerfair.rounds.members import count_enrolled_submitters
 from layerfair.rounds.records import find_record, get_archive
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
@@ -110,6 +111,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         keys.ARCHIVE,
         credentials,
         named_credentials,
+        keys.build_range(keys.MEMBERS, count_only=True),
         *AGREEMENT_KEYS,
         *list_release_ranges(member_id),
     )
@@ -130,12 +132,16 @@ async def read_status(node: Node, member_id: str | None) -> Status:
             reasons += _list_delay_reasons(node, open_seconds)
     if rollback := _find_pending_rollback(state):
         reasons.insert(0, f"a rollback to version {rollback.version} is pending")
+    member_count = snapshot.count(credentials.key) - snapshot.count(named_credentials.key)
+    update_count = state.update_count
+    if update_count and snapshot.count(keys.MEMBERS) > member_count:  # Some member is revoked.
+        update_count = await count_enrolled_submitters(node.metadata, state.open_round.number)
     return Status(
         published_version=state.published.version,
         digest=state.published.model.digest,
         committed_version=state.committed_version,
         open_round=state.open_round.number,
-        update_count=state.update_count,
+        update_count=update_count,
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
         releases=await read_release_status(node, state, snapshot, member_id),
@@ -146,7 +152,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         failed_attempt_count=failed_attempt_count,
         blocked_layer_count=state.published.blocked_layer_count,
         member_id=member_id,
-        member_count=snapshot.count(credentials.key) - snapshot.count(named_credentials.key),
+        member_count=member_count,
         settings=state.settings.model_dump(),
         coordinator=None if coordinator_index is None else servers[coordinator_index].name,
         servers=servers,

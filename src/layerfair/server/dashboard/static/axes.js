@@ -3,7 +3,7 @@
 import { createSvgElement } from "./dom.js";
 
 const MARGIN = { top: 20, right: 20, bottom: 22, left: 50 };
-const PIXELS_PER_X_TICK = 90;
+const PIXELS_PER_X_TICK = 70;
 const MIN_RELATIVE_STEP = 0.001;
 
 export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {

@@ -3,7 +3,7 @@
 import { createScale } from "./axes.js";
 import { createBadge } from "./components.js";
 import { createElement, createSvgElement } from "./dom.js";
-import { formatInterval, formatNumber } from "./format.js";
+import { capitalizeText, formatInterval, formatNumber } from "./format.js";
 import { listMeasures } from "./measures.js";
 import {
   DIRECTION_LABELS,
@@ -44,7 +44,7 @@ function describeInterval({ memberId, interval, usesAccuracy, last_known_version
 
 function describeUpdate({ hasUpdate, updateDirection, rejectionReason }) {
   if (rejectionReason) return [createBadge("Rejected", "red"), rejectionReason];
-  return hasUpdate && `Included (${DIRECTION_LABELS[updateDirection]})`;
+  return hasUpdate && capitalizeText(DIRECTION_LABELS[updateDirection]);
 }
 
 function createMeasureColumn(measure) {

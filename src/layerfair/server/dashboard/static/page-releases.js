@@ -40,12 +40,23 @@ function listStatistics(measure, isMember) {
 function createComparisonRows(candidate, measure, isMember) {
   const rows = listStatistics(measure, isMember).map(([label, getValue]) => {
     const values = [candidate.release && getValue(candidate.release), getValue(candidate)];
+    if (values.every((value) => value == null)) return null;
     const difference = values.some((value) => value == null) ? null : values[1] - values[0];
     const texts = [...values.map(measure.formatValue), measure.formatDifference(difference)];
     const cells = [createCell(label), texts.map((text) => createCell(text, "number"))];
     return createRow(cells, label === "You");
   });
-  return [createRow(createElement("th", { colspan: 4 }, measure.label)), rows];
+  const heading = createRow(createElement("th", { colspan: 4 }, measure.label));
+  return rows.some(Boolean) && [heading, rows];
+}
+
+/** An anonymous report omits some statistics, but none of the member's own scores. */
+function listComparedMeasures({ scores, metrics, loss_summary: losses, own_result: own }) {
+  return listMeasures({
+    scores,
+    metrics: { ...own?.metrics, ...metrics },
+    loss_summary: losses ?? own,
+  });
 }
 
 function renderComparison(candidate, isMember) {
@@ -71,7 +82,7 @@ function renderComparison(candidate, isMember) {
   );
   updateChildren(
     getElement("comparison-rows"),
-    listMeasures(candidate).map((measure) => createComparisonRows(candidate, measure, isMember)),
+    listComparedMeasures(candidate).map((one) => createComparisonRows(candidate, one, isMember)),
   );
 }
 

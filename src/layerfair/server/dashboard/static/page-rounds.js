@@ -1,16 +1,17 @@
 // Round timing and participation.
 
 import {
-  createBadge,
   createBar,
   createCell,
   createDetailRow,
   createRow,
+  createSymbol,
   createTile,
 } from "./components.js";
 import { createElement, getElement, setChildren, updateChildren } from "./dom.js";
 import { groupEventsByRound } from "./events.js";
 import {
+  capitalizeText,
   formatCount,
   formatDuration,
   formatNumber,
@@ -89,7 +90,7 @@ function renderCharts(summaries, events, selectedRound) {
 
 function renderStages(report) {
   const stages = Object.entries(report.timings).map(([name, seconds]) => [
-    STAGE_LABELS[name] ?? name,
+    STAGE_LABELS[name] ?? capitalizeText(name.replaceAll("_", " ")),
     seconds,
   ]);
   const stageSeconds = stages.reduce((sum, [, seconds]) => sum + seconds, 0);
@@ -121,7 +122,7 @@ function createRoundRows(summary, events, selectedRound) {
   const isSelected = round === selectedRound;
   const details = events
     .get(round)
-    ?.map(({ kind, text, detail }) => [createBadge(kind.label, kind.color), detail ?? text]);
+    ?.map(({ kind, text, detail }) => [createSymbol(kind), detail ?? text]);
   return [
     createRow(cells, isSelected),
     details && createDetailRow(details, cells.length, isSelected),

@@ -2,7 +2,7 @@
 
 import { createBadge } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatAge, formatCount, formatPercent, formatScore } from "./format.js";
+import { capitalizeText, formatAge, formatCount, formatPercent, formatScore } from "./format.js";
 import { SCORE_LABELS } from "./measures.js";
 
 export const OUTCOMES = {
@@ -41,7 +41,7 @@ function describeRelease(release, memberId) {
   return [
     [
       createElement("strong", {}, `Release ${number}`),
-      ` (version ${version}) is ${formatAge(ageSeconds)} old: ${reason}.`,
+      ` (version ${version}) is ${formatAge(ageSeconds)} old. ${capitalizeText(reason)}.`,
     ],
     (headline || memberId !== null) && [
       headline && describeHeadline(headline),

@@ -58,12 +58,12 @@ async function loadReleases(page, { current, last_candidate: last }, signal) {
     loadCached(name, latest?.number ?? 0, Infinity, async () =>
       latest ? (await requestJson(name, signal))[name] : [],
     );
-  const loadLastCandidate = () => findReport(`candidates/${last.number}`, signal);
+  const loadCandidate = () => findReport(`candidates/${last.number}`, signal);
   const isReleasePage = page === "releases";
   const [releases, candidates, lastCandidate] = await Promise.all([
     isReleasePage || HISTORY_PAGES.includes(page) ? loadList("releases", current) : null,
     isReleasePage ? loadList("candidates", last) : null,
-    isReleasePage ? last && loadCached("candidate", last.number, Infinity, loadLastCandidate) : null,
+    isReleasePage && last ? loadCached("candidate", last.number, Infinity, loadCandidate) : null,
   ]);
   return { releases, candidates, lastCandidate };
 }

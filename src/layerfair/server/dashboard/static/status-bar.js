@@ -47,6 +47,8 @@ export function renderStatus({ status, updatedAt }) {
     !status.is_accepting_updates && createBadge("Updates refused", "red"),
     status.pending_rollback && createBadge("Rollback pending", "orange"),
     status.servers.some(hasSettingsMismatch) && createBadge("Settings differ", "orange"),
+    status.blocked_layer_count > 0 &&
+      createBadge(`${formatCount(status.blocked_layer_count, "layer")} blocked`, "red"),
     status.releases.is_stalled && createBadge("Releases stalled", "orange"),
     status.settings.paused && createBadge("Paused", "orange"),
     createElement("strong", {}, capitalizeText(status.waiting_reason)),
