@@ -147,7 +147,7 @@ def test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time(abs
     assert outcomes.index("won") == 15
     decisions = Decisions(release)
     assert decisions.decide_candidate(release + 0.002, release, range(50, 90)).outcome == "won"
-    assert decisions.decide_candidate(release + 0.05, release, range(10)).outcome == "won"
+    assert decisions.decide_candidate(release + 0.02, release, range(10)).outcome == "won"
 
 
 @pytest.mark.parametrize(("decline", "expected_indices"), [(0.02, []), (0.2, [1])])

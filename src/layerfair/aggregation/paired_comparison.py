@@ -143,11 +143,11 @@ def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int
     """Return how much the worst tenth's score is presumed to have lost because members are absent.
 
     Training forgets absent members, and most of all those that it served worst. Each is presumed
-    to lose half of its distance to the median score, over two missed candidates.
+    to lose its distance to the median score again, over `MAX_MISSED_COUNT` candidates.
     """
     scores, missed_counts = np.array([(m.smoothed, m.missed_count) for m in members.values()]).T
     distances = np.maximum(0, np.median(scores) - _winsorize(scores, outlier_limit))
-    costs = distances / 2 * np.minimum(1, missed_counts / 2) * (missed_counts <= MAX_MISSED_COUNT)
+    costs = distances * missed_counts / MAX_MISSED_COUNT * (missed_counts <= MAX_MISSED_COUNT)
     return float(np.sort(costs)[:-outlier_limit].sum() / (len(costs) * _WORST_OFF_SHARE / 2))
 
 
