@@ -74,7 +74,7 @@ def compute_average_weight(version_count: int, interval: int) -> float:
 
     The versions' mean age grows to half of `interval`, so the average follows a shift in time.
     """
-    return 1.0
+    return 1 / min(1 + version_count / interval, (1 + interval) / 2)
 
 
 def is_candidate_due(version: int, previous_candidate_version: int, interval: int) -> bool:
