@@ -1,0 +1,56 @@
+"""Requests and probes to a real listener that stops answering."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+
+import pytest
+from support.metadata_cluster import create_metadata_cluster, destroy_cluster
+
+from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
+from layerfair.server.link_probes import _LinkProbe
+from layerfair.tls.contexts import create_peer_server_context
+
+
+@pytest.fixture
+async def link(tmp_path):
+    """A client of server 0, and the listening socket of server 1's `peer_port`."""
+    cluster, table = create_metadata_cluster(tmp_path, 3), PeerTable(3)
+    config, target = (server.config for server in cluster.servers[:2])
+    for index in range(3):
+        table.set_health(index, ServerHealth())
+    client = PeerClient(config, table, "peer_port")
+    listener = socket.create_server((target.address.host, target.address.peer_port))
+    listener.settimeout(20)
+    with create_peer_server_context(target).wrap_socket(listener, server_side=True) as listener:
+        yield SimpleNamespace(config=config, table=table, client=client, listener=listener)
+    await client.close()
+    destroy_cluster(cluster)
+
+
+async def test_request_fails_and_is_reset_once_its_link_is_reported_slow(link):
+    request = asyncio.create_task(link.client.request(1, "/path", bytes(1 << 20), timeout=20))
+    connection, _ = await asyncio.to_thread(link.listener.accept)
+    with connection:
+        await asyncio.to_thread(connection.recv, 1)
+        link.table.set_health(1, ServerHealth(slow_indexes=(0,)))
+        with pytest.raises(PeerError, match="became slow"):
+            await request
+        async with asyncio.timeout(10):
+            while not connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                await asyncio.sleep(0.01)
+
+
+async def test_request_that_needs_a_slow_link_has_its_whole_timeout(link):
+    link.table.set_health(1, ServerHealth(slow_indexes=(0,)))
+    with pytest.raises(PeerError, match="TimeoutError"):
+        await link.client.request(1, "/path", b"", timeout=1)
+
+
+@pytest.mark.parametrize(("byte_count", "is_slow"), [(1 << 20, True), (100 << 20, False)])
+async def test_link_that_carries_other_data_is_not_slow(link, byte_count, is_slow):
+    probe = _LinkProbe(link.config, 1, link.client, link.client)
+    link.table.set_probe_requested(1, True)
+    asyncio.get_running_loop().call_soon(link.table.record_transfer, 1, byte_count)
+    await probe.probe_bandwidth_if_due()
+    assert probe.is_slow == is_slow
