@@ -9,7 +9,7 @@ SERVER_PORT_NAMES = PORT_NAMES[1:]
 # Supervisors use the other two only while a server starts or rejoins.
 ROUND_PORT_NAMES = ("peer_port", "control_port", "etcd_peer_port")
 FAMILIES = ("symmetric", "one_way", "per_port", "slow_server", "slow_link", "mixed")
-_RATES_KBIT = (256, 1000, 1000, 1000, 2000, 5000)
+_RATES_KBIT = (256, 1000, 1000, 1000, 2000, 5000, 10_000)
 _QUEUE_MILLISECONDS = (50, 400, 2000)
 
 

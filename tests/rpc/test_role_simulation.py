@@ -4,7 +4,7 @@ import itertools
 import random
 
 import pytest
-from faults.topologies import FAMILIES, Throttle, Topology, cut_both_ways, draw_topology
+from faults.topologies import FAMILIES, Cut, Throttle, Topology, cut_both_ways, draw_topology
 from support.role_simulation import RoleSimulation
 
 PLACEMENTS = list(itertools.product(range(5), repeat=2))
@@ -29,7 +29,8 @@ def check_roles(topology, coordinator_index, leader_index, generator):
     assert len(coordinator.participant_indexes) >= majority_count, case
     assert topology.is_connected(coordinator.participant_indexes, STAGE_PORT_NAMES), case
     ready = {i: server for i, server in enumerate(simulation.servers) if server.report.is_ready}
-    assert ready, case
+    majorities = itertools.combinations(ready, majority_count)
+    assert any(topology.is_connected(indexes, STAGE_PORT_NAMES) for indexes in majorities), case
     for index, server in ready.items():
         assert has_fast_metadata(index), case
         assert len(server.roles.storage_indexes) >= majority_count, case
@@ -85,6 +86,13 @@ def test_no_role_moves_when_other_servers_are_cut_off():
     topology = Topology(5, cut_both_ways(*itertools.product((0, 1, 2), (3, 4))))
     for seed, placement in itertools.product(range(10), itertools.product(range(3), repeat=2)):
         assert check_roles(topology, *placement, random.Random(seed)).move_count == 0
+
+
+def test_leader_that_receives_no_reports_finds_a_successor():
+    cuts = [Cut(i, other, ("control_port",)) for i in (0, 1) for other in range(5) if other != i]
+    topology = Topology(5, (*cuts, *cut_both_ways(*itertools.product((0, 1), (3, 4)))))
+    for seed, placement in enumerate(PLACEMENTS):
+        assert check_roles(topology, *placement, random.Random(seed)).leader_index in (2, 3, 4)
 
 
 def test_all_servers_keep_working_when_all_links_are_slow():

@@ -1,4 +1,4 @@
-"""When an etcd leader that no probe finds at fault gives way."""
+"""Which role gives way when reads from etcd are slow, and no probe finds the cause."""
 
 import pytest
 
@@ -7,10 +7,20 @@ from layerfair.rpc.roles import assign_roles
 from layerfair.rpc.succession import LeaderSuccession
 
 
-def list_transfers(slow_count, seconds):
-    """Return (time, new leader) for three servers, of which `slow_count` have slow reads."""
+def create_reports(slow_count, **fields):
+    """Return the reports of three servers, of which the first `slow_count` have slow reads."""
     ranks = assign_roles(0, 3, dict.fromkeys(range(3), ServerHealth())).ranks
-    reports = {i: ServerHealth(ranks=ranks, is_metadata_slow=i < slow_count) for i in range(3)}
+    return {
+        index: ServerHealth(
+            is_ready=True, ranks=ranks, is_metadata_slow=index < slow_count, **fields
+        )
+        for index in range(3)
+    }
+
+
+def list_transfers(slow_count, seconds):
+    """Return the time and the target of each transfer."""
+    reports = create_reports(slow_count)
     successions, transfers = [LeaderSuccession() for _ in reports], [(0, 0)]
     for now in range(seconds):
         leader_index = transfers[-1][1]
@@ -28,4 +38,13 @@ def test_leader_stays_while_a_majority_has_fast_reads(slow_count):
 
 
 def test_stalled_leaders_give_way_in_turn_and_ever_less_often():
-    assert list_transfers(2, 150) == [(5, 1), (11, 2), (19, 0), (35, 1), (67, 2), (131, 0)]
+    assert list_transfers(2, 150) == [(3, 1), (7, 2), (15, 0), (31, 1), (63, 2), (127, 0)]
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "is_publishing", "expected"),
+    [(1, False, (False, False)), (1, True, (True, False)), (2, False, (True, True))],
+)
+def test_follower_gives_way_if_only_a_minority_has_slow_reads(slow_count, is_publishing, expected):
+    roles = assign_roles(0, 3, create_reports(slow_count, is_publishing=is_publishing))
+    assert (roles.can_coordinate, roles.can_serve_members) == expected

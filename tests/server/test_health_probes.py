@@ -32,7 +32,7 @@ def list_job_servers(table):
 
 
 def update_health(monitor, is_publishing=False):
-    report = monitor.complete_report(ServerHealth(is_ready=True), is_publishing)
+    report = monitor.complete_report(ServerHealth(is_ready=True, is_publishing=is_publishing))
     monitor.node.table.set_health(monitor.node.config.server_index, report)
 
 

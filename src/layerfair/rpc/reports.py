@@ -53,6 +53,7 @@ class ServerHealth:
 
     has_metadata_contact: bool = True
     is_metadata_slow: bool = False
+    """It has had a slow read from the metadata store, and no fast one for a while since."""
     leader_index: int | None = None
     """The leader that its etcd member follows."""
 
@@ -62,7 +63,8 @@ class ServerHealth:
     observed_term: int = 0
     """The highest `claimed_term` among the reports that it receives."""
     participant_indexes: tuple[int, ...] = ()
-    """The servers that compute the next attempt. Only a coordinator sets this and the next two."""
+    """The servers that compute the next attempt. Only a coordinator sets this and the rest."""
+    is_publishing: bool = False
     failed_attempt_count: int = 0
     last_attempt_error: str = ""
 

@@ -31,6 +31,7 @@ class Roles:
     leader_indexes: tuple[int, ...]
     """The servers that may lead etcd next, if this one leads it now."""
     is_leader_stalled: bool
+    has_slow_links: bool
     has_fast_majority: bool
     """Some majority, with or without this server, is fully connected by links that are not slow."""
     is_congested: bool
@@ -81,7 +82,11 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         failing_servers,
         _exclude_servers(own.lagging_indexes),
     )
-    has_slow_disk = own.is_too_slow_to_lead or own.has_problem("disk_failing")
+    is_leader_stalled = sum(r.is_metadata_slow for r in reports.values()) >= majority_count
+    is_slow_follower = own.is_metadata_slow and own.has_metadata_contact and not is_leader_stalled
+    # A change of coordinator would discard the running attempt, which can take minutes.
+    is_too_slow_to_lead = own.is_too_slow_to_lead and not own.is_publishing
+    has_slow_disk = is_too_slow_to_lead or own.has_problem("disk_failing")
     peer_ranks = {i: r.ranks for i, r in reports.items() if r.ranks and i != own_index}
     leader_ranks = {index: other.leader for index, other in peer_ranks.items()}
     # Such a leader is about to be replaced, so members need not leave its followers.
@@ -92,10 +97,15 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
             not own.has_metadata_contact,
             *participants.rank[1:],
             own.leader_index in slow_peers | etcd_cut_peers,
+            is_slow_follower and not own.is_publishing,
             has_slow_disk,
         ),
         leader=(*followers.rank, has_slow_disk),
-        member_traffic=(*storage.rank[:2], own.leader_index in slow_peers and not is_leader_slow),
+        member_traffic=(
+            *storage.rank[:2],
+            own.leader_index in slow_peers and not is_leader_slow,
+            is_slow_follower,
+        ),
     )
     has_better_peer = any(
         other.member_traffic < ranks.member_traffic
@@ -112,10 +122,11 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
         leader_indexes=_list_leaders(
             own_index, server_count, leader_ranks | {own_index: ranks.leader}, etcd_cut_peers
         ),
-        is_leader_stalled=sum(r.is_metadata_slow for r in reports.values()) >= majority_count,
+        is_leader_stalled=is_leader_stalled,
+        has_slow_links=bool(slow_peers),
         has_fast_majority=not any(min([ranks.leader, *leader_ranks.values()])[:2]),
         # A saturated link also delays heartbeats, so the better peers may appear to be down.
-        is_congested=bool(slow_peers) and (has_better_peer or not storage.indexes),
+        is_congested=has_better_peer if storage.indexes else bool(slow_peers),
     )
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import ServerHealth
 from layerfair.rpc.roles import Reports, Roles
-from layerfair.rpc.timing import FAILURE_SECONDS, NO_PROGRESS_SECONDS, SETTLING_SECONDS
+from layerfair.rpc.timing import FAILURE_SECONDS, SETTLING_SECONDS
 
 
 @dataclass
@@ -78,7 +78,7 @@ class LeaderSuccession:
         is_due = self._ineligibility.measure_duration(is_ineligible, now) >= SETTLING_SECONDS
         duration = self._stall.measure_duration(is_same_leader and roles.is_leader_stalled, now)
         # Followers back off too, since under overload every leader stalls.
-        if duration >= NO_PROGRESS_SECONDS and not self._stall_backoff.is_active(now):
+        if duration >= FAILURE_SECONDS and not self._stall_backoff.is_active(now):
             self._stall_backoff.record_failure(now)
             is_due = leader_index == own_index
         candidates = [index for index in roles.leader_indexes if index != own_index]

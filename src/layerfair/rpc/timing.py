@@ -20,7 +20,7 @@ TRANSFER_HEDGE_SECONDS = 12 * HEARTBEAT_SECONDS
 FETCH_HEDGE_SECONDS = 24 * HEARTBEAT_SECONDS
 STAGE_HEDGE_SECONDS = 40 * HEARTBEAT_SECONDS
 NO_PROGRESS_SECONDS = 16 * HEARTBEAT_SECONDS
-"""A coordinator whose attempts fail, or an etcd leader whose reads are slow, then gives way."""
+"""A coordinator gives way once its attempts have failed for this long."""
 LEADER_PAUSE_SECONDS = 14 * HEARTBEAT_SECONDS
 """Longer than etcd's election timeout, and shorter than the time after which it is restarted."""
 FIRST_BACKOFF_SECONDS = 16 * HEARTBEAT_SECONDS

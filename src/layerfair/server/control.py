@@ -163,7 +163,7 @@ class ControlPlane:
             table.get_health(own_index),
             is_ready=monitor.has_contact and bool(is_confirmed),
             has_metadata_contact=monitor.has_contact,
-            is_metadata_slow=monitor.is_slow,
+            is_metadata_slow=monitor.is_slow(),
             leader_index=monitor.leader_index,
             blocked_indexes=self._links.list_blocked("peer_port"),
             etcd_blocked_indexes=self._links.list_blocked("etcd_peer_port"),
@@ -171,10 +171,9 @@ class ControlPlane:
             failed_links=self._attempts.list_failed_links(time.monotonic()),
             failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
             last_attempt_error=coordinator.last_attempt_error if coordinator else "",
+            is_publishing=bool(coordinator and coordinator.term.is_publishing),
         )
-        report = self._health.complete_report(
-            report, is_publishing=bool(coordinator and coordinator.term.is_publishing)
-        )
+        report = self._health.complete_report(report)
         self._publisher.publish_report(self._election.add_claim(report))
 
     async def _load_backup(self) -> None:

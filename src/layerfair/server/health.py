@@ -94,7 +94,7 @@ class HealthMonitor:
         detail = f"etcd has raised the alarm {', '.join(alarms)}"
         self._set_problem("metadata_alarm", detail if alarms else None)
 
-    def complete_report(self, report: ServerHealth, is_publishing: bool = False) -> ServerHealth:
+    def complete_report(self, report: ServerHealth) -> ServerHealth:
         """Add this server's own health to `report`, whose `is_ready` covers only the metadata."""
         table, own_index = self.node.table, self.node.config.server_index
         for code, workers in self.workers.items():
@@ -110,9 +110,7 @@ class HealthMonitor:
             free_disk_bytes=self._free_disk_bytes,
             metadata_bytes=self._metadata_bytes,
             disk_latency_seconds=self._disk_latency_seconds,
-            # A change of coordinator would discard the running attempt, which can take minutes.
-            is_too_slow_to_lead=self._slow_probe_count > _MAX_LEADER_SLOW_PROBE_COUNT
-            and not is_publishing,
+            is_too_slow_to_lead=self._slow_probe_count > _MAX_LEADER_SLOW_PROBE_COUNT,
             problems=self._list_problems(),
             worker_restart_count=sum(
                 worker.restart_count for workers in self.workers.values() for worker in workers

@@ -25,8 +25,8 @@ from layerfair.rpc.timing import (
 logger = logging.getLogger(__name__)
 
 _PROBE_PATH = "/probe"
-# In each direction. Within BANDWIDTH_PROBE_SECONDS, that needs 2 Mbit/s.
-_PROBE_BYTES = 384 * 1024
+# In each direction. Within BANDWIDTH_PROBE_SECONDS, that needs 4 Mbit/s.
+_PROBE_BYTES = 768 * 1024
 # Several packets of full size, which a path with a wrong MTU drops while heartbeats pass.
 _CONTROL_PROBE_BYTES = 32 * 1024
 # A link that carries this much for other requests while a probe times out is busy, not slow.

@@ -1,6 +1,7 @@
 """Measure this server's contact with the metadata store, and give up etcd's leadership if due."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 
@@ -11,6 +12,7 @@ from layerfair.rpc import PeerTable
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.succession import LeaderSuccession
 from layerfair.rpc.timing import (
+    FAILURE_SECONDS,
     HEARTBEAT_SECONDS,
     LEADER_PAUSE_SECONDS,
     METADATA_PROBE_SECONDS,
@@ -28,7 +30,6 @@ class MetadataMonitor:
         self, config: ServerConfig, table: PeerTable, read_metadata: Callable[[], Awaitable[None]]
     ) -> None:
         self.has_contact = False
-        self.is_slow = False
         self.leader_index: int | None = None
         self._server_index = config.server_index
         self._table = table
@@ -40,6 +41,10 @@ class MetadataMonitor:
         self._pause_backoff = Backoff()
         self._confirmed_state: object = None
         self._confirmed_at = 0.0
+        self._slow_since: float | None = None
+
+    def is_slow(self) -> bool:
+        return time.monotonic() - (self._slow_since or math.inf) >= FAILURE_SECONDS
 
     async def run(self) -> None:
         steps = (self._probe_contact, self._transfer_leadership_if_due)
@@ -59,13 +64,14 @@ class MetadataMonitor:
             self.has_contact = False
         finally:
             timer.cancel()
-        self.is_slow &= time.monotonic() - started_at >= SLOW_REQUEST_SECONDS
-        if self.has_contact and not self.is_slow:
+        if time.monotonic() - started_at < HEARTBEAT_SECONDS:
+            self._slow_since = None
+        if self.has_contact and not self._slow_since:
             await asyncio.sleep(HEARTBEAT_SECONDS)
 
     def _record_slow_read(self) -> None:
         if self.leader_index is not None:
-            self.is_slow = True
+            self._slow_since = self._slow_since or time.monotonic()
             # No other request flows meanwhile, and a successor must not have slow links too.
             for index in range(self._table.server_count):
                 self._table.set_probe_requested(index, True)
@@ -83,7 +89,7 @@ class MetadataMonitor:
             is_recent = time.monotonic() - self._confirmed_at < STALE_SECONDS
             if (
                 self.has_contact
-                and not self.is_slow
+                and not self._slow_since
                 and is_recent
                 and state == self._confirmed_state
             ):

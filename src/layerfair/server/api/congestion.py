@@ -43,7 +43,9 @@ class MemberConnections:
             await asyncio.sleep(HEARTBEAT_SECONDS)
             transports = {item: item.transport for item in self._protocols if item.transport}
             self._protocols = set(transports)
-            if timer.measure_duration(self.is_congested(), time.monotonic()) >= SETTLING_SECONDS:
+            # Slow metadata alone delays new requests, but no running transfer.
+            is_due = self.is_congested() and self.node.network.peers.get_roles().has_slow_links
+            if timer.measure_duration(is_due, time.monotonic()) >= SETTLING_SECONDS:
                 for transport in transports.values():
                     reset_connection(transport)
 
