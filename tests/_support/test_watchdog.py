@@ -8,7 +8,7 @@ import sys
 import psutil
 import pytest
 
-from layerfair._support.watchdog import Watchdog, count_context_switches
+from layerfair._support.watchdog import Watchdog, create_cpu_counter
 
 BUSY_PROGRAM = "while True: pass"
 BUSY_THREAD_PROGRAM = (
@@ -60,9 +60,9 @@ async def test_process_that_is_starved_of_cpu_is_not_hung(start_program, program
     await assert_no_failure(Watchdog(process, lambda: 0, max_cpu_seconds=0.5))
 
 
-async def test_context_switches_distinguish_an_idle_process_from_a_stopped_one(start_program):
+async def test_cpu_time_distinguishes_an_idle_process_from_a_stopped_one(start_program):
     process = start_program(TIMER_PROGRAM)
-    watchdog = Watchdog(process, lambda: count_context_switches(process))
+    watchdog = Watchdog(process, create_cpu_counter(process.pid))
     await assert_no_failure(watchdog)
     process.suspend()
     assert "stopped" in await watchdog.wait_for_failure()

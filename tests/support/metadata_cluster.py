@@ -79,6 +79,7 @@ async def wait_until_recorded(server, observers):
     """Wait until every observer has stored a position of `server` later than its current one."""
     await read_value(server)
     name, position = server.config.address.name, read_record(server).position
+    await write_value(server, b"", "position-trigger")  # An idle server advances only every 10 s.
 
     async def is_recorded():
         records = [read_record(observer) for observer in observers]

@@ -15,6 +15,9 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 _STARTUP_SECONDS = 10.0
+_TICK_ORIGIN = time.monotonic()
+# A timer can fire slightly early, which must not repeat its tick.
+_MIN_TICK_SHARE = 0.1
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:
@@ -22,16 +25,6 @@ async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:
     tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
     try:
         return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-
-
-async def wait_for_first(awaitables: Iterable[Awaitable[None]]) -> None:
-    """Return when one of `awaitables` has finished, and cancel the rest."""
-    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
         for task in tasks:
             task.cancel()
@@ -48,8 +41,21 @@ async def get_first_result(awaitables: Iterable[Awaitable[T]]) -> T:
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
+def get_seconds_until_tick(interval: float) -> float:
+    """Return the time until the next multiple of `interval`.
+
+    Waking a process costs more than most periodic tasks do, so their timers fire together.
+    """
+    min_seconds = _MIN_TICK_SHARE * interval
+    return interval and min_seconds + (_TICK_ORIGIN - time.monotonic() - min_seconds) % interval
+
+
+async def sleep_until_tick(interval: float) -> None:
+    await asyncio.sleep(get_seconds_until_tick(interval))
+
+
 async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float) -> NoReturn:
-    """Run `step` again `interval` seconds after each return or failure.
+    """Run `step` again at the next multiple of `interval` after each return or failure.
 
     Unavailability is expected while the servers start, and is logged only if it outlasts that.
     """
@@ -67,7 +73,7 @@ async def repeat_forever(step: Callable[[], Awaitable[object]], interval: float)
                 last_message = str(error)
         except Exception:
             logger.exception("%s failed unexpectedly", step.__qualname__)
-        await asyncio.sleep(interval)
+        await sleep_until_tick(interval)
 
 
 class PrioritySemaphore:

@@ -5,7 +5,9 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import wraps
 
-_Step = Callable[[], Awaitable[object]]
+NextWork = Awaitable[object] | None
+"""A step's result: what to await before the next step. The step has succeeded by then."""
+_Step = Callable[[], Awaitable[NextWork]]
 _MIN_FAILURE_SECONDS = 10.0
 
 
@@ -20,7 +22,7 @@ class TaskFailures:
         @wraps(step)
         async def run_step() -> None:
             try:
-                await step()
+                next_work = await step()
             except Exception as error:
                 now = time.monotonic()
                 if now - self._first_failure_times.setdefault(name, now) >= _MIN_FAILURE_SECONDS:
@@ -28,6 +30,8 @@ class TaskFailures:
                 raise
             self._first_failure_times.pop(name, None)
             self._descriptions.pop(name, None)
+            if next_work:
+                await next_work
 
         return run_step
 

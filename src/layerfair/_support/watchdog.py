@@ -5,12 +5,15 @@ Time is counted in samples, so a pause of the observer or of the whole machine c
 
 import asyncio
 import ctypes
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 import psutil
+
+from layerfair._support.concurrency import sleep_until_tick
 
 SAMPLE_SECONDS = 0.25
 _TICK_SECONDS = 0.2
@@ -42,13 +45,22 @@ async def count_ticks(ticks: ctypes.c_int64) -> NoReturn:
         await asyncio.sleep(_TICK_SECONDS)
 
 
-def count_context_switches(process: psutil.Process) -> int:
-    """Return a progress counter for a program that has periodic timers but no heartbeat."""
-    switch_count = 0
-    for thread in _list_threads(process):
-        with suppress(psutil.NoSuchProcess):
-            switch_count += sum(thread.num_ctx_switches())
-    return switch_count
+def create_cpu_counter(pid: int) -> Callable[[], int]:
+    """Return a progress counter for a program that has periodic timers but no heartbeat.
+
+    It counts nanoseconds of CPU time, so it changes whenever any thread has run.
+    """
+    clock_id = ctypes.c_int()
+    if ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock_id)):
+        raise psutil.NoSuchProcess(pid)
+
+    def count_nanoseconds() -> int:
+        try:
+            return time.clock_gettime_ns(clock_id.value)
+        except OSError:
+            raise psutil.NoSuchProcess(pid) from None
+
+    return count_nanoseconds
 
 
 @dataclass
@@ -68,14 +80,20 @@ class Watchdog:
 
     async def wait_for_failure(self) -> str:
         """Return a predicate such as "exited", once the process has exited or is hung."""
-        progress, cpu_at_progress, cpu_at_activity = None, 0.0, 0.0
+        progress, cpu_at_stall, cpu_at_activity = None, None, 0.0
         with suppress(psutil.NoSuchProcess):
-            while self.process.status() != psutil.STATUS_ZOMBIE:
-                cpu_seconds = sum(self.process.cpu_times()[:2])
+            while True:
+                await sleep_until_tick(SAMPLE_SECONDS)
                 previous_progress, progress = progress, self.get_progress()
-                if has_progressed := progress != previous_progress:
-                    cpu_at_progress = cpu_seconds
-                if has_progressed or cpu_seconds - cpu_at_activity > _MIN_BUSY_CPU_SECONDS:
+                if progress != previous_progress:  # The usual case needs no read of /proc.
+                    self.idle_seconds, cpu_at_stall = 0.0, None
+                    continue
+                if self.process.status() == psutil.STATUS_ZOMBIE:
+                    break
+                cpu_seconds = sum(self.process.cpu_times()[:2])
+                if cpu_at_stall is None:
+                    cpu_at_stall = cpu_at_activity = cpu_seconds
+                if cpu_seconds - cpu_at_activity > _MIN_BUSY_CPU_SECONDS:
                     self.idle_seconds, cpu_at_activity = 0.0, cpu_seconds
                 elif _list_thread_states(self.process).isdisjoint(
                     (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
@@ -83,7 +101,6 @@ class Watchdog:
                     self.idle_seconds += SAMPLE_SECONDS
                 if self.idle_seconds >= self.max_idle_seconds:
                     return f"was stopped or blocked for {self.max_idle_seconds:g} s"
-                if cpu_seconds - cpu_at_progress > self.max_cpu_seconds:
+                if cpu_seconds - cpu_at_stall > self.max_cpu_seconds:
                     return f"used {self.max_cpu_seconds:g} s of CPU time without progress"
-                await asyncio.sleep(SAMPLE_SECONDS)
         return "exited"

@@ -17,6 +17,7 @@ from pydantic_core import from_json, to_json
 from xxhash import xxh3_64_intdigest
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair._support.task_failures import NextWork
 from layerfair.archive.frames import (
     ArchivedRound,
     decode_content,
@@ -64,7 +65,6 @@ CREATE TABLE IF NOT EXISTS updates (
     PRIMARY KEY (member_id, update_id)
 ) WITHOUT ROWID;
 """
-_SYNC_WAIT_SECONDS = 5.0
 _SUMMARY_BATCH_SECONDS = 0.3
 _MAX_UNSTORED_SUMMARY_COUNT = 8
 _DECODING_THREAD_COUNT = 3
@@ -210,7 +210,7 @@ class ArchiveIndex:
                 for number, summary, own in rows
             ]
 
-    async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> None:
+    async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> NextWork:
         """Index new rounds and one batch of summaries. With none left, wait for a change."""
         snapshot = await metadata.read(keys.ARCHIVE)
         for segment in get_archive(snapshot).segments:
@@ -218,8 +218,9 @@ class ArchiveIndex:
                 content = await read_object(network, segment.reference)
                 await asyncio.to_thread(self._add_segment, content, watermark, segment.last_round)
         await asyncio.to_thread(self._add_summaries, self.get_watermark())
-        if not self._unsummarized_numbers:
-            await metadata.wait_for_change(keys.ARCHIVE, snapshot.revision, _SYNC_WAIT_SECONDS)
+        if self._unsummarized_numbers:
+            return None
+        return metadata.wait_for_change(keys.ARCHIVE, snapshot.revision)
 
     def _add_segment(self, segment: bytes, after_round: int, last_round: int) -> None:
         contents = split_frames(segment, after_round)

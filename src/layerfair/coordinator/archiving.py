@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
+from layerfair._support.task_failures import NextWork
 from layerfair.archive.frames import ArchivedRound, encode_frame
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot, Transaction
@@ -35,22 +36,26 @@ _BATCH_ROUNDS = 8
 _MAX_DELETES = 2000  # Per transaction. An update's key has up to 2.3 kB.
 
 
-async def archive_rounds(term: Term) -> None:
-    """Archive the oldest batch of rounds that has left the evaluation and staleness windows."""
-    guard_snapshot = await term.metadata.read(keys.ARCHIVE, keys.COMMITTED, *keys.SETTINGS_KEYS)
+async def archive_rounds(term: Term) -> NextWork:
+    """Archive the oldest batch of rounds that has left the evaluation and staleness windows.
+
+    If there is none, wait for a change.
+    """
+    input_keys = (keys.ARCHIVE, keys.COMMITTED, *keys.SETTINGS_KEYS)
+    guard_snapshot = await term.metadata.read(*input_keys)
     if not guard_snapshot.get(keys.CONFIGURED_SETTINGS):
-        return
+        return None
     archive, settings = get_archive(guard_snapshot), get_settings(guard_snapshot)
     numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
     window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
     if numbers[-1] + window > (find_record(guard_snapshot, keys.COMMITTED, int) or 0):
-        return
+        return term.metadata.wait_for_change(input_keys, guard_snapshot.revision)
     # Closing the evaluation window first makes the reports final. Version 0 has no round.
     versions = range(archive.watermark, numbers.stop)
     if not await term.commit(
         Transaction(deletes=[keys.build_key(keys.DIGESTS, v) for v in versions])
     ):
-        return
+        return None
     round_keys = [keys.build_key(p, n) for p in (keys.ROUNDS, keys.REJECTIONS) for n in numbers]
     evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions]
     snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
@@ -63,6 +68,7 @@ async def archive_rounds(term: Term) -> None:
         # Readers ignore update keys below the watermark, and the next batch retries these.
         for start in range(_MAX_DELETES, len(update_keys), _MAX_DELETES):
             await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))
+    return None
 
 
 async def append_segment(

@@ -4,7 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from layerfair._support.concurrency import wait_for_first
+from layerfair._support.task_failures import NextWork
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.row_objects import get_row_size
 from layerfair.coordinator.term import Term
@@ -18,12 +18,11 @@ from layerfair.rounds.releases.records import Release
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.schemas import find_schema_version, read_schema
 from layerfair.rounds.state import read_round_state
+from layerfair.rounds.transitions import STATE_KEYS
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.writer import write_object
 from layerfair.tensors import ModelSchema
-
-_MAX_WAIT_SECONDS = 10.0
 
 
 def _get_shapes(schema: ModelSchema) -> dict[str, tuple[int, ...]]:
@@ -58,10 +57,8 @@ async def plan_first_candidate(
 
 
 async def wait_for_release_change(term: Term, snapshot: Snapshot, *other_keys: str) -> None:
-    await wait_for_first(
-        term.metadata.wait_for_change(key, snapshot.revision, _MAX_WAIT_SECONDS)
-        for key in (keys.RELEASES, *other_keys)
-    )
+    watched_keys = (*STATE_KEYS, keys.SEAL, *other_keys)
+    await term.metadata.wait_for_change(watched_keys, snapshot.revision)
 
 
 @dataclass
@@ -71,7 +68,7 @@ class CandidateBuilder:
     _attempted_version: int | None = None
     """After a failed build, the next attempt waits for the next version."""
 
-    async def follow_version(self) -> None:
+    async def follow_version(self) -> NextWork:
         """Average the published version, open a candidate if one is due, and wait for a change."""
         term = self.average.term
         state, snapshot = await read_round_state(term.metadata, self._state)
@@ -84,7 +81,7 @@ class CandidateBuilder:
             ):
                 self._attempted_version = version
                 await _open_candidate(self.average, state, snapshot, release)
-        await wait_for_release_change(term, snapshot, keys.PUBLISHED)
+        return wait_for_release_change(term, snapshot)
 
 
 def _check_disk_space(term: Term, release: Release) -> None:

@@ -5,6 +5,7 @@ import logging
 import time
 from dataclasses import dataclass
 
+from layerfair._support.task_failures import NextWork
 from layerfair.coordinator.candidates import wait_for_release_change
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot, Transaction
@@ -27,7 +28,7 @@ class CandidateDecider:
     _state: RoundState | None = None
     _checked_version: int | None = None
 
-    async def decide_candidate(self) -> None:
+    async def decide_candidate(self) -> NextWork:
         """Try after a publication, or once all members have evaluated. Then wait for a change."""
         state, snapshot = await read_round_state(
             self.term.metadata, self._state, _PAIRS, _CREDENTIALS, _NAMED_CREDENTIALS
@@ -38,9 +39,11 @@ class CandidateDecider:
         is_due = is_complete or version != self._checked_version
         if is_due and state.releases.open_candidate and not state.is_sealed:
             if not await self._try_decision(state, snapshot):
-                return
+                return None
             self._checked_version = version
-        await wait_for_release_change(self.term, snapshot, keys.PUBLISHED, keys.CANDIDATE_EVALUATED)
+        return wait_for_release_change(
+            self.term, snapshot, keys.CANDIDATE_EVALUATED, keys.CREDENTIALS
+        )
 
     async def _try_decision(self, state: RoundState, guard_snapshot: Snapshot) -> bool:
         """Return False if a concurrent change prevented the decision."""

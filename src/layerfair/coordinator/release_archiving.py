@@ -4,6 +4,7 @@ import asyncio
 import zlib
 
 from layerfair._support.serialization import encode_json
+from layerfair._support.task_failures import NextWork
 from layerfair.archive.frames import join_frames
 from layerfair.archive.release_lookup import (
     RECENT_REPORT_COUNT,
@@ -22,7 +23,7 @@ from layerfair.rounds.releases.records import ReleaseResults, get_releases
 _KEPT_COUNT = RECENT_REPORT_COUNT + 2
 
 
-async def archive_release_reports(term: Term) -> None:
+async def archive_release_reports(term: Term) -> NextWork:
     """Delete the reports of old candidates, archive those of old releases, and wait for more."""
     prefixes = (keys.RELEASE_RESULTS, keys.CANDIDATE_RESULTS)
     ranges = (keys.build_range(prefix, keys_only=True) for prefix in prefixes)
@@ -41,5 +42,5 @@ async def archive_release_reports(term: Term) -> None:
         frame = join_frames({number: await asyncio.to_thread(zlib.compress, content)})
         deletion = Transaction(deletes=[key])
         if not await append_segment(term, details, keys.RELEASE_ARCHIVE, number, frame, deletion):
-            return
-    await wait_for_release_change(term, snapshot)
+            return None
+    return wait_for_release_change(term, snapshot)

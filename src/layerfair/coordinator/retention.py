@@ -4,11 +4,13 @@ import asyncio
 import time
 from dataclasses import dataclass
 
+from layerfair._support.concurrency import get_seconds_until_tick
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair._support.task_failures import NextWork
 from layerfair.archive.release_lookup import get_release_archive
 from layerfair.coordinator.backup_holds import evaluate_holds
 from layerfair.coordinator.term import Term
-from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, Snapshot, Transaction
+from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, RECHECK_SECONDS, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -35,19 +37,23 @@ from layerfair.storage.layout import ObjectReference
 
 _INTENT_TIMEOUT_SECONDS = 300.0
 _MAX_DELETES = MAX_TRANSACTION_OPERATIONS // 2
+_ROOT_KEYS = (keys.PUBLISHED, keys.ARCHIVE, keys.REPLACEMENT, keys.RELEASES, keys.RELEASE_ARCHIVE)
+_COUNT_INTERVAL_SECONDS = 2.0
+_INTENT_CHECKS_PER_TIMEOUT = 30
 
 
-async def expire_versions(term: Term) -> None:
-    """Drop old versions that are not pinned and not needed for a restore."""
+async def expire_versions(term: Term) -> NextWork:
+    """Drop old versions that are not pinned and not needed for a restore, or await a change."""
     guards = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
     snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
+    input_keys = (*guards, keys.PUBLISHED, keys.VERSIONS)
     published = find_record(snapshot, keys.PUBLISHED, Published)
     if (
         published is None
         or published.format_version < 3
         or not snapshot.get(keys.CONFIGURED_SETTINGS)
     ):
-        return
+        return term.metadata.wait_for_change(input_keys, snapshot.revision)
     required_versions = {
         (await term.load_checkpoint(published)).state.last_good_version,
         find_record(snapshot, keys.ROLLBACK, int),
@@ -63,20 +69,17 @@ async def expire_versions(term: Term) -> None:
     ][:_MAX_DELETES]
     if expired:
         await term.commit(Transaction(get_revisions(snapshot, *guards, *expired), deletes=expired))
+    return term.metadata.wait_for_change(input_keys, snapshot.revision)
 
 
-async def release_objects(term: Term) -> None:
-    """Delete the catalog records of unreachable objects, and expired holds.
+async def release_objects(term: Term) -> NextWork:
+    """Delete the catalog records of unreachable objects, and expired holds. Then await a change.
 
     An object that one snapshot shows to be unreachable never becomes reachable again.
     """
     await release_replaced_values(term.metadata)
     snapshot = await term.metadata.read(
-        keys.PUBLISHED,
-        keys.ARCHIVE,
-        keys.REPLACEMENT,
-        keys.RELEASES,
-        keys.RELEASE_ARCHIVE,
+        *_ROOT_KEYS,
         keys.build_range(keys.VERSIONS),
         keys.build_range(keys.ADMISSIONS),
         keys.build_range(keys.HOLDS),
@@ -84,7 +87,7 @@ async def release_objects(term: Term) -> None:
         keys.build_range(OWNER_PREFIX, keys_only=True),
     )
     if (published := find_record(snapshot, keys.PUBLISHED, Published)) is None:
-        return
+        return None
     references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
     reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
     reachable.update(OBJECT_PREFIX + object_id for object_id in list_owned_object_ids(snapshot))
@@ -97,6 +100,29 @@ async def release_objects(term: Term) -> None:
     if deletes := expired_holds + unreachable[:_MAX_DELETES]:
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
     await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
+    return _wait_for_unreachable_objects(term, snapshot)
+
+
+async def _wait_for_unreachable_objects(term: Term, scanned: Snapshot) -> None:
+    """Return once an object may have become unreachable since `scanned`.
+
+    A member's first update in a round adds an object and an admission, and needs no scan.
+    """
+    roots = (*_ROOT_KEYS, keys.COMMITTED, keys.VERSIONS, keys.HOLDS, OWNER_PREFIX)
+    ranges = [keys.build_range(p, count_only=True) for p in (OBJECT_PREFIX, keys.ADMISSIONS)]
+    metadata, latest, deadline = term.metadata, scanned, time.monotonic() + RECHECK_SECONDS
+
+    def count_other_objects(snapshot: Snapshot) -> int:
+        return snapshot.count(OBJECT_PREFIX) - snapshot.count(keys.ADMISSIONS)
+
+    while count_other_objects(latest) == count_other_objects(scanned):
+        timeout = get_seconds_until_tick(_COUNT_INTERVAL_SECONDS)
+        if time.monotonic() > deadline or await metadata.wait_for_change(
+            roots, scanned.revision, timeout
+        ):
+            return
+        if await metadata.wait_for_change(OBJECT_PREFIX, latest.revision, 0):
+            latest = await metadata.read(*ranges)
 
 
 def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[ObjectReference]:
@@ -120,6 +146,10 @@ def list_reachable_objects(snapshot: Snapshot, checkpoint: Checkpoint) -> list[O
     if replacement := find_record(snapshot, keys.REPLACEMENT, Replacement):
         references.append(replacement.model.reference)
     return list(dict.fromkeys(filter(None, references)))
+
+
+def get_intent_check_seconds() -> float:
+    return _INTENT_TIMEOUT_SECONDS / _INTENT_CHECKS_PER_TIMEOUT
 
 
 @dataclass

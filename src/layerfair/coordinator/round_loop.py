@@ -8,27 +8,22 @@ from dataclasses import dataclass
 from layerfair._support.concurrency import (
     gather_or_cancel,
     get_first_result,
+    get_seconds_until_tick,
     repeat_forever,
-    wait_for_first,
 )
 from layerfair._support.task_failures import TaskFailures
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
 from layerfair.compute.worker import WorkerPool
-from layerfair.coordinator.archive_repair import repair_archive
-from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
-from layerfair.coordinator.candidates import CandidateBuilder
 from layerfair.coordinator.commit import commit_published_round
-from layerfair.coordinator.decisions import CandidateDecider
 from layerfair.coordinator.guard_check import GuardCheck
+from layerfair.coordinator.maintenance import run_maintenance
 from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
-from layerfair.coordinator.release_archiving import archive_release_reports
 from layerfair.coordinator.replacement import publish_replacement
-from layerfair.coordinator.retention import IntentCollector, expire_versions, release_objects
 from layerfair.coordinator.term import Term
 from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import LayerfairError, UnavailableError
@@ -43,11 +38,12 @@ from layerfair.storage.scratch import Scratch
 logger = logging.getLogger(__name__)
 
 _MIN_WAIT_SECONDS = 0.01
-_BURST_WAIT_SECONDS = 0.15
-_BURST_COUNT = 20
 _MAX_WAIT_SECONDS = 0.5
+# The state is read again at this age, in case a watch has stalled.
+_MAX_STATE_AGE_SECONDS = 10.0
+_STATE_KEYS = (*transitions.STATE_KEYS, keys.SEAL)
+_COUNTED_PREFIXES = (keys.ADMISSIONS, keys.EVALUATIONS)
 _RETRY_SECONDS = 0.1
-_MAINTENANCE_SECONDS = 1.0
 # After a failed stage, the reports that show its cause precede the next attempt.
 _FAILURE_DETECTION_SECONDS = 1.2 * HEARTBEAT_SECONDS
 # Any faulty minority is found in fewer attempts, so further ones can be less frequent.
@@ -92,41 +88,14 @@ class Coordinator:
         self._precomputer = Precomputer(term, self._create_job)
 
     async def run(self, failures: TaskFailures) -> None:
-        collector = IntentCollector(self.term)
         average = VersionAverage(
             self.term, self._pool, Scratch(self.term.config.data_directory).models
         )
 
-        async def release_storage() -> None:
-            await release_objects(self.term)
-            await collector.abort_abandoned_intents()
-
-        async def expire_old_versions() -> None:
-            await expire_versions(self.term)
-
-        async def archive_releases() -> None:
-            await archive_release_reports(self.term)
-
-        async def archive_metadata() -> None:
-            await repair_archive(self.term, self._lookup.index)
-            await archive_rounds(self.term)
-
-        tasks = {
-            "retention": (expire_old_versions, _MAINTENANCE_SECONDS),
-            "releasing storage": (release_storage, _MAINTENANCE_SECONDS),
-            "archiving": (archive_metadata, _MAINTENANCE_SECONDS),
-            "archiving releases": (archive_releases, _MAINTENANCE_SECONDS),
-            "building candidates": (CandidateBuilder(average).follow_version, _RETRY_SECONDS),
-            "deciding candidates": (CandidateDecider(self.term).decide_candidate, _RETRY_SECONDS),
-        }
-
         async def run_tasks() -> None:
             # A restore or a move loads the metadata in many transactions.
             await self._is_loaded.wait()
-            await gather_or_cancel(
-                repeat_forever(failures.track_task(name, step), interval)
-                for name, (step, interval) in tasks.items()
-            )
+            await run_maintenance(self.term, self._lookup.index, average, failures)
 
         try:
             await gather_or_cancel(
@@ -147,9 +116,7 @@ class Coordinator:
             state, guard_snapshot = await read_round_state(term.metadata, state)
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
-            open_seconds = self._open_age.measure_age(state.open_round.opened_at)
-            published_seconds = self._published_age.measure_age(state.published.published_at)
-            match decide_action(state, open_seconds, published_seconds).action:
+            match decide_action(state, *self._measure_ages(state)).action:
                 case "close":
                     details = await term.metadata.read(*transitions.list_close_ranges(state))
                     await term.commit(
@@ -162,40 +129,49 @@ class Coordinator:
                 case "publish":
                     await self._publish_round(state, guard_snapshot)
                 case "wait":
-                    await self._guard_check.close_round_if_regressed(
-                        state, guard_snapshot, open_seconds
-                    )
-                    await self._precomputer.start_pass_if_due(state, open_seconds)
-                    await self._wait_for_progress(
-                        state, guard_snapshot, open_seconds, published_seconds
-                    )
+                    await self._wait_for_progress(state, guard_snapshot)
 
-    async def _wait_for_progress(
-        self,
-        state: RoundState,
-        guard_snapshot: Snapshot,
-        open_seconds: float,
-        published_seconds: float,
-    ) -> None:
-        """Return when a timer expires, or when a key changes that the next transition awaits."""
-        prefixes, settings = [keys.SETTINGS, keys.ROLLBACK, keys.REPLACEMENT], state.settings
-        timers = [_MAX_WAIT_SECONDS, settings.round_seconds - open_seconds]
-        if open_seconds >= settings.round_seconds:
-            prefixes.append(keys.ADMISSIONS)
-        if state.committed_version < state.published.version:
-            prefixes.append(keys.EVALUATIONS)
-            timers.append(settings.evaluation_timeout - published_seconds)
-        timeout = min(seconds for seconds in timers if seconds > 0)
-        waits = (
-            self.term.metadata.wait_for_change(p, guard_snapshot.revision, timeout)
-            for p in prefixes
+    def _measure_ages(self, state: RoundState) -> tuple[float, float]:
+        """Return the seconds since the round opened, and since the version was published."""
+        return (
+            self._open_age.measure_age(state.open_round.opened_at),
+            self._published_age.measure_age(state.published.published_at),
         )
-        # Every read is a Raft entry, so a burst is followed closely only near its end.
-        awaited_count = settings.min_updates - state.update_count
-        if keys.EVALUATIONS in prefixes:
-            awaited_count = state.published.participant_count - state.evaluation_count
-        interval = _BURST_WAIT_SECONDS if awaited_count > _BURST_COUNT else _MIN_WAIT_SECONDS
-        await asyncio.gather(wait_for_first(waits), asyncio.sleep(interval))
+
+    async def _wait_for_progress(self, state: RoundState, guard_snapshot: Snapshot) -> None:
+        """Return when `state` has changed, or when a transition from it has become due."""
+        metadata, revision, read_at = self.term.metadata, guard_snapshot.revision, time.monotonic()
+        while time.monotonic() - read_at < _MAX_STATE_AGE_SECONDS:
+            open_seconds, published_seconds = self._measure_ages(state)
+            if decide_action(state, open_seconds, published_seconds).action != "wait":
+                return
+            await self._guard_check.close_round_if_regressed(state, guard_snapshot, open_seconds)
+            await self._precomputer.start_pass_if_due(state, open_seconds)
+            if await self._wait_for_trigger(
+                state, revision, open_seconds, published_seconds
+            ) or await metadata.wait_for_change(_COUNTED_PREFIXES, revision, 0):
+                break
+        await asyncio.sleep(read_at + _MIN_WAIT_SECONDS - time.monotonic())
+
+    async def _wait_for_trigger(
+        self, state: RoundState, revision: int, open_seconds: float, published_seconds: float
+    ) -> bool:
+        """Wait briefly, and return whether the changes after `revision` may allow a transition."""
+        wait_for_change, settings = self.term.metadata.wait_for_change, state.settings
+        timers = [get_seconds_until_tick(_MAX_WAIT_SECONDS), settings.round_seconds - open_seconds]
+        # Every read is a Raft entry, so none is made before the awaited count can be complete.
+        awaited_counts: dict[str | tuple[str, ...], int] = {_STATE_KEYS: 1}
+        if open_seconds >= settings.round_seconds and state.update_count < settings.min_updates:
+            awaited_counts[keys.ADMISSIONS] = settings.min_updates - state.update_count
+        if state.committed_version < state.published.version:
+            timers.append(remaining_seconds := settings.evaluation_timeout - published_seconds)
+            missing_count = state.published.participant_count - state.evaluation_count
+            awaited_counts[keys.EVALUATIONS] = max(1, missing_count) if remaining_seconds > 0 else 1
+        timeout = min(seconds for seconds in timers if seconds > 0)
+        return await get_first_result(
+            wait_for_change(prefixes, revision, timeout, count)
+            for prefixes, count in awaited_counts.items()
+        )
 
     def _create_job(self) -> RoundJob:
         job = create_job(self.term.control, self._grams, self.term.revision)

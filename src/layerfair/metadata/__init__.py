@@ -3,6 +3,7 @@
 from layerfair.metadata.store import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
+    RECHECK_SECONDS,
     Entry,
     MetadataStore,
     Range,
@@ -13,6 +14,7 @@ from layerfair.metadata.store import (
 __all__ = [
     "MAX_TRANSACTION_BYTES",
     "MAX_TRANSACTION_OPERATIONS",
+    "RECHECK_SECONDS",
     "Entry",
     "MetadataStore",
     "Range",

@@ -22,6 +22,7 @@ from layerfair.metadata.gateway import (
 )
 from layerfair.metadata.store import (
     MAX_TRANSACTION_OPERATIONS,
+    RECHECK_SECONDS,
     Entry,
     Range,
     RangeResult,
@@ -65,6 +66,8 @@ def _encode_range(key_range: Range, revision: int = 0) -> Json:
         request["keys_only"] = True
     if key_range.count_only:
         request["count_only"] = True
+    if key_range.after_revision:
+        request["min_mod_revision"] = key_range.after_revision + 1
     return {"request_range": request}
 
 
@@ -104,6 +107,10 @@ def _encode_transaction(transaction: Transaction) -> Json:
     return {"compare": comparisons, "success": operations}
 
 
+def parse_alarms(status: Json) -> list[str]:
+    return sorted(set(re.findall(r"alarm:\s*(\w+)", " ".join(status.get("errors", ())))))
+
+
 class EtcdStore:
     """Implements `MetadataStore`. Concurrent small reads of a process share one request."""
 
@@ -122,6 +129,11 @@ class EtcdStore:
             return await self._read_large(requested)
         return await self._read_small(requested)
 
+    async def read_at_revision(self, revision: int, *ranges: Range) -> Snapshot:
+        """Read a revision that the member has applied. This adds no entry to the Raft log."""
+        results = await self._fetch_at_revision(list(ranges), revision, REQUEST_TIMEOUT_SECONDS)
+        return Snapshot(revision, results)
+
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.validate()
         timeout = (
@@ -132,15 +144,20 @@ class EtcdStore:
         reply = await self.gateway.call("kv/txn", _encode_transaction(transaction), timeout)
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
-    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
-        await self._notifier.wait_for_change(prefix, after_revision, timeout)
+    async def wait_for_change(
+        self,
+        prefixes: str | Sequence[str],
+        after_revision: int,
+        timeout: float = RECHECK_SECONDS,
+        change_count: int = 1,
+    ) -> bool:
+        return await self._notifier.wait_for_change(prefixes, after_revision, timeout, change_count)
 
     async def get_size_bytes(self) -> int:
-        return int((await self.gateway.call("maintenance/status", {}))["dbSizeInUse"])
+        return int((await self.gateway.read_status())["dbSizeInUse"])
 
     async def list_alarms(self) -> list[str]:
-        errors = (await self.gateway.call("maintenance/status", {})).get("errors", ())
-        return sorted({name for error in errors for name in re.findall(r"alarm:\s*(\w+)", error)})
+        return parse_alarms(await self.gateway.read_status())
 
     async def close(self) -> None:
         for resource in (self._notifier, self._small_reads, self.gateway):

@@ -3,6 +3,7 @@
 The gateway omits fields that have their default value and encodes int64 as a string.
 """
 
+import asyncio
 import json
 import ssl
 from collections.abc import AsyncGenerator
@@ -17,6 +18,8 @@ REQUEST_TIMEOUT_SECONDS = 1.5
 MAX_CONNECTIONS = 128
 
 Json = dict[str, Any]
+
+_status_requests: dict[tuple[asyncio.AbstractEventLoop, str], asyncio.Task[Json]] = {}
 
 
 class ReplyTooLargeError(UnavailableError):
@@ -55,6 +58,20 @@ class EtcdGateway:
             raise _describe_refusal(self.url, path, content)
         reply: Json = json.loads(content)
         return reply
+
+    async def read_status(self) -> Json:
+        """Return the member's local status. Concurrent callers of a process share one request."""
+        key = asyncio.get_running_loop(), self.url
+
+        def forget_request(request: asyncio.Task[Json]) -> None:
+            del _status_requests[key]
+            if not request.cancelled():
+                request.exception()  # Every caller may have been cancelled.
+
+        if key not in _status_requests:
+            _status_requests[key] = asyncio.create_task(self.call("maintenance/status", {}))
+            _status_requests[key].add_done_callback(forget_request)
+        return await asyncio.shield(_status_requests[key])
 
     async def stream(self, path: str, body: Json) -> AsyncGenerator[Json, None]:
         """Yield the messages of a streaming call, which are separated by newlines."""

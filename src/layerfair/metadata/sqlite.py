@@ -7,12 +7,14 @@ from collections.abc import AsyncGenerator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import ChangeNotifier
+from layerfair.metadata.commit_signal import CommitSignal
 from layerfair.metadata.store import (
+    RECHECK_SECONDS,
     Entry,
     Range,
     RangeResult,
@@ -22,7 +24,7 @@ from layerfair.metadata.store import (
 )
 
 FORMAT_VERSION = 3
-POLL_INTERVAL_SECONDS = 0.02
+MIN_CHANGE_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
 
 _SCHEMA = f"""
@@ -99,7 +101,8 @@ def _select_range(connection: sqlite3.Connection, key_range: Range) -> RangeResu
     if key_range.count_only:
         return int(connection.execute(f"SELECT count(*) {_IN_RANGE}", bounds).fetchone()[0])
     value_column = "x''" if key_range.keys_only else "value"
-    rows = connection.execute(f"SELECT key, {value_column}, revision {_IN_RANGE}", bounds)
+    query = f"SELECT key, {value_column}, revision {_IN_RANGE} AND revision > ?"
+    rows = connection.execute(query, (*bounds, key_range.after_revision))
     return [Entry(key.decode(), value, revision) for key, value, revision in rows]
 
 
@@ -122,6 +125,13 @@ def _apply_transaction(connection: sqlite3.Connection, transaction: Transaction)
     return revision
 
 
+class _PrefixState(NamedTuple):
+    store_revision: int
+    store_delete_revision: int
+    key_count: int
+    write_revision: int
+
+
 class SqliteStore:
     """Implements `MetadataStore`. Concurrent commits of a process share one fsync."""
 
@@ -131,6 +141,8 @@ class SqliteStore:
         self._writer = _ConnectionThread(path)
         self._reads = Batcher(self._read_batch, MAX_BATCH_SIZE)
         self._commits = Batcher(self._commit_batch, MAX_BATCH_SIZE)
+        self._prefix_states = Batcher(self._read_prefix_states, MAX_BATCH_SIZE)
+        self._signal = CommitSignal(path)
         self._notifier = ChangeNotifier(self._stream_changes)
 
     async def read(self, *ranges: Range | str) -> Snapshot:
@@ -140,8 +152,14 @@ class SqliteStore:
         transaction.validate()
         return await self._commits.submit(transaction)
 
-    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
-        await self._notifier.wait_for_change(prefix, after_revision, timeout)
+    async def wait_for_change(
+        self,
+        prefixes: str | Sequence[str],
+        after_revision: int,
+        timeout: float = RECHECK_SECONDS,
+        change_count: int = 1,
+    ) -> bool:
+        return await self._notifier.wait_for_change(prefixes, after_revision, timeout, change_count)
 
     async def list_alarms(self) -> list[str]:
         return []
@@ -154,7 +172,8 @@ class SqliteStore:
         return int((await self._reader.run(lambda db: db.execute(query).fetchone()))[0])
 
     async def close(self) -> None:
-        for resource in (self._notifier, self._reads, self._commits, self._reader, self._writer):
+        batchers = (self._prefix_states, self._reads, self._commits)
+        for resource in (self._notifier, *batchers, self._reader, self._writer, self._signal):
             await resource.close()
 
     async def _read_batch(self, requests: Sequence[list[Range]]) -> list[Snapshot]:
@@ -179,22 +198,31 @@ class SqliteStore:
                 connection.commit()
                 return revisions
 
-        return await self._writer.run(apply_transactions)
+        revisions = await self._writer.run(apply_transactions)
+        self._signal.announce_commit()
+        return revisions
+
+    async def _read_prefix_states(self, prefixes: Sequence[str]) -> list[_PrefixState]:
+        query = f"SELECT count(*), coalesce(max(revision), 0) {_IN_RANGE}"
+        bounds = [Range(prefix, is_prefix=True).encode_bounds() for prefix in prefixes]
+
+        def select_states(connection: sqlite3.Connection) -> list[_PrefixState]:
+            connection.execute("BEGIN")
+            revisions = connection.execute("SELECT * FROM revisions").fetchone()
+            rows = (connection.execute(query, item).fetchone() for item in bounds)
+            return [_PrefixState(*revisions, *row) for row in rows]
+
+        return await self._reader.run(select_states)
 
     async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[int, None]:
-        bounds = Range(prefix, is_prefix=True).encode_bounds()
-
-        def find_latest_change(connection: sqlite3.Connection) -> tuple[int, int]:
-            connection.execute("BEGIN")
-            latest, latest_delete = connection.execute("SELECT * FROM revisions").fetchone()
-            if latest <= revision:
-                return revision, 0
-            # Deleted keys leave no row, so any deletion counts as a change under every prefix.
-            cursor = connection.execute(f"SELECT max(revision) {_IN_RANGE}", bounds)
-            return latest, max(cursor.fetchone()[0] or 0, latest_delete)
-
+        key_count = None
         while True:
-            revision, change_revision = await self._reader.run(find_latest_change)
-            if change_revision:
+            next_commit = self._signal.get_next_commit()
+            state = await self._prefix_states.submit(prefix)
+            # Deleted keys leave no row, so until the count is known, any deletion is a change.
+            delete_revision = 0 if state.key_count == key_count else state.store_delete_revision
+            if (change_revision := max(state.write_revision, delete_revision)) > revision:
                 yield change_revision
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            revision, key_count = state.store_revision, state.key_count
+            await asyncio.sleep(MIN_CHANGE_INTERVAL_SECONDS)
+            await self._signal.wait_for_commit(next_commit)

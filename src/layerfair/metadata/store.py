@@ -11,6 +11,8 @@ from typing import Protocol
 MAX_TRANSACTION_OPERATIONS = 16_384
 # etcd 3.4 accepts a log entry of over 10 MiB, and then cannot read its own log at a restart.
 MAX_TRANSACTION_BYTES = 8 * 2**20
+RECHECK_SECONDS = 60.0
+"""A background task that awaits a change also runs this often, in case its watch has stalled."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +33,8 @@ class Range:
     """Return entries with empty values."""
     count_only: bool = False
     """Return no entries; only `Snapshot.count(key)` is available."""
+    after_revision: int = 0
+    """Return only the entries that were written after this revision."""
 
     def encode_bounds(self) -> tuple[bytes, bytes]:
         """Return the half-open interval of UTF-8 keys. No UTF-8 string contains the byte 0xff."""
@@ -143,10 +147,17 @@ class MetadataStore(Protocol):
         still be applied later.
         """
 
-    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
-        """Return once a key under `prefix` changed after `after_revision`, or at `timeout`.
+    async def wait_for_change(
+        self,
+        prefixes: str | Sequence[str],
+        after_revision: int,
+        timeout: float = RECHECK_SECONDS,
+        change_count: int = 1,
+    ) -> bool:
+        """Return True once a key under `prefixes` changed after `after_revision`, else False.
 
-        This is a hint: it may return early, and it never raises.
+        With `change_count`, the caller needs no result before that many transactions have changed
+        such keys. This is a hint: it may return True early, and it never raises.
         """
 
     async def get_size_bytes(self) -> int:

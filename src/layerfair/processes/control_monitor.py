@@ -14,9 +14,9 @@ from typing import NoReturn
 
 import psutil
 
-from layerfair._support.concurrency import get_first_result
+from layerfair._support.concurrency import get_first_result, sleep_until_tick
 from layerfair._support.parent_death import create_parent_death_hook
-from layerfair._support.watchdog import Watchdog
+from layerfair._support.watchdog import SAMPLE_SECONDS, Watchdog
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +24,6 @@ logger = logging.getLogger(__name__)
 _MAX_IDLE_SECONDS = 10.0
 _MAX_CPU_SECONDS = 600.0
 _STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
-_SIGNAL_POLL_SECONDS = 0.1
 _REAP_INTERVAL_SECONDS = 2.0
 
 
@@ -64,12 +63,12 @@ async def _reap_orphans(control_pid: int) -> NoReturn:
         if exited and exited.si_pid != control_pid:
             os.waitpid(exited.si_pid, 0)
         else:
-            await asyncio.sleep(_REAP_INTERVAL_SECONDS)
+            await sleep_until_tick(_REAP_INTERVAL_SECONDS)
 
 
 async def _forward_stop(pid: int) -> NoReturn:
     while not _is_stop_requested():
-        await asyncio.sleep(_SIGNAL_POLL_SECONDS)
+        await sleep_until_tick(SAMPLE_SECONDS)
     os.kill(pid, signal.SIGTERM)
     os.kill(pid, signal.SIGCONT)
     await asyncio.Future[NoReturn]()

@@ -1,7 +1,9 @@
 """The values stored in metadata and in checkpoint objects, as JSON."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from typing import Literal, NamedTuple, TypeVar
+from functools import lru_cache
+from typing import Any, Literal, NamedTuple, TypeVar
 
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
@@ -284,9 +286,15 @@ def get_revisions(snapshot: Snapshot, *expected_keys: str) -> dict[str, int]:
     return {key: get_revision(snapshot, key) for key in expected_keys}
 
 
+# Nearly every request reads these records, which are large and immutable.
+_SHARED_RECORD_KEYS = (keys.PUBLISHED, keys.RELEASES)
+_decode_shared_record: Callable[[type, bytes], Any] = lru_cache(8)(decode_json)
+
+
 def find_record(snapshot: Snapshot, key: str, record_type: type[T]) -> T | None:
     entry = snapshot.get(key)
-    return decode_json(record_type, entry.value) if entry else None
+    decode = _decode_shared_record if key in _SHARED_RECORD_KEYS else decode_json
+    return decode(record_type, entry.value) if entry else None
 
 
 def get_record(snapshot: Snapshot, key: str, record_type: type[T]) -> T:

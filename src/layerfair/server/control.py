@@ -6,6 +6,7 @@ from collections.abc import Awaitable
 from dataclasses import replace
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair._support.task_failures import NextWork
 from layerfair.backup.restoration import load_backup
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
@@ -20,7 +21,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rpc import PeerClient
-from layerfair.rpc.timing import HEARTBEAT_SECONDS, STALE_SECONDS
+from layerfair.rpc.timing import HEARTBEAT_SECONDS
 from layerfair.server.api.peer_routes import create_control_application
 from layerfair.server.health import HealthMonitor
 from layerfair.server.heartbeats import PeerMonitor, ReportPublisher
@@ -68,6 +69,7 @@ class ControlPlane:
         self._metadata_monitor = MetadataMonitor(node.config, node.table, self._election.read_term)
         self._attempts = AttemptHistory(node.config.server_index)
         self._coordinator: Coordinator | None = None
+        self._were_all_complete = False
 
     async def start_listening(self) -> asyncio.Task[None]:
         config = self._node.config
@@ -179,8 +181,8 @@ class ControlPlane:
     async def _load_backup(self) -> None:
         await load_backup(self._node.config, self._node.metadata, self._node.network)
 
-    async def _index_archive(self) -> None:
-        await self._node.lookup.index.synchronize(self._node.metadata, self._node.network)
+    async def _index_archive(self) -> NextWork:
+        return await self._node.lookup.index.synchronize(self._node.metadata, self._node.network)
 
     async def _cache_published_model(self) -> None:
         """Have the model ready before the first download, after a restart or a missed round."""
@@ -193,22 +195,28 @@ class ControlPlane:
             await asyncio.to_thread(node.scratch.models.evict_files, object_ids)
             for file in reversed(files[-2:]):
                 await node.scratch.models.ensure_cached(node.network, file)
-        await node.metadata.wait_for_change(keys.PUBLISHED, snapshot.revision, STALE_SECONDS)
+        await node.metadata.wait_for_change((keys.PUBLISHED, keys.RELEASES), snapshot.revision)
 
     async def _delete_partial_uploads(self) -> None:
         uploads = self._node.scratch.uploads
-        await asyncio.to_thread(delete_expired_uploads, uploads)
-        await asyncio.to_thread(evict_partial_uploads, uploads, self._node.reserved_bytes)
+
+        def delete_uploads() -> None:
+            delete_expired_uploads(uploads)
+            evict_partial_uploads(uploads, self._node.reserved_bytes)
+
+        await asyncio.to_thread(delete_uploads)
 
     async def _collect_garbage(self) -> None:
-        maintainer = self._maintainer
-        await maintainer.collect_garbage()
-        # Fetched tiles replace the shards of absent servers, missing ones, and those of format 1.
-        table = self._node.table
+        maintainer, table = self._maintainer, self._node.table
         are_all_complete = all(
             table.is_up(index) and table.get_health(index).is_complete
             for index in range(table.server_count)
         )
+        if are_all_complete == self._were_all_complete and not await maintainer.is_collection_due():
+            return
+        await maintainer.collect_garbage()
+        self._were_all_complete = are_all_complete
+        # Fetched tiles replace the shards of absent servers, missing ones, and those of format 1.
         needed_ids = (
             {r.object_id for r in maintainer.missing or ()}
             | {object_id for object_id in maintainer.objects if not get_row_encoding(object_id)}

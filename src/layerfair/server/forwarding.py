@@ -33,7 +33,6 @@ logger = logging.getLogger(__name__)
 
 _FILE_NAME = "moved-v1.json"
 _RETRY_SECONDS = 0.5
-_WATCH_SECONDS = 5.0
 # The IDs of the moves that a request has followed. A new server may have an old one's address.
 _FORWARDED_HEADER = "Layerfair-Forwarded"
 _HOP_HEADERS = {"connection", "expect", "host", "keep-alive", "transfer-encoding"}
@@ -61,7 +60,7 @@ async def wait_for_activation(config: ServerConfig) -> Move:
                 with suppress(OSError):  # With a full disk, it forwards until it is stopped.
                     replace_file(config.data_directory / _FILE_NAME, encode_json(move))
                 return move
-            await metadata.wait_for_change(keys.MOVE, snapshot.revision, _WATCH_SECONDS)
+            await metadata.wait_for_change(keys.MOVE, snapshot.revision)
     finally:
         await metadata.close()
 

@@ -86,8 +86,9 @@ class HealthMonitor:
 
     async def probe_metadata(self) -> None:
         try:
-            self._metadata_bytes = await self.node.metadata.get_size_bytes()
-            alarms = await self.node.metadata.list_alarms()
+            self._metadata_bytes, alarms = await asyncio.gather(
+                self.node.metadata.get_size_bytes(), self.node.metadata.list_alarms()
+            )
             self._is_metadata_responding = True
         except UnavailableError:
             alarms, self._is_metadata_responding = [], False

@@ -5,7 +5,7 @@ import logging
 from contextlib import suppress
 from dataclasses import dataclass
 
-from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
 from layerfair.config import CONFIG_FILE_NAME, ServerConfig
@@ -17,7 +17,7 @@ from layerfair.deployment_identity import (
     list_identity_paths,
 )
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.metadata import Snapshot, Transaction
+from layerfair.metadata import RECHECK_SECONDS, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_revision
 from layerfair.rounds.schemas import read_schema
@@ -38,7 +38,8 @@ logger = logging.getLogger(__name__)
 
 _PEER_TIMEOUT_SECONDS = 2.0
 _RETRY_SECONDS = 0.1
-_WATCH_SECONDS = 2.0
+_CERTIFICATE_CHECK_SECONDS = 2.0
+_CHECKED_KEYS = (keys.DEPLOYMENT, keys.PUBLISHED, *AGREEMENT_KEYS)
 _METADATA_SOURCE = "the metadata"
 
 
@@ -142,7 +143,7 @@ class IdentityMonitor:
 
     async def _check_next_change(self) -> None:
         config, metadata = self._node.config, self._node.metadata
-        snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED, *AGREEMENT_KEYS)
+        snapshot = await metadata.read(*_CHECKED_KEYS)
         identity = _check_metadata(config, snapshot)
         server_names = [server.name for server in config.servers]
         if record := plan_file_record(snapshot, server_names, config.address.name, config.rounds):
@@ -162,6 +163,9 @@ class IdentityMonitor:
             self.stored_identity = identity if identity and identity.is_current else None
             self._checked_revision = revision
             self.metadata_checked.set()
-        if self.stored_identity:
-            await self._record_certificate()
-        await metadata.wait_for_change(keys.DEPLOYMENT, snapshot.revision, _WATCH_SECONDS)
+        for _ in range(round(RECHECK_SECONDS / _CERTIFICATE_CHECK_SECONDS)):
+            if self.stored_identity:
+                await self._record_certificate()
+            timeout = get_seconds_until_tick(_CERTIFICATE_CHECK_SECONDS)
+            if await metadata.wait_for_change(_CHECKED_KEYS, snapshot.revision, timeout):
+                return

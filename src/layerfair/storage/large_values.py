@@ -7,11 +7,12 @@ writes an owner record that names the key, and the object is reachable while tha
 
 import asyncio
 import zlib
+from collections.abc import Sequence
 from dataclasses import replace
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot, Transaction
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import ObjectReference, create_reference
 from layerfair.storage.network import ShardNetwork
@@ -63,8 +64,14 @@ class LargeValueStore:
             intent.is_consumed = revision is not None
         return revision
 
-    async def wait_for_change(self, prefix: str, after_revision: int, timeout: float) -> None:
-        await self._backend.wait_for_change(prefix, after_revision, timeout)
+    async def wait_for_change(
+        self,
+        prefixes: str | Sequence[str],
+        after_revision: int,
+        timeout: float = RECHECK_SECONDS,
+        change_count: int = 1,
+    ) -> bool:
+        return await self._backend.wait_for_change(prefixes, after_revision, timeout, change_count)
 
     async def list_alarms(self) -> list[str]:
         return await self._backend.list_alarms()

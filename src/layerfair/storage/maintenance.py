@@ -4,11 +4,11 @@ import asyncio
 import logging
 import time
 import uuid
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from layerfair._support.text import format_count
 from layerfair.errors import UnavailableError
-from layerfair.metadata import MetadataStore, Range
+from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, list_objects
 from layerfair.storage.codec import Buffer, compute_fragment_checksum
 from layerfair.storage.layout import ObjectReference
@@ -20,6 +20,12 @@ logger = logging.getLogger(__name__)
 _REPAIR_CONCURRENCY = 8
 _REPAIR_GROUP_SIZE = 64
 _SCRUB_BYTES_PER_SECOND = 50e6
+_OBJECTS = Range(OBJECT_PREFIX, is_prefix=True)
+_INTENTS = Range(INTENT_PREFIX, is_prefix=True)
+
+
+def _list_intent_ids(snapshot: Snapshot) -> set[str]:
+    return {entry.key.removeprefix(INTENT_PREFIX) for entry in snapshot.list(INTENT_PREFIX)}
 
 
 @dataclass
@@ -32,34 +38,85 @@ class ShardMaintainer:
     missing: list[ObjectReference] | None = None
     """The objects whose home shard this server lacks. None until the first collection."""
     _throttled_until: float = 0.0
+    # These describe the latest collection.
+    _revision: int = 0
+    _change_times: list[int] | None = None
+    _full_read_due_at: float = 0.0
+    _damaged: set[tuple[str, int]] = field(default_factory=set)
+    _extras: dict[str, set[int]] = field(default_factory=dict)
 
     @property
     def is_complete(self) -> bool:
         return self.missing is not None and len(self.missing) <= max(4, len(self.objects) // 10)
 
+    async def is_collection_due(self) -> bool:
+        """Return whether the files or the catalog may have changed since the latest collection."""
+        return (
+            await asyncio.to_thread(self.network.local.get_change_times) != self._change_times
+            or await self.metadata.wait_for_change(OBJECT_PREFIX, self._revision, 0)
+            or time.monotonic() >= self._full_read_due_at
+        )
+
     async def collect_garbage(self) -> None:
+        """Delete the files of unrecorded objects, and find missing, damaged and extra shards."""
         # Listing comes first: a listed file's intent then precedes the snapshot, so its absence
         # from the snapshot proves that the object was aborted or released.
-        local = self.network.local
-        stored_ids = await asyncio.to_thread(local.list_object_ids)
-        snapshot = await self.metadata.read(
-            Range(OBJECT_PREFIX, is_prefix=True), Range(INTENT_PREFIX, is_prefix=True)
+        local, self._change_times = self.network.local, None
+        change_times, stored_ids = await asyncio.to_thread(
+            lambda: (local.get_change_times(), local.list_object_ids())
         )
+        intent_ids = await self._read_new_objects()
+        # Only a read of the whole catalog permits a deletion.
+        if intent_ids is None or stored_ids - self.objects.keys() - intent_ids:
+            intent_ids = await self._read_all_objects()
+            await asyncio.to_thread(
+                local.delete_objects, stored_ids - self.objects.keys() - intent_ids
+            )
+        await asyncio.to_thread(self._classify_shards)
+        if stored_ids.isdisjoint(intent_ids):  # Nothing signals that an intent was aborted.
+            self._change_times = change_times
+
+    async def _read_new_objects(self) -> set[str] | None:
+        """Extend `objects` and return the intents' IDs, or return None if a full read is due."""
+        if time.monotonic() >= self._full_read_due_at:
+            return None
+        snapshot = await self.metadata.read(
+            replace(_OBJECTS, after_revision=self._revision),
+            replace(_OBJECTS, count_only=True),
+            _INTENTS,
+        )
+        objects = self.objects | {item.object_id: item for item in list_objects(snapshot)}
+        if len(objects) != snapshot.count(OBJECT_PREFIX):  # Some have been released.
+            return None
+        self.objects, self._revision = objects, snapshot.revision
+        return _list_intent_ids(snapshot)
+
+    async def _read_all_objects(self) -> set[str]:
+        """Replace `objects`, and return the intents' IDs."""
+        snapshot = await self.metadata.read(_OBJECTS, _INTENTS)
         self.objects = {reference.object_id: reference for reference in list_objects(snapshot)}
-        intent_ids = {e.key.removeprefix(INTENT_PREFIX) for e in snapshot.list(INTENT_PREFIX)}
-        garbage_ids = stored_ids - self.objects.keys() - intent_ids
-        await asyncio.to_thread(local.delete_objects, garbage_ids)
-        shards = await asyncio.to_thread(local.list_intact_shards)
+        self._revision = snapshot.revision
+        self._full_read_due_at = time.monotonic() + RECHECK_SECONDS
+        return _list_intent_ids(snapshot)
+
+    def _classify_shards(self) -> None:
+        local, own_index = self.network.local, self.network.server_index
+        shards, self._damaged = local.list_shards(), local.list_damaged_shards()
         self.missing = [
             reference
             for object_id, reference in self.objects.items()
-            if self.network.server_index not in shards.get(object_id, ())
+            if own_index not in shards.get(object_id, ()) or (object_id, own_index) in self._damaged
         ]
+        self._extras = {
+            object_id: set(indexes) - {own_index}
+            for object_id, indexes in shards.items()
+            if indexes != [own_index] and object_id in self.objects
+        }
 
     async def repair_shards(self) -> None:
         """Rebuild missing and damaged shards. One unreadable object does not block the others."""
-        damaged = await asyncio.to_thread(self.network.local.list_damaged_shards)
-        shards = {(r.object_id, self.network.server_index) for r in self.missing or ()} | damaged
+        own_index = self.network.server_index
+        shards = {(r.object_id, own_index) for r in self.missing or ()} | self._damaged
         pending = sorted(shards)
         errors: dict[str, Exception] = {}
 
@@ -90,13 +147,7 @@ class ShardMaintainer:
 
     async def release_extra_shards(self) -> None:
         """Delete the extra shards of degraded writes once every home shard is intact."""
-        table, local = self.network.table, self.network.local
-        extras = {
-            object_id: extra_indexes
-            for object_id, indexes in (await asyncio.to_thread(local.list_shards)).items()
-            if (extra_indexes := set(indexes) - {self.network.server_index})
-            and object_id in self.objects
-        }
+        table, local, extras = self.network.table, self.network.local, self._extras
         if not extras or len(table.list_up()) < table.server_count:
             return
         reader = await open_reader(self.network, extras, is_intact_required=True)

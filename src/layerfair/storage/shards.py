@@ -135,6 +135,10 @@ class ShardStore:
             (self._damaged / f"{object_id}.{shard_index}").touch(exist_ok=False)
             logger.warning("shard %s.%d is corrupt and will be rebuilt", object_id, shard_index)
 
+    def get_change_times(self) -> list[int]:
+        """Return timestamps that change when a file is created, renamed or deleted."""
+        return [path.stat().st_ctime_ns for path in (self._sealed, self._incoming, self._damaged)]
+
     def list_shards(self) -> dict[str, list[int]]:
         return _group_by_object(os.listdir(self._sealed))
 

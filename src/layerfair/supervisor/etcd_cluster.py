@@ -26,9 +26,21 @@ class ClusterState:
     addresses: list[ServerAddress]
     """Only those of replaced machines."""
 
+    def has_other_writes_since(self, previous: "ClusterState") -> bool:
+        """Return False only if every revision after `previous` published a position."""
+        position_count = sum(
+            key.startswith(POSITIONS_PREFIX) and revision > previous.revision
+            for key, revision in self.key_revisions.items()
+        )
+        return self.revision - previous.revision != position_count
 
-async def read_cluster_state(store: EtcdStore) -> ClusterState:
-    snapshot = await store.read(Range("cluster/", is_prefix=True))
+
+async def read_cluster_state(store: EtcdStore, revision: int | None = None) -> ClusterState:
+    """Read the latest state, or without a Raft entry that of an applied `revision`."""
+    ranges = [Range(prefix, is_prefix=True) for prefix in (POSITIONS_PREFIX, ADDRESSES_PREFIX)]
+    snapshot = await (
+        store.read_at_revision(revision, *ranges) if revision else store.read(*ranges)
+    )
     positions = {
         entry.key.removeprefix(POSITIONS_PREFIX): _POSITION_ADAPTER.validate_json(entry.value)
         for entry in snapshot.list(POSITIONS_PREFIX)

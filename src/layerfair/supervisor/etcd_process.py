@@ -20,7 +20,7 @@ from typing import IO
 import psutil
 
 from layerfair._support.parent_death import create_parent_death_hook
-from layerfair._support.watchdog import Watchdog, count_context_switches
+from layerfair._support.watchdog import Watchdog, create_cpu_counter
 from layerfair.config import ServerConfig, format_url, list_revoked_serials
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
@@ -190,7 +190,7 @@ async def _kill_when_frozen(process: subprocess.Popen[bytes]) -> None:
     """Kill etcd once its timers stop. A missing response may only mean that it has no quorum."""
     with suppress(psutil.NoSuchProcess):
         handle = psutil.Process(process.pid)
-        failure = await Watchdog(handle, lambda: count_context_switches(handle)).wait_for_failure()
+        failure = await Watchdog(handle, create_cpu_counter(process.pid)).wait_for_failure()
         if process.poll() is None:
             logger.error("etcd %s and will be restarted", failure)
             process.kill()

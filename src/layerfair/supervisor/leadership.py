@@ -29,7 +29,7 @@ class EtcdLeadership:
 
     async def read_status(self) -> RaftStatus:
         """Return what the local member knows. This adds no entry to the Raft log."""
-        status = await self.gateway.call("maintenance/status", {})
+        status = await self.gateway.read_status()
         if (leader_id := status.get("leader", "")) and leader_id not in self._voter_indexes:
             await self._read_voters()
         return RaftStatus(

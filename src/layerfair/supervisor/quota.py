@@ -1,12 +1,12 @@
 """Ends etcd's NOSPACE alarm, under which every put fails until the alarm is deactivated."""
 
-import asyncio
 import logging
 from contextlib import suppress
 from typing import NoReturn
 
+from layerfair._support.concurrency import sleep_until_tick
 from layerfair.errors import UnavailableError
-from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.etcd import EtcdStore, parse_alarms
 from layerfair.metadata.gateway import QuotaExceededError
 from layerfair.supervisor.waiting import WaitLog
 
@@ -47,10 +47,13 @@ class QuotaMaintainer:
     async def run(self) -> NoReturn:
         wait_log = WaitLog("reclaim space in etcd's database")
         while True:
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            await sleep_until_tick(CHECK_INTERVAL_SECONDS)
             try:
-                has_alarm = "NOSPACE" in await self._store.list_alarms()
+                status = await self._store.gateway.read_status()
             except UnavailableError:  # The supervisor already logs that etcd does not answer.
+                continue
+            has_alarm = "NOSPACE" in parse_alarms(status)
+            if not has_alarm and int(status["dbSize"]) <= (1 - MIN_FREE_SHARE) * self._quota_bytes:
                 continue
             try:
                 await self._reclaim_space(has_alarm)

@@ -10,6 +10,7 @@ from typing import NoReturn
 
 from pydantic import ValidationError
 
+from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError, UnavailableError
@@ -38,6 +39,9 @@ from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 from layerfair.tls.certificates import warn_before_expiry
 
 RECORD_INTERVAL_SECONDS = 0.5
+IDLE_RECORD_INTERVAL_SECONDS = 10.0
+"""Without a write or an election, an older copy of the disk lacks only the entries of reads."""
+EXIT_POLL_INTERVAL_SECONDS = 0.25
 PEER_POLL_INTERVAL_SECONDS = 5.0
 STABLE_RUN_SECONDS = 60.0
 MAX_DAMAGE_REPORTS = 3
@@ -145,8 +149,8 @@ class _Supervisor:
         self._is_etcd_running = True
         try:
             while process.poll() is None:
-                done, _ = await asyncio.wait(tasks, timeout=RETRY_DELAY_SECONDS)
-                if done:
+                await sleep_until_tick(EXIT_POLL_INTERVAL_SECONDS)
+                if done := [task for task in tasks if task.done()]:
                     return done.pop().result()
         finally:
             self._is_etcd_running = False
@@ -158,7 +162,7 @@ class _Supervisor:
     async def _poll_peers(self) -> NoReturn:
         """Raise ConfigurationError once this machine is replaced, which etcd may never learn."""
         while True:
-            await asyncio.sleep(PEER_POLL_INTERVAL_SECONDS)
+            await sleep_until_tick(PEER_POLL_INTERVAL_SECONDS)
             with suppress(OSError):  # A full disk cannot store a new address.
                 await self._peers.fetch_reports()
 
@@ -186,20 +190,42 @@ class _Supervisor:
             logger.info("caught up, and promoted to voter %x", record.member_id)
             record = record.model_copy(update={"is_voter": True})
             self._record = record
+        await self._record_positions(store, record)
+
+    async def _record_positions(self, store: EtcdStore, record: DiskRecord) -> NoReturn:
+        """Store the peers' positions, and advance this server's after each write or election."""
         wait_log = WaitLog("reach a majority of servers")
+        state: etcd_cluster.ClusterState | None = None
+        raft_term, advanced_at = None, 0.0
         while True:
             try:
-                state = await etcd_cluster.read_cluster_state(store)
-                record = await self._advance_record(store, state, record)
-                await self._save_record(record)
-                await etcd_cluster.publish_position(store, state, record)
+                status = await store.gateway.read_status()
+                revision, previous = int(status["header"]["revision"]), state
+                if state is None or revision > state.revision:
+                    # The first read goes through the Raft log, which proves that a quorum exists.
+                    state = await etcd_cluster.read_cluster_state(
+                        store, revision if state else None
+                    )
+                is_due = (
+                    previous is None
+                    or state.has_other_writes_since(previous)
+                    or status.get("raftTerm") != raft_term
+                    or time.monotonic() - advanced_at >= IDLE_RECORD_INTERVAL_SECONDS
+                )
+                if is_due or state is not previous:
+                    record = await self._update_record(store, state, record, int(is_due))
+                    await self._save_record(record)
+                if is_due:
+                    raft_term, advanced_at = status.get("raftTerm"), time.monotonic()
+                    await etcd_cluster.publish_position(store, state, record)
                 wait_log = WaitLog("reach a majority of servers")
             except (UnavailableError, OSError, ValidationError) as error:
                 wait_log.report(error)
-            await asyncio.sleep(RECORD_INTERVAL_SECONDS)
+                state = None
+            await sleep_until_tick(RECORD_INTERVAL_SECONDS)
 
-    async def _advance_record(
-        self, store: EtcdStore, state: etcd_cluster.ClusterState, record: DiskRecord
+    async def _update_record(
+        self, store: EtcdStore, state: etcd_cluster.ClusterState, record: DiskRecord, increment: int
     ) -> DiskRecord:
         self._peers.learn_addresses(state.addresses)
         disk.delete_discarded_disk(self._config)
@@ -207,7 +233,7 @@ class _Supervisor:
         position = max(record.position, state.positions.get(record.server_name, Position()))
         return DiskRecord(
             server_name=record.server_name,
-            position=Position(position.join_revision, position.sequence + 1),
+            position=Position(position.join_revision, position.sequence + increment),
             member_id=member_id,
             observed_positions=state.positions,
         )

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -10,30 +9,24 @@ from functools import partial
 from aiohttp import web
 
 from layerfair.errors import UnavailableError
-from layerfair.metadata import MetadataStore
 from layerfair.protocol.encodings import (
     BASE_DIGEST_HEADER,
     QUANTIZED_HEADER,
     STEP_MEDIA_TYPE,
     encode_flags,
 )
-from layerfair.rounds import keys
-from layerfair.rounds.records import (
-    Published,
-    get_record,
-)
 from layerfair.rounds.served_versions import Offer, select_version
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
+from layerfair.server.api.version_watcher import WATCHER
 from layerfair.server.node import NODE
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.model_cache import BLOCK_BYTES
 
 MAX_WAIT_SECONDS = 60
 MAX_HELD_DIGEST_COUNT = 4
-_WATCH_SECONDS = 2.0
 # One download in each iteration of the event loop may start this many bytes. If hundreds did, an
 # iteration would be so long that metadata requests time out. Shorter turns lower the throughput,
 # and with longer ones a member waits so long for its next turn that it reconnects.
@@ -41,39 +34,6 @@ _TURN_BYTES = 2 * BLOCK_BYTES
 routes = web.RouteTableDef()
 
 
-@dataclass
-class VersionWatcher:
-    """Lets all waiting requests of a process share one watch on the published version."""
-
-    metadata: MetadataStore
-    _version: int = -1
-    _revision: int = 0
-    _refresh: asyncio.Task[None] | None = None
-
-    async def wait_for_version(
-        self, request: web.Request, after_version: int, timeout: float
-    ) -> None:
-        deadline = time.monotonic() + timeout
-        while self._version <= after_version and (remaining := deadline - time.monotonic()) > 0:
-            # An abandoned request must not keep counting against the member's concurrency limit.
-            if request.transport is None:
-                raise ConnectionResetError("the client disconnected")
-            if self._refresh is None or self._refresh.done():
-                self._refresh = asyncio.create_task(self._read_next_version())
-                self._refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
-            for task in (await asyncio.wait([self._refresh], timeout=remaining))[0]:
-                task.result()
-
-    async def _read_next_version(self) -> None:
-        if self._revision:
-            await self.metadata.wait_for_change(keys.PUBLISHED, self._revision, _WATCH_SECONDS)
-        self._revision = 0
-        snapshot = await self.metadata.read(keys.PUBLISHED)
-        self._version = get_record(snapshot, keys.PUBLISHED, Published).version
-        self._revision = snapshot.revision
-
-
-WATCHER = web.AppKey("watcher", VersionWatcher)
 SEND_LOCK = web.AppKey("send_lock", asyncio.Lock)
 
 
@@ -107,7 +67,8 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     node, after_version = request.app[NODE], get_query_integer(request, "after_version")
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
-    await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
+    if wait_seconds and request.app[WATCHER].version <= after_version:
+        await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
     select_offer = partial(
         select_version, node.metadata, request[CALLER], schema_version=node.schema_version
     )

@@ -1,0 +1,88 @@
+"""Let all long polls of an HTTP worker share one watch on the published version."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from aiohttp import web
+
+from layerfair._support.concurrency import get_seconds_until_tick
+from layerfair.rounds import keys
+from layerfair.rounds.records import Published, get_record
+from layerfair.server.api.server_states import is_peer_table_current
+from layerfair.server.node import Node
+
+_CHECK_SECONDS = 1.0
+# The version is read again at this age, in case the watch has stalled.
+_MAX_READ_AGE_SECONDS = 10.0
+# Long waits end early, at multiples of this. Their reads, and those of the next requests, then
+# share Raft entries.
+_EXPIRY_INTERVAL_SECONDS = 5.0
+_MIN_ALIGNED_WAIT_SECONDS = 20.0
+
+
+def align_timeout(timeout: float, now: float) -> float:
+    if timeout < _MIN_ALIGNED_WAIT_SECONDS:
+        return timeout
+    return timeout - (now + timeout) % _EXPIRY_INTERVAL_SECONDS
+
+
+@dataclass
+class VersionWatcher:
+    """It only ends waits. A read through the Raft log then chooses each response."""
+
+    node: Node
+    version: int = -1
+    """The latest version that was read."""
+    _waiters: dict[asyncio.Future[None], tuple[web.Request, int]] = field(default_factory=dict)
+    _task: asyncio.Task[None] | None = None
+
+    async def wait_for_version(
+        self, request: web.Request, after_version: int, timeout: float
+    ) -> None:
+        waiter = asyncio.get_running_loop().create_future()
+        self._waiters[waiter] = request, after_version
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._follow_version())
+        try:
+            await asyncio.wait([waiter], timeout=align_timeout(timeout, time.monotonic()))
+            if waiter.done():
+                waiter.result()
+        finally:
+            self._waiters.pop(waiter, None)
+
+    async def _follow_version(self) -> None:
+        try:
+            while self._waiters:
+                snapshot = await self.node.metadata.read(keys.PUBLISHED)
+                self.version = get_record(snapshot, keys.PUBLISHED, Published).version
+                await self._wait_until_read_is_due(snapshot.revision)
+        except Exception as error:
+            while self._waiters:
+                self._waiters.popitem()[0].set_exception(error)
+
+    async def _wait_until_read_is_due(self, revision: int) -> None:
+        """A server that is not ready reads at every check, so that its waiters get the error."""
+        node = self.node
+        for _ in range(round(_MAX_READ_AGE_SECONDS / _CHECK_SECONDS)):
+            self._release_waiters()
+            timeout = get_seconds_until_tick(_CHECK_SECONDS)
+            if (
+                await node.metadata.wait_for_change(keys.PUBLISHED, revision, timeout)
+                or not node.table.get_health(node.config.server_index).is_ready
+                or not is_peer_table_current(node)
+            ):
+                return
+
+    def _release_waiters(self) -> None:
+        for waiter, (request, after_version) in list(self._waiters.items()):
+            # An abandoned request must not keep counting against the member's concurrency limit.
+            if request.transport is None:
+                waiter.set_exception(ConnectionResetError("the client disconnected"))
+            elif self.version > after_version:
+                waiter.set_result(None)
+            if waiter.done():
+                del self._waiters[waiter]
+
+
+WATCHER = web.AppKey("watcher", VersionWatcher)
