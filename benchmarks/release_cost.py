@@ -120,6 +120,12 @@ def measure_bytes(arguments):
         )
 
 
+def wait_for_report(client, version):
+    while (report := client.get_report(version)) is None:
+        time.sleep(0.05)
+    return report
+
+
 def time_rounds(arguments, interval):
     """Return the seconds from each close until a member holds the version, and the added bytes."""
     workload, seconds = Workload(4, 4, parameter_count=int(arguments.parameters)), []
@@ -128,7 +134,9 @@ def time_rounds(arguments, interval):
             for member in members:
                 member.fetch_model(version - 1 if version else None)
             if version > 3:
-                seconds.append(members[0].received_at - admin.wait_for_report(version)["closed_at"])
+                seconds.append(
+                    members[0].received_at - wait_for_report(admin, version)["closed_at"]
+                )
             for member in members:
                 member.compare_candidate()
                 member.send_update()
