@@ -12,6 +12,8 @@ BLOCK_SIZE = 8
 # Below every common ephemeral range, so that an outgoing connection cannot take the port of a
 # server that is restarting.
 BASE_PORTS = range(8_200, 16_384, BLOCK_SIZE)
+# Browsers refuse to connect to this port, so the dashboard could not be opened on it.
+_BROWSER_BLOCKED_PORT = 10_080
 
 
 def reserve_block(base_port: int) -> socket.socket:
@@ -35,6 +37,8 @@ def reserve_free_blocks(block_count: int) -> dict[int, socket.socket]:
     for base_port in random.SystemRandom().sample(BASE_PORTS, len(BASE_PORTS)):
         if len(reservations) >= block_count:
             return reservations
+        if base_port == _BROWSER_BLOCKED_PORT:
+            continue
         try:
             reservations[base_port] = reserve_block(base_port)
         except OSError:

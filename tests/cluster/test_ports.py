@@ -1,0 +1,11 @@
+from contextlib import nullcontext
+
+from layerfair.cluster import ports
+
+
+def test_no_block_starts_at_a_port_that_browsers_refuse(monkeypatch):
+    monkeypatch.setattr(ports, "reserve_block", nullcontext)
+    block_count = len(ports.BASE_PORTS) - 2
+    reservations = ports.reserve_free_blocks(block_count)
+    assert len(reservations) == block_count
+    assert 10_080 not in reservations
