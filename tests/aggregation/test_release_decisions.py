@@ -90,6 +90,11 @@ def test_large_gain_of_one_unserved_member_counts_once(member_count, report):
     assert outcomes == ["won", "lost"]
 
 
+def test_gain_within_the_noise_keeps_the_release():
+    decision = Decisions([0.8, 0.8]).decide_candidate([0.82, 0.781], [0.8, 0.8])
+    assert (decision.outcome, "noise" in decision.reason) == ("lost", True)
+
+
 def test_members_with_three_positive_rows_count_less():
     def report_auc(score, row_count):
         return EvaluationSummary(0.5, 0.9, 1000, 0.5, float(score), int(row_count))

@@ -190,11 +190,12 @@ def _compare_failures(
 def _compare_scores(
     pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int, margin: float
 ) -> _Result | None:
-    """Return None for a tie. The sum of the two gains must exceed `margin`."""
+    """Return None for a tie. The sum of the two gains must exceed its noise by `margin`."""
     overall, worst_off = estimate_gains(pairs, members, outlier_limit)
     total, subject = overall.mean + worst_off.mean, f"its {pairs.metric.replace('_', ' ')}"
     is_worse = total < 0 or any(gain.mean < -gain.standard_error for gain in (overall, worst_off))
-    if total > margin and not is_worse:
+    noise = (overall.standard_error + worst_off.standard_error) / 2
+    if total > noise + margin and not is_worse:
         if worst_off.mean > 0:
             return _Result(True, f"{subject} is better for the worst-off, and no worse overall")
         return _Result(True, f"{subject} is better overall, and no worse for the worst-off")
@@ -206,7 +207,7 @@ def _compare_scores(
         return _Result(False, f"{subject} is {'clearly ' * is_clear}worse overall", is_clear)
     if is_worse:
         return _Result(False, f"{subject} is worse for the worst-off")
-    if total:
+    if total > noise:
         reason = f"{subject} is only slightly better, and worst-off members are absent"
         return _Result(False, reason, is_delayed=True)
-    return None
+    return _Result(False, f"{subject} is no better beyond noise") if total else None
