@@ -54,6 +54,34 @@ Plain accuracy cannot: it rises when a model stops predicting the rare class. Th
 send no matrices, so only unit tests show this rule's gain. Without them, an unweighted loss that
 doubles from its first value can still be restored again and again.
 
+## What is left beside releases
+
+The exceptions above had a higher price than stated. A loss that fell from 2.3 to 0.2 in six rounds was
+restored only at 12 to 17 times its best, and the tests that showed this had been loosened. After a change
+of fraud patterns, the same weights were restored again and again. A member that joined with new classes
+was restored from 89% to 37%, because the four others' small losses had doubled.
+
+[Paired evaluations](release-decision.md) now decide slow declines, so the guard ignores those while
+releases are being decided. Without them it still needs a rule:
+
+| Change | Reason |
+|---|---|
+| An early decline counts again, but the nth repeat of a restore needs 2^n times the good loss | By losses alone, a decline from an early minimum and a transient of class weights are the same sequence. Only repetition tells them apart. A dip to a third of the final loss now costs two restores instead of none. |
+| The winsorized mean gain of the AUC, or else of the balanced accuracy, excuses a rise | The earlier rule counted members, and most small members have no positive rows. On the test's task, the AUC after a shift went from 0.80 with three restores to 0.85 with one. |
+| No restore if the unwinsorized losses, each capped, have not risen in sum | Winsorizing removes a lone newcomer. A cap of 25 times the median was too low once the others' losses were near 0, so it is at least twice the first loss. |
+| The step shrinks one round after a restore, and only if the restored weights have their former losses | Otherwise the data has changed, and short steps delay the recovery. |
+| A rejected round drops its members' updates, and keeps their losses | They had been removed as if revoked, so nothing could be compared. |
+
+Wrong guesses:
+
+- A sudden doubling could also be left to releases, but a broken model would then train for two more
+  intervals. It is still restored at once, which costs one round after a shift of most members' data.
+- Eight variants in which every member had all five fraud patterns did not reproduce the repeated restore.
+  It appeared once members had their own mixtures, so that only some of them gained.
+
+Not solved: a member that reports an ever falling loss can excuse a slow decline in the unpaired guard. It
+looks like the newcomer.
+
 ## Bounds on steps and buffers
 
 A moving average of each round's median norm would grow exponentially while one member stays alone.

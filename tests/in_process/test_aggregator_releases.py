@@ -69,6 +69,15 @@ def test_saved_aggregator_continues_with_the_same_releases(tmp_path):
     np.testing.assert_equal(vars(loaded.releases.current), vars(original.releases.current))
 
 
+def test_rollback_replaces_a_release_of_discarded_versions():
+    aggregator = FairAggregator({"w": np.zeros(2000, np.float32)}, release_interval=2)
+    results = [run_quadratic_round(aggregator) for _ in range(8)]
+    number = aggregator.releases.current.number
+    aggregator.aggregate([], restore_version=1)
+    assert aggregator.releases.current.number == number + 1
+    np.testing.assert_equal(aggregator.releases.current.weights, results[0].weights)
+
+
 def test_releases_stall_without_paired_evaluations():
     aggregator = FairAggregator({"w": np.zeros(2)}, release_interval=2)
     for _ in range(8):

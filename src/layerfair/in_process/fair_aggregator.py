@@ -310,6 +310,8 @@ class FairAggregator:
             or version == self.state.last_good_version
         }
         self._versions[self.version] = weights
+        if inputs.restore_version is not None:
+            self.releases.apply_rollback(inputs.restore_version, weights)
         self.releases.add_version(plan, weights, self.encodings)
         rejections = {
             member_id: reason

@@ -17,6 +17,7 @@ from layerfair.aggregation.releases import (
     decide_candidate,
     have_releases_stalled,
     is_candidate_due,
+    reset_comparisons,
 )
 from layerfair.in_process.encodings import Encodings
 from layerfair.in_process.inputs import Evaluations, summarize_evaluations
@@ -129,6 +130,14 @@ class ReleaseTracker:
                 self.record.evaluations.setdefault(member_id, pair)
         self._decide_candidate()
         return release_rejections | candidate_rejections
+
+    def apply_rollback(self, version: int, weights: Weights) -> None:
+        """Release the restored `weights` of `version` if the current release is of a later one."""
+        record = self.record
+        record.state = reset_comparisons(record.state)
+        if record.release and record.release.version > version:
+            record.release = ReleaseReference(record.release.number + 1, version)
+            self._models["release"] = weights
 
     def add_version(self, plan: RoundPlan, weights: Weights, encodings: Encodings) -> None:
         """Account for the version that `plan` produced. `weights` must never be modified."""
