@@ -189,6 +189,61 @@ async def test_change_wakes_every_waiter(store, other_store, change):
     await asyncio.wait_for(waiters, 60)
 
 
+async def test_deletion_under_another_prefix_is_no_change(store, other_store):
+    revision = await store.commit(Transaction(puts={"t/a": b"1", "tt": b""}))
+    assert not await store.wait_for_change(("t/", "u/"), revision, 1)
+    await other_store.commit(Transaction(deletes=["tt"]))
+    assert not await store.wait_for_change(("t/", "u/"), revision, 0.5)
+    await other_store.commit(Transaction(deletes=["t/a"]))
+    assert await store.wait_for_change(("u/", "t/"), revision, 60)
+
+
+async def test_waiter_wakes_once_its_count_of_keys_is_written(store, other_store):
+    def put_keys(indexes):
+        transactions = (Transaction(puts={f"t/{index}": b""}) for index in indexes)
+        return asyncio.gather(*map(other_store.commit, transactions))
+
+    revision = (await store.read()).revision
+    await put_keys(range(9))
+    assert await store.wait_for_change("t/", revision, 60, key_count=9)
+    assert not await store.wait_for_change("t/", revision, 0.3, key_count=10)
+    await put_keys([9])
+    assert await store.wait_for_change("t/", revision, 60, key_count=10)
+
+
+async def test_range_after_a_revision_has_only_later_writes(store):
+    revision = await store.commit(Transaction(puts={"t/a": b"1", "t/b": b"1"}))
+    await store.commit(Transaction(puts={"t/b": b"2", "t/c": b"2"}))
+    snapshot = await store.read(
+        Range("t/", True, after_revision=revision), Range("t/", True, count_only=True)
+    )
+    assert ([entry.key for entry in snapshot.list("t/")], snapshot.count("t/")) == (
+        ["t/b", "t/c"],
+        3,
+    )
+
+
+async def test_concurrent_transactions_equal_a_serial_order(store):
+    generator, keys = random.Random(0), [f"t/{index}" for index in range(300)]
+    # Each writes one key if two are absent, so ignoring a conflict gives a write skew.
+    key_pairs = [generator.sample(keys, 2) for _ in range(400)]
+    revisions = await asyncio.gather(
+        *(
+            store.commit(Transaction(dict.fromkeys(pair, 0), {pair[0]: b"%d" % index}))
+            for index, pair in enumerate(key_pairs)
+        )
+    )
+    snapshot = await store.read(PREFIX)
+    for index, (pair, revision) in enumerate(zip(key_pairs, revisions, strict=True)):
+        written, compared = map(snapshot.get, pair)
+        if revision:
+            assert written == Entry(pair[0], b"%d" % index, revision)
+            assert compared is None or compared.revision > revision
+        else:
+            assert written or compared
+    assert snapshot.count("t/") == sum(map(bool, revisions))
+
+
 async def test_earlier_change_wakes_and_no_change_times_out(store):
     revision = await store.commit(Transaction(puts={"t/a": b"1"}))
     await asyncio.wait_for(store.wait_for_change("t/", revision - 1, 500), 60)

@@ -64,6 +64,9 @@ async def test_live_data_at_the_quota_is_reported_and_stays_readable(
             wait_until, lambda: "raise etcd_quota_bytes" in log_path.read_text()
         )
         assert await store.list_alarms() == ["NOSPACE"]
+        commits = (store.commit(Transaction(puts={key: b""})) for key in "abc")
+        errors = await asyncio.gather(*commits, return_exceptions=True)
+        assert set(map(type, errors)) == {QuotaExceededError}
         snapshot = await store.read("version", Range("filler/", is_prefix=True, count_only=True))
         assert snapshot.get("version").value == b"1"
         entries = (await store.read(Range("filler/", is_prefix=True))).list("filler/")

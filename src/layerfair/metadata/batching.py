@@ -11,6 +11,23 @@ Request = TypeVar("Request")
 Response = TypeVar("Response")
 
 
+async def resolve_futures(
+    run_batch: Callable[[Sequence[Request]], Awaitable[Sequence[Response]]],
+    batch: Sequence[tuple[Request, asyncio.Future[Response]]],
+) -> None:
+    """Run the requests, and give each future its response or the batch's error."""
+    try:
+        responses = await run_batch([request for request, _ in batch])
+    except Exception as error:
+        for _, future in batch:
+            if not future.done():
+                future.set_exception(error)
+    else:
+        for (_, future), response in zip(batch, responses, strict=True):
+            if not future.done():
+                future.set_result(response)
+
+
 class Batcher(Generic[Request, Response]):
     """Runs one batch at a time; requests that arrive meanwhile form the next one.
 
@@ -47,15 +64,5 @@ class Batcher(Generic[Request, Response]):
             batch_size = min(len(self._queue), self._max_batch_size)
             queued = [self._queue.popleft() for _ in range(batch_size)]
             batch = [(request, future) for request, future in queued if not future.done()]
-            if not batch:
-                continue
-            try:
-                responses = await self._run_batch([request for request, _ in batch])
-            except Exception as error:
-                for _, future in batch:
-                    if not future.done():
-                        future.set_exception(error)
-            else:
-                for (_, future), response in zip(batch, responses, strict=True):
-                    if not future.done():
-                        future.set_result(response)
+            if batch:
+                await resolve_futures(self._run_batch, batch)

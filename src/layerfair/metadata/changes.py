@@ -1,10 +1,14 @@
 """Shares one change stream per prefix among all waiters of a process."""
 
 import asyncio
+import sys
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
+from itertools import takewhile
+from typing import NamedTuple
 
 from layerfair.errors import UnavailableError
 
@@ -12,17 +16,38 @@ IDLE_TIMEOUT_SECONDS = 30.0
 """A stream that has had no waiter for this long ends at its next change."""
 RECONNECT_DELAY_SECONDS = 0.25
 
-StreamChanges = Callable[[str, int], AsyncGenerator[int, None]]
-"""Given a prefix and a revision, yields the revisions of later changes under that prefix."""
+_HISTORY_LENGTH = 1024
+
+
+class Change(NamedTuple):
+    revision: int
+    key_count: int = sys.maxsize
+    """An upper bound of the keys that were written since the stream's previous change."""
+
+
+StreamChanges = Callable[[str, int], AsyncGenerator[Change, None]]
+"""Given a prefix and a revision, yields the later changes under that prefix."""
 
 
 @dataclass
 class _Subscription:
-    revision: int
-    """No change after this revision has been observed."""
+    history: deque[Change]
+    """The first element stands for all earlier changes."""
     used_at: float = 0.0
-    min_revisions: dict[asyncio.Event, int] = field(default_factory=dict)
-    """The revision that wakes each waiter."""
+    waiters: dict[asyncio.Event, tuple[int, int]] = field(default_factory=dict)
+    """Each waiter's arguments for `has_changed`."""
+
+    def has_changed(self, after_revision: int, key_count: int) -> bool:
+        changes = takewhile(lambda item: item.revision > after_revision, reversed(self.history))
+        return sum(change.key_count for change in changes) >= key_count
+
+    def record_change(self, change: Change) -> None:
+        if change.revision > self.history[-1].revision:
+            self.history.append(change)
+            self.history[0] = Change(self.history[0].revision)
+        for changed, arguments in self.waiters.items():
+            if self.has_changed(*arguments):
+                changed.set()
 
 
 class ChangeNotifier:
@@ -32,27 +57,26 @@ class ChangeNotifier:
         self._tasks: dict[str, asyncio.Task[None]] = {}
 
     async def wait_for_change(
-        self, prefixes: str | Sequence[str], after_revision: int, timeout: float, change_count: int
+        self, prefixes: str | Sequence[str], after_revision: int, timeout: float, key_count: int
     ) -> bool:
         subscriptions = [
             self._subscribe(prefix, after_revision)
             for prefix in ([prefixes] if isinstance(prefixes, str) else set(prefixes))
         ]
-        # Each change has a revision of its own.
-        changed, min_revision = asyncio.Event(), after_revision + change_count
-        if any(subscription.revision >= min_revision for subscription in subscriptions):
+        if any(item.has_changed(after_revision, key_count) for item in subscriptions):
             return True
         if timeout <= 0:
             return False
+        changed = asyncio.Event()
         for subscription in subscriptions:
-            subscription.min_revisions[changed] = min_revision
+            subscription.waiters[changed] = after_revision, key_count
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout):
                     await changed.wait()
         finally:
             for subscription in subscriptions:
-                del subscription.min_revisions[changed]
+                del subscription.waiters[changed]
                 subscription.used_at = time.monotonic()
         return changed.is_set()
 
@@ -64,7 +88,7 @@ class ChangeNotifier:
 
     def _subscribe(self, prefix: str, revision: int) -> _Subscription:
         if prefix not in self._subscriptions:
-            self._subscriptions[prefix] = _Subscription(revision)
+            self._subscriptions[prefix] = _Subscription(deque([Change(revision)], _HISTORY_LENGTH))
             self._tasks[prefix] = asyncio.create_task(self._follow_changes(prefix))
         self._subscriptions[prefix].used_at = time.monotonic()
         return self._subscriptions[prefix]
@@ -77,13 +101,11 @@ class ChangeNotifier:
         subscription = self._subscriptions[prefix]
         while True:
             with suppress(UnavailableError):
-                async with aclosing(self._stream_changes(prefix, subscription.revision)) as stream:
-                    async for revision in stream:
-                        subscription.revision = max(subscription.revision, revision)
-                        for changed, min_revision in subscription.min_revisions.items():
-                            if revision >= min_revision:
-                                changed.set()
+                revision = subscription.history[-1].revision
+                async with aclosing(self._stream_changes(prefix, revision)) as stream:
+                    async for change in stream:
+                        subscription.record_change(change)
                         idle_seconds = time.monotonic() - subscription.used_at
-                        if not subscription.min_revisions and idle_seconds > IDLE_TIMEOUT_SECONDS:
+                        if not subscription.waiters and idle_seconds > IDLE_TIMEOUT_SECONDS:
                             self._unsubscribe(prefix)
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)

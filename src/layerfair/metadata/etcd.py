@@ -12,7 +12,7 @@ from contextlib import aclosing, suppress
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
-from layerfair.metadata.changes import ChangeNotifier
+from layerfair.metadata.changes import Change, ChangeNotifier
 from layerfair.metadata.gateway import (
     REQUEST_TIMEOUT_SECONDS,
     EtcdGateway,
@@ -20,6 +20,7 @@ from layerfair.metadata.gateway import (
     QuotaExceededError,
     ReplyTooLargeError,
 )
+from layerfair.metadata.grouping import CommitQueue
 from layerfair.metadata.store import (
     MAX_TRANSACTION_OPERATIONS,
     RECHECK_SECONDS,
@@ -45,6 +46,8 @@ MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 # no watch event, and needs no quota. The key is the byte 0xff, which no UTF-8 string contains.
 _NO_OP_DELETE: Json = {"key": "/w=="}
 _NO_OP_OPERATION: Json = {"request_delete_range": _NO_OP_DELETE}
+# etcd's quota overlooks nested puts. It counts this one, in a branch that is never taken.
+_QUOTA_PUT: Json = {"request_put": {"key": "/w=="}}
 
 
 def _encode_bytes(data: bytes) -> str:
@@ -119,6 +122,7 @@ class EtcdStore:
         self._small_reads = Batcher(
             self._read_batch, MAX_TRANSACTION_OPERATIONS // MAX_BATCHED_RANGES
         )
+        self._commits = CommitQueue(self._commit_group)
         self._notifier = ChangeNotifier(self._stream_changes)
 
     async def read(self, *ranges: Range | str) -> Snapshot:
@@ -136,22 +140,16 @@ class EtcdStore:
 
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.validate()
-        timeout = (
-            REQUEST_TIMEOUT_SECONDS
-            + transaction.count_bytes() / MIN_COMMIT_BYTES_PER_SECOND
-            + transaction.count_operations() / MIN_COMMIT_OPERATIONS_PER_SECOND
-        )
-        reply = await self.gateway.call("kv/txn", _encode_transaction(transaction), timeout)
-        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+        return await self._commits.submit(transaction)
 
     async def wait_for_change(
         self,
         prefixes: str | Sequence[str],
         after_revision: int,
         timeout: float = RECHECK_SECONDS,
-        change_count: int = 1,
+        key_count: int = 1,
     ) -> bool:
-        return await self._notifier.wait_for_change(prefixes, after_revision, timeout, change_count)
+        return await self._notifier.wait_for_change(prefixes, after_revision, timeout, key_count)
 
     async def get_size_bytes(self) -> int:
         return int((await self.gateway.read_status())["dbSizeInUse"])
@@ -162,6 +160,22 @@ class EtcdStore:
     async def close(self) -> None:
         for resource in (self._notifier, self._small_reads, self.gateway):
             await resource.close()
+
+    async def _commit_group(self, transactions: Sequence[Transaction]) -> list[int | None]:
+        timeout = REQUEST_TIMEOUT_SECONDS + sum(
+            item.count_bytes() / MIN_COMMIT_BYTES_PER_SECOND
+            + item.count_operations() / MIN_COMMIT_OPERATIONS_PER_SECOND
+            for item in transactions
+        )
+        bodies = [_encode_transaction(item) for item in transactions]
+        if len(bodies) == 1:
+            results = [reply := await self.gateway.call("kv/txn", bodies[0], timeout)]
+        else:
+            body = {"success": [{"request_txn": item} for item in bodies], "failure": [_QUOTA_PUT]}
+            reply = await self.gateway.call("kv/txn", body, timeout)
+            results = [response["response_txn"] for response in reply["responses"]]
+        revision = int(reply["header"]["revision"])
+        return [revision if result.get("succeeded") else None for result in results]
 
     async def _read_small(self, ranges: list[Range]) -> Snapshot:
         try:
@@ -256,21 +270,21 @@ class EtcdStore:
                 return entries
             request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
 
-    async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[int, None]:
+    async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[Change, None]:
         request = _encode_bounds(Range(prefix, is_prefix=True)) | {"start_revision": revision + 1}
         try:
             async with aclosing(
                 self.gateway.stream("watch", {"create_request": request})
             ) as stream:
                 async for message in stream:
-                    if "events" in message:
-                        yield int(message["events"][-1]["kv"]["mod_revision"])
+                    if events := message.get("events"):
+                        yield Change(int(events[-1]["kv"]["mod_revision"]), len(events))
                     if "compact_revision" in message:  # Earlier changes can no longer be listed.
-                        yield int(message["compact_revision"])
+                        yield Change(int(message["compact_revision"]))
                     if message.get("canceled"):
                         return
         except ReplyTooLargeError:
-            yield (await self.read()).revision
+            yield Change((await self.read()).revision)
 
 
 class _ReadFailedError(UnavailableError):

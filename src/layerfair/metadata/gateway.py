@@ -16,6 +16,7 @@ from layerfair.errors import UnavailableError
 # A request sent just after the leader died would otherwise block for 7 s.
 REQUEST_TIMEOUT_SECONDS = 1.5
 MAX_CONNECTIONS = 128
+KEEPALIVE_SECONDS = 3600  # Longer than a round, so that its burst needs no TLS handshake.
 
 Json = dict[str, Any]
 
@@ -99,7 +100,9 @@ class EtcdGateway:
         self, path: str, body: Json, timeout: float | None
     ) -> "aiohttp.client._BaseRequestContextManager[aiohttp.ClientResponse]":
         if self._session is None:  # A session can only be created inside the event loop.
-            connector = aiohttp.TCPConnector(ssl=self._context, limit=MAX_CONNECTIONS)
+            connector = aiohttp.TCPConnector(
+                ssl=self._context, limit=MAX_CONNECTIONS, keepalive_timeout=KEEPALIVE_SECONDS
+            )
             self._session = aiohttp.ClientSession(connector=connector)
         return self._session.post(
             f"{self.url}/v3/{path}", json=body, timeout=aiohttp.ClientTimeout(total=timeout)

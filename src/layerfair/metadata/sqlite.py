@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.batching import Batcher
-from layerfair.metadata.changes import ChangeNotifier
+from layerfair.metadata.changes import Change, ChangeNotifier
 from layerfair.metadata.commit_signal import CommitSignal
 from layerfair.metadata.store import (
     RECHECK_SECONDS,
@@ -130,6 +130,7 @@ class _PrefixState(NamedTuple):
     store_delete_revision: int
     key_count: int
     write_revision: int
+    written_count: int
 
 
 class SqliteStore:
@@ -157,9 +158,9 @@ class SqliteStore:
         prefixes: str | Sequence[str],
         after_revision: int,
         timeout: float = RECHECK_SECONDS,
-        change_count: int = 1,
+        key_count: int = 1,
     ) -> bool:
-        return await self._notifier.wait_for_change(prefixes, after_revision, timeout, change_count)
+        return await self._notifier.wait_for_change(prefixes, after_revision, timeout, key_count)
 
     async def list_alarms(self) -> list[str]:
         return []
@@ -202,27 +203,29 @@ class SqliteStore:
         self._signal.announce_commit()
         return revisions
 
-    async def _read_prefix_states(self, prefixes: Sequence[str]) -> list[_PrefixState]:
-        query = f"SELECT count(*), coalesce(max(revision), 0) {_IN_RANGE}"
-        bounds = [Range(prefix, is_prefix=True).encode_bounds() for prefix in prefixes]
+    async def _read_prefix_states(self, ranges: Sequence[Range]) -> list[_PrefixState]:
+        query = (
+            f"SELECT count(*), ifnull(max(revision), 0), ifnull(sum(revision > ?), 0) {_IN_RANGE}"
+        )
+        parameters = [(item.after_revision, *item.encode_bounds()) for item in ranges]
 
         def select_states(connection: sqlite3.Connection) -> list[_PrefixState]:
             connection.execute("BEGIN")
             revisions = connection.execute("SELECT * FROM revisions").fetchone()
-            rows = (connection.execute(query, item).fetchone() for item in bounds)
+            rows = (connection.execute(query, item).fetchone() for item in parameters)
             return [_PrefixState(*revisions, *row) for row in rows]
 
         return await self._reader.run(select_states)
 
-    async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[int, None]:
+    async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[Change, None]:
         key_count = None
         while True:
             next_commit = self._signal.get_next_commit()
-            state = await self._prefix_states.submit(prefix)
+            state = await self._prefix_states.submit(Range(prefix, True, after_revision=revision))
             # Deleted keys leave no row, so until the count is known, any deletion is a change.
             delete_revision = 0 if state.key_count == key_count else state.store_delete_revision
             if (change_revision := max(state.write_revision, delete_revision)) > revision:
-                yield change_revision
+                yield Change(change_revision, max(1, state.written_count))
             revision, key_count = state.store_revision, state.key_count
             await asyncio.sleep(MIN_CHANGE_INTERVAL_SECONDS)
             await self._signal.wait_for_commit(next_commit)

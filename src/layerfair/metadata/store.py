@@ -143,6 +143,7 @@ class MetadataStore(Protocol):
     async def commit(self, transaction: Transaction) -> int | None:
         """Return the resulting revision, or None if a comparison failed.
 
+        Concurrent transactions that write no key of each other may share a revision.
         Never retries. After UnavailableError the transaction may have been applied, or may
         still be applied later.
         """
@@ -152,12 +153,12 @@ class MetadataStore(Protocol):
         prefixes: str | Sequence[str],
         after_revision: int,
         timeout: float = RECHECK_SECONDS,
-        change_count: int = 1,
+        key_count: int = 1,
     ) -> bool:
         """Return True once a key under `prefixes` changed after `after_revision`, else False.
 
-        With `change_count`, the caller needs no result before that many transactions have changed
-        such keys. This is a hint: it may return True early, and it never raises.
+        With `key_count`, wait until that many keys under one prefix have been written.
+        This is a hint: it may return True early, and it never raises.
         """
 
     async def get_size_bytes(self) -> int:

@@ -8,7 +8,7 @@ from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds import keys
-from layerfair.rounds.members import create_authentication_error
+from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import (
     Published,
     StoredEvaluation,
@@ -66,8 +66,7 @@ async def record_evaluation(
 ) -> None:
     while True:
         snapshot = await metadata.read(*bound.list_keys(), credential_key)
-        if snapshot.get(credential_key) is None:  # Revoked while the body was arriving.
-            raise create_authentication_error()
+        confirm_member(snapshot, credential_key, bound.member_id)
         transaction = plan_evaluation(snapshot, bound)
         if not transaction.puts or await metadata.commit(transaction):
             return

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
-from layerfair._support.serialization import encode_json
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.deployment_identity import DeploymentIdentity
 from layerfair.errors import RequestError, UnavailableError
-from layerfair.metadata import MetadataStore
+from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.records import Identity, Member, find_record, get_record, list_records
@@ -32,6 +32,13 @@ def list_member_records(member: Member) -> dict[str, bytes]:
 
 def create_authentication_error() -> RequestError:
     return RequestError("unauthenticated", "the credential is unknown, rotated or revoked")
+
+
+def confirm_member(snapshot: Snapshot, credential_key: str, member_id: str | None) -> None:
+    """Raise unless the credential is valid in `snapshot`, for `member_id` if there is one."""
+    entry = snapshot.get(credential_key)
+    if entry is None or (member_id and decode_json(Identity, entry.value).member_id != member_id):
+        raise create_authentication_error()
 
 
 async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:

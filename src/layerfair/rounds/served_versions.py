@@ -8,7 +8,7 @@ from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.member_settings import get_encoded_settings
-from layerfair.rounds.members import Caller, create_authentication_error
+from layerfair.rounds.members import Caller, confirm_member
 from layerfair.rounds.records import (
     OpenRound,
     Published,
@@ -58,8 +58,7 @@ async def select_version(
         served_key,
         caller.credential_key,
     )
-    if snapshot.get(caller.credential_key) is None:  # Revoked while the request was waiting.
-        raise create_authentication_error()
+    confirm_member(snapshot, caller.credential_key, caller.member_id)
     published = get_record(snapshot, keys.PUBLISHED, Published)
     open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
     # The response names the quantized tensors according to the schema of `schema_version`.

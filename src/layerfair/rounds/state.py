@@ -24,7 +24,7 @@ def _list_count_ranges(round_number: int, version: int) -> list[Range]:
 
 
 async def read_round_state(
-    metadata: MetadataStore, previous: RoundState | None = None, *other_ranges: Range
+    metadata: MetadataStore, previous: RoundState | None = None, *other_ranges: Range | str
 ) -> tuple[RoundState, Snapshot]:
     """Return the state, and the snapshot whose revisions a transition from it must compare.
 

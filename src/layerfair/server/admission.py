@@ -12,7 +12,7 @@ from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
-from layerfair.rounds.members import create_authentication_error
+from layerfair.rounds.members import confirm_member
 from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import (
     OpenRound,
@@ -53,8 +53,7 @@ class Submission:
 
 def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
     """Raise if a new update would be refused. Return the writes of its evaluation."""
-    if snapshot.get(submission.credential_key) is None:
-        raise create_authentication_error()
+    confirm_member(snapshot, submission.credential_key, submission.base.member_id)
     version = submission.base.version
     open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
     if version < open_round.schema_version:

@@ -108,9 +108,10 @@ class HealthMonitor:
             report,
             is_complete=self.maintainer.is_complete,
             missing_shard_count=len(self.maintainer.missing or ()),
-            free_disk_bytes=self._free_disk_bytes,
+            # Figures are rounded, since every peer must decode a report that has changed.
+            free_disk_bytes=self._free_disk_bytes - self._free_disk_bytes % 2**20,
             metadata_bytes=self._metadata_bytes,
-            disk_latency_seconds=self._disk_latency_seconds,
+            disk_latency_seconds=round(self._disk_latency_seconds, 2),
             is_too_slow_to_lead=self._slow_probe_count > _MAX_LEADER_SLOW_PROBE_COUNT,
             problems=self._list_problems(),
             worker_restart_count=sum(

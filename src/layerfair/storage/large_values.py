@@ -69,9 +69,9 @@ class LargeValueStore:
         prefixes: str | Sequence[str],
         after_revision: int,
         timeout: float = RECHECK_SECONDS,
-        change_count: int = 1,
+        key_count: int = 1,
     ) -> bool:
-        return await self._backend.wait_for_change(prefixes, after_revision, timeout, change_count)
+        return await self._backend.wait_for_change(prefixes, after_revision, timeout, key_count)
 
     async def list_alarms(self) -> list[str]:
         return await self._backend.list_alarms()

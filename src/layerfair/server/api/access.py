@@ -4,7 +4,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from layerfair.admin_actions.audit import Origin
-from layerfair.errors import RequestError
+from layerfair.errors import ConfigurationError, InvalidUpdateError, RequestError
 from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.kit import hash_credential
 from layerfair.rounds.members import Caller, authenticate
@@ -14,8 +14,9 @@ from layerfair.tls.acceptor import is_authenticated, mark_authenticated
 
 CALLER = web.RequestKey("caller", Caller)
 LIMITER = web.AppKey("limiter", MemberLimiter)
-# Lets a member keep the connection of its readiness probes, which must not read metadata.
-_accepted_hashes: set[str] = set()
+_IS_CONFIRMED = web.RequestKey("is_confirmed", bool)
+# By credential hash, the result of its latest authentication in this process. It grants no access.
+_known_callers: dict[str, Caller] = {}
 # No model is listed: the difference between two versions can reveal a member's update.
 _READ_ONLY_ROUTES: dict[CredentialRole, set[str]] = {
     "auditor": {
@@ -40,26 +41,54 @@ _READ_ONLY_ROUTES: dict[CredentialRole, set[str]] = {
 
 @web.middleware
 async def control_access(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Authenticate, authorize and rate-limit a request, unless its route is named "public-*"."""
+    """Authenticate, authorize and rate-limit a request, unless its route is named "public-*".
+
+    The handler of a route named "confirming-*" must call `confirm_member` on its first read, or
+    `confirm_caller`. A known member then needs no separate read for its authentication.
+    """
     route, limiter = request.match_info.route, request.app[LIMITER]
-    scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
-    credential_hash = hash_credential(credential.strip())
-    if (route.name or "").startswith("public-"):
-        if credential_hash in _accepted_hashes:
+    route_name, (scheme, credential_hash) = route.name or "", _parse_authorization(request)
+    caller = _known_callers.get(credential_hash)
+    if route_name.startswith("public-"):
+        if caller:  # A member keeps the connection of its readiness probes, which read no metadata.
             mark_authenticated(request.transport)
         return await handler(request)
-    if scheme.lower() != "bearer":
+    if scheme != "bearer":
         raise RequestError(
             "unauthenticated", "expected the header Authorization: Bearer CREDENTIAL"
         )
     with limiter.admit_request(credential_hash):
-        caller = await authenticate(request.app[NODE].metadata, credential_hash)
-        _accepted_hashes.add(credential_hash)
+        if caller and caller.member_id and route_name.startswith("confirming-"):
+            request[CALLER] = caller
+        else:
+            await confirm_caller(request)
         mark_authenticated(request.transport)
-        request[CALLER] = caller
         if route.resource:
-            _check_permission(caller, request.method, route.resource.canonical)
-        return await handler(request)
+            _check_permission(request[CALLER], request.method, route.resource.canonical)
+        try:
+            return await handler(request)
+        except (RequestError, InvalidUpdateError, ConfigurationError, web.HTTPException):
+            await confirm_caller(request)  # A revoked credential gets 401, whatever it requests.
+            raise
+
+
+def _parse_authorization(request: web.Request) -> tuple[str, str]:
+    """Return the scheme in lower case, and the credential's hash."""
+    scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
+    return scheme.lower(), hash_credential(credential.strip())
+
+
+async def confirm_caller(request: web.Request) -> None:
+    """Authenticate `request` with a read of its own, unless it has had one."""
+    if request.get(_IS_CONFIRMED):
+        return
+    _, credential_hash = _parse_authorization(request)
+    try:
+        request[CALLER] = await authenticate(request.app[NODE].metadata, credential_hash)
+    except RequestError:
+        _known_callers.pop(credential_hash, None)
+        raise
+    _known_callers[credential_hash], request[_IS_CONFIRMED] = request[CALLER], True
 
 
 def _check_permission(caller: Caller, method: str, path: str) -> None:

@@ -16,7 +16,7 @@ from layerfair.protocol.encodings import (
     encode_flags,
 )
 from layerfair.rounds.served_versions import Offer, select_version
-from layerfair.server.api.access import CALLER
+from layerfair.server.api.access import CALLER, confirm_caller
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
@@ -62,12 +62,13 @@ def _select_representation(offer: Offer, held_digests: Sequence[str]) -> _Repres
     return min(choices, key=lambda choice: choice.size)
 
 
-@routes.get("/v1/model")
+@routes.get("/v1/model", name="confirming-model")
 async def get_model(request: web.Request) -> web.StreamResponse:
     node, after_version = request.app[NODE], get_query_integer(request, "after_version")
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
     if wait_seconds and request.app[WATCHER].version <= after_version:
+        await confirm_caller(request)
         await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
     select_offer = partial(
         select_version, node.metadata, request[CALLER], schema_version=node.schema_version

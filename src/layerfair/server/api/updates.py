@@ -9,6 +9,7 @@ from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
+from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import OpenRound, get_record
 from layerfair.server.admission import Submission, check_admissible, match_duplicate
 from layerfair.server.api.access import CALLER, get_member_id
@@ -55,7 +56,7 @@ def _parse_extent(request: web.Request) -> tuple[int, int]:
     return offset, offset + request.content_length
 
 
-@routes.put(_UPDATE_PATH)
+@routes.put(_UPDATE_PATH, name="confirming-update")
 async def put_update(request: web.Request) -> web.Response:
     node, submission = request.app[NODE], _parse_submission(request)
     member_id, (offset, size) = submission.base.member_id, _parse_extent(request)
@@ -66,6 +67,7 @@ async def put_update(request: web.Request) -> web.Response:
 
     # A duplicate gets its receipt however stale it has become, and however full the disk is.
     snapshot = await node.metadata.read(*submission.list_keys())
+    confirm_member(snapshot, submission.credential_key, member_id)
     outcome = await node.lookup.find_outcome(member_id, submission.update_id, snapshot)
     if outcome is None:
         check_admissible(snapshot, submission)
@@ -110,7 +112,7 @@ async def get_upload_offset(request: web.Request) -> web.Response:
     return web.json_response({"offset": get_upload_size(path)})
 
 
-@routes.put("/v1/evaluations/{version}")
+@routes.put("/v1/evaluations/{version}", name="confirming-evaluation")
 async def put_evaluation(request: web.Request) -> web.Response:
     member_id, version = (
         get_member_id(request),

@@ -40,6 +40,8 @@ class VersionWatcher:
     async def wait_for_version(
         self, request: web.Request, after_version: int, timeout: float
     ) -> None:
+        if self.version > after_version:
+            return
         waiter = asyncio.get_running_loop().create_future()
         self._waiters[waiter] = request, after_version
         if self._task is None or self._task.done():
