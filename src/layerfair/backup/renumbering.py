@@ -16,6 +16,7 @@ from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
+from layerfair.rounds.discarded_versions import merge_ranges
 from layerfair.rounds.records import (
     ArchiveSegment,
     Checkpoint,
@@ -58,8 +59,13 @@ def renumber_rounds(
     segment = ArchiveSegment(first_version - 1, create_reference("archive", len(frames)))
     encoded = encode_json(replace(checkpoint, state=_shift_state(checkpoint.state, offset)))
     checkpoint_reference = create_reference("checkpoint", len(encoded))
+    lost_versions = (published.version + 1, first_version - 1)
     restored = replace(
-        published, version=first_version, published_at=now, checkpoint=checkpoint_reference
+        published,
+        version=first_version,
+        published_at=now,
+        checkpoint=checkpoint_reference,
+        discarded_versions=merge_ranges([*published.discarded_versions, lost_versions]),
     )
     values = _shift_records(snapshot, set(archived_keys), published.version, offset)
     if committed_version == published.version:

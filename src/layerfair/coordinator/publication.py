@@ -28,6 +28,7 @@ from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.rounds import keys
+from layerfair.rounds.discarded_versions import merge_ranges
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     Checkpoint,
@@ -266,6 +267,9 @@ async def publish_closed_round(
             checkpoint=checkpoint_reference,
             direction=objects.direction,
             lineage_version=number if plan.restore_reason else previous.lineage_version,
+            discarded_versions=merge_ranges(
+                previous.discarded_versions + plan.state.discarded_versions
+            ),
             steps=() if plan.restore_reason else _extend_steps(previous, stored),
         )
         revision = get_revision(snapshot, rejections_key)

@@ -125,6 +125,8 @@ class Status(_Document):
     waiting_reason: str
     """Everything that the next version waits for, separated by semicolons."""
     pending_rollback: PendingRollback | None = None
+    discarded_versions: tuple[tuple[int, int], ...] = ()
+    """Inclusive ranges of the current model's versions that restores and rollbacks discarded."""
     move: Move | None = None
     """A move in progress. Its state is "activated" if an old server forwarded this request."""
     lost_rounds: tuple[tuple[int, int], ...] = ()

@@ -144,6 +144,7 @@ async def read_status(node: Node, member_id: str | None) -> Status:
         update_count=update_count,
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
+        discarded_versions=state.published.discarded_versions,
         releases=await read_release_status(node, state, snapshot, member_id),
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),
