@@ -5,6 +5,7 @@ With a single argument, the program writes an initial model to that path.
 """
 
 import json
+import os
 import sys
 from pathlib import Path
 
@@ -30,6 +31,8 @@ evaluation = {
     "sample_count": len(logits),
 }
 Path(evaluation_path).write_text(json.dumps(evaluation))
+if os.environ.get("LAYERFAIR_EVALUATE_ONLY"):
+    sys.exit()
 
 for _ in range(10):
     errors = 1 / (1 + np.exp(-(features[:800] @ weight + bias))) - labels[:800]

@@ -1,0 +1,41 @@
+import hashlib
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from safetensors.numpy import load_file
+from support.cluster import start_cluster, wait_until
+
+from layerfair import Client
+
+CURL_DIRECTORY = Path(__file__).parents[2] / "examples" / "curl"
+
+
+def test_the_curl_member_compares_candidates_and_saves_the_release(tmp_path):
+    training_command = [sys.executable, CURL_DIRECTORY / "train.py"]
+    subprocess.run([*training_command, path := tmp_path / "linear.safetensors"], check=True)
+    settings = {"member_count": 1, "round_seconds": 0.1, "release_interval": 2}
+    with (
+        start_cluster(tmp_path, load_file(path), **settings) as cluster,
+        Client(kit_directory := cluster.member_kits["member-001"]) as client,
+    ):
+
+        def run_member(*arguments):
+            command = [CURL_DIRECTORY / "member.sh", kit_directory, *arguments]
+            return subprocess.run(command, capture_output=True, text=True, check=False)
+
+        def run_round():
+            result = run_member(*training_command)
+            assert result.returncode == 0, result.stderr
+            client.fetch_model(json.loads(result.stdout)["round_number"] - 1, timeout=60)
+            return client.get_candidate_report(2)
+
+        refusal = run_member("--release", path)
+        assert (refusal.returncode, "no release yet" in refusal.stderr) == (1, True)
+        report = wait_until(run_round)
+        assert report["release"]["own_result"] == client.get_release_report(1)["own_result"]
+        assert report["own_result"]["loss"] < report["release"]["own_result"]["loss"]
+        number, release = int(run_member("--release", path).stdout), client.fetch_release()
+    assert number == release.number
+    assert hashlib.sha256(path.read_bytes()).hexdigest() == release.digest

@@ -1,0 +1,37 @@
+import os
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster
+
+from layerfair import Client
+
+os.environ["FLWR_TELEMETRY_ENABLED"] = "0"  # Flower reads it on import.
+flwr = pytest.importorskip("flwr")
+adapter = pytest.importorskip("layerfair.flower")
+
+
+class DistanceClient(flwr.client.NumPyClient):
+    """Moves the first array toward 1, and the second toward -2."""
+
+    def fit(self, parameters, config):
+        return [0.95 * parameters[0] + 0.05, 0.95 * parameters[1] - 0.1], 500, {}
+
+    def evaluate(self, parameters, config):
+        return float(np.mean((parameters[0] - 1) ** 2 + (parameters[1] + 2) ** 2)), 500, {}
+
+
+def test_an_unchanged_client_compares_candidates(tmp_path):
+    names, member = ["weight", "bias"], DistanceClient()
+    weights = {name: np.zeros(4, np.float32) for name in names}
+    settings = {"member_count": 1, "round_seconds": 0.2, "release_interval": 2}
+    with (
+        start_cluster(tmp_path, weights, **settings) as cluster,
+        Client(kit_directory := cluster.member_kits["member-001"]) as client,
+    ):
+        adapter.run_member(kit_directory, member, tensor_names=names, round_count=10)
+        release = client.fetch_release()
+        report = client.get_release_report(release.number)
+    assert release.number >= 2
+    loss = member.evaluate([release.weights[name] for name in names], {})[0]
+    assert report["own_result"]["loss"] == loss
