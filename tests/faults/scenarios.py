@@ -12,6 +12,7 @@ from faults import injectors
 from faults.deposed_leader import depose_etcd_leader
 from faults.mismatches import inject_mismatch
 from faults.namespaces import find_libfaketime
+from faults.release_scenarios import RELEASE_SCENARIOS
 from faults.testbed import RECOVERY_TIMEOUT_SECONDS, Testbed, create_weights
 from faults.topology_scenarios import TOPOLOGY_SCENARIOS
 from support.cluster import wait_until
@@ -394,6 +395,7 @@ def list_scenarios(use_namespaces):
         "lost_write_empty_disk": partial(replay_lost_write, True),
         "lost_write_old_disk": partial(replay_lost_write, False),
     }
+    scenarios |= RELEASE_SCENARIOS
     for kind in PROCESS_KINDS:
         for prefix, injector in (
             ("killed", injectors.inject_process_kill),

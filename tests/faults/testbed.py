@@ -37,7 +37,9 @@ from layerfair.tls.contexts import create_peer_client_context
 RECOVERY_TIMEOUT_SECONDS = 120
 RESERVED_DISK_BYTES = 128 * 2**20
 # Short retention and scrub intervals keep garbage collection and scrubbing busy during faults.
-ROUND_SETTINGS = RoundSettings(round_seconds=0.4, evaluation_timeout=0.3, retained_versions=24)
+ROUND_SETTINGS = RoundSettings(
+    round_seconds=0.4, evaluation_timeout=0.3, retained_versions=24, release_interval=3
+)
 LIMITS = Limits(reserved_disk_bytes=RESERVED_DISK_BYTES, scrub_interval_seconds=5)
 
 

@@ -1,6 +1,5 @@
 """Each check fails on a real history into which one anomaly is written."""
 
-import copy
 import json
 import shutil
 from dataclasses import replace
@@ -10,6 +9,7 @@ import numpy as np
 import pytest
 from faults.testbed import assert_compact_rounds, create_weights
 from support.cluster import start_cluster, wait_until
+from support.history_editor import OTHER_DIGEST, HistoryEditor
 
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
@@ -19,7 +19,6 @@ from layerfair.verification import Event, Fault, Workload, check_history, load_h
 from layerfair.verification.gaps import measure_gaps
 
 ROUND_COUNT = 12
-OTHER_DIGEST = "0" * 64
 
 
 @pytest.fixture(scope="module")
@@ -34,12 +33,11 @@ def recorded_history(tmp_path_factory):
     return load_history(directory / "history")
 
 
-class Editor:
-    """Edits a copy of a history. Round 5 and its first listed update are the usual subjects."""
+class Editor(HistoryEditor):
+    """Round 5 and its first listed update are the usual subjects."""
 
     def __init__(self, history):
-        self.history = replace(history, events=copy.deepcopy(history.events), faults=[])
-        self.time = max(event.end for event in history.events)
+        super().__init__(history)
         self.reports = history.final_reports
         self.entry = self.reports[5]["updates"][0]
         self.upload = next(event for event in self.list_update_events() if event.kind == "update")
@@ -52,33 +50,6 @@ class Editor:
         ]
         return [event for event in events if event.status == 200]
 
-    def find_event(self, kind, status=200, **response):
-        return next(
-            event
-            for event in self.history.events
-            if (event.kind, event.status) == (kind, status)
-            and event.server_url
-            and response.items() <= event.response.items()
-        )
-
-    def append_event(self, event, status=None, code="", request=(), **response):
-        """Repeat `event` after everything else, with the given changes."""
-        self.time += 1
-        status = status or event.status
-        if status >= 400:
-            response = {"content_type": "application/problem+json", "retry_after": None} | response
-        self.history.events.append(
-            replace(
-                event,
-                start=self.time,
-                end=self.time + 0.5,
-                status=status,
-                code=code,
-                request=event.request | dict(request),
-                response=(event.response if status == event.status else {}) | response,
-            )
-        )
-
     def edit_reports(self, edit, round_number=5):
         for event in self.history.events:
             is_report = (event.kind, event.status) == ("report", 200)
@@ -88,9 +59,6 @@ class Editor:
     def edit_receipts(self, **values):
         for event in self.list_update_events():
             event.response.update(values)
-
-    def remove_events(self, is_removed):
-        self.history.events[:] = [event for event in self.history.events if not is_removed(event)]
 
     def append_new_update(self, round_number=1000, **request):
         request = {"update_id": "new", "base_version": max(self.reports)} | request
@@ -103,9 +71,6 @@ class Editor:
 
     def append_evaluation(self, status, code="", **request):
         self.append_event(self.find_event("evaluation", 204), status, code, request)
-
-    def list_checks(self):
-        return {violation.check for violation in check_history(self.history).violations}
 
 
 def commit_unreceived_version(editor):

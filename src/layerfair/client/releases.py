@@ -15,7 +15,12 @@ from layerfair.client.errors import ApiError
 from layerfair.client.high_water_mark import HighWaterMark
 from layerfair.client.progress import ModelKind, ProgressCallback
 from layerfair.client.state import StateFile
+from layerfair.protocol.releases import parse_candidate_notice
 from layerfair.tensors import Weights
+
+# No version is this high, so the response has only headers, and costs less than the status. Those
+# of the version's download would not do: a candidate is built after its version is published.
+_NOTICE_TARGET = f"/v1/model?after_version={10**12 - 1}"
 
 
 @dataclass(frozen=True, eq=False)
@@ -66,15 +71,16 @@ class ReleaseDownloads:
         return Release(number, model.digest, model.version, model.published_weights)
 
     def receive_candidate(self, call: Call) -> Candidate | None:
-        with call.open_response("GET", "/v1/status") as connection:
-            pending = (connection.read_json().get("releases") or {}).get("pending_candidate")
-        if pending is None:
+        with call.open_response("GET", _NOTICE_TARGET) as connection:
+            connection.read_json()
+            notice = parse_candidate_notice(connection.response.headers.get)
+        if notice is None:
             return None
         # The release comes first, because the candidate is one step from it.
-        release = self.receive_release(call) if pending.get("release_digest") else None
-        if pending.get("release_digest") != (release and release.digest):
+        release = self.receive_release(call) if notice.release_digest else None
+        if notice.release_digest != (release and release.digest):
             return None  # A new release has closed the candidate.
-        path = f"/v1/candidates/{pending['number']}/model"
+        path = f"/v1/candidates/{notice.number}/model"
         if (received := self._receive_model(call, path, ("candidate", "release"), None)) is None:
             return None
         number, model = received

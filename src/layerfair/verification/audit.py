@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from layerfair.verification.history import Event
+from layerfair.verification.history import RELEASE_KINDS, Event
 from layerfair.verification.http_session import HttpSession
 from layerfair.verification.member import WorkloadMember, is_retryable
 
@@ -38,6 +38,16 @@ def audit_deployment(
             time.sleep(_POLL_INTERVAL_SECONDS)
     for server_url in session.server_urls:
         session.fetch_model(server_url=server_url)
+        session.fetch_release(server_url)
+    _read_release_reports(session, timeout)
+
+
+def _read_release_reports(session: HttpSession, timeout: float) -> None:
+    """Read every report. Candidates come first, so that each winner's release is read."""
+    for kind in reversed(RELEASE_KINDS):
+        latest = repeat_request(partial(session.get_release_report, kind, None), timeout)
+        for number in range(1, latest.response.get("number", 0)):
+            repeat_request(partial(session.get_release_report, kind, number), timeout)
 
 
 def repeat_request(send_request: Callable[[], Event], timeout: float) -> Event:

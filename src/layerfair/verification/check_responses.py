@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from layerfair.verification.history import History, Violation
+from layerfair.verification.history import RELEASE_KINDS, History, Violation
 
 _TRANSIENT_ERRORS = {
     (408, "request_timeout"),
@@ -13,6 +13,14 @@ _TRANSIENT_ERRORS = {
 # The workload's requests are well-formed and authorized, so no other refusal is justified.
 _ERRORS_BY_KIND = {
     "evaluation": {(410, "evaluation_window_closed"), (422, "invalid_update")},
+    "candidate": {(410, "evaluation_window_closed")},
+    "pair": {(410, "evaluation_window_closed"), (422, "invalid_update")},
+    "release": {(404, "not_found")},
+    **{
+        f"{prefix}{kind}_report": {(404, "report_not_found")}
+        for prefix in ("", "anonymous_")
+        for kind in RELEASE_KINDS
+    },
     "receipt": {(404, "update_not_found")},
     "report": {(404, "report_not_found")},
     "resume": {(412, "model_superseded")},

@@ -3,7 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from layerfair.verification.history import Event, History, Violation
+from layerfair.verification.history import RELEASE_KINDS, Event, History, Violation
+from layerfair.verification.release_timeline import iterate_digests
 from layerfair.verification.timeline import (
     Watermark,
     build_published_watermark,
@@ -79,9 +80,14 @@ def check_digests(history: History) -> Iterator[Violation]:
 
 
 def check_restored_digests(history: History) -> Iterator[Violation]:
-    """A rollback and the regression guard publish exactly the earlier version's bytes."""
+    """A rollback or a restore publishes exactly the bytes of the earlier version or release."""
     digests = {version: digest for _, version, digest in iterate_published_versions(history)}
+    releases = {number: digest for _, number, digest in iterate_digests(history, "release")}
     for number, report in history.final_reports.items():
+        if release := report["restored_release"]:
+            if releases.get(release, report["digest"]) != report["digest"]:
+                yield Violation("P2.rollback", f"version {number} differs from release {release}")
+            continue
         for version in {report["restore_version"], report["restored_version"]} - {None}:
             if digests.get(version, report["digest"]) != report["digest"]:
                 yield Violation("P2.rollback", f"version {number} differs from version {version}")
@@ -89,7 +95,8 @@ def check_restored_digests(history: History) -> Iterator[Violation]:
 
 def check_isolated_servers(history: History) -> Iterator[Violation]:
     """A server without a majority starts no download and admits no update."""
-    intervals = [(event, event.start) for event in history.select_events("model", 200)]
+    kinds = ("model", *RELEASE_KINDS)
+    intervals = [(e, e.start) for kind in kinds for e in history.select_events(kind, 200)]
     intervals += [
         (trace.receipts[0], trace.uploads[0].start)
         for trace in build_update_traces(history).values()

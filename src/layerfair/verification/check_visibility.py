@@ -60,6 +60,11 @@ def list_wrongly_rounded_fields(view: Document, report: Document, member_id: str
         "other_accuracies": (view["other_accuracies"], exact_others),
     }
     names = [name for name, pair in pairs.items() if not _is_rounded_from(*pair)]
+    # Reports of releases have no revisions, whose differences would disclose an exact accuracy.
+    if "revision" not in report:
+        score = report["fairness_score"]
+        is_rounded = view["fairness_score"] == (score and round(score, 4))
+        return names if is_rounded else [*names, "fairness_score"]
     own = [entry["accuracy"] for entry in view["members"].values() if entry["accuracy"] is not None]
     values = own + view["other_accuracies"]
     if square_sum := len(values) * sum(value**2 for value in values):

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 from layerfair.verification import (
     check_evaluations,
+    check_release_reports,
+    check_releases,
     check_reports,
     check_responses,
     check_steps,
@@ -18,7 +20,17 @@ from layerfair.verification.history import History, Violation
 from layerfair.verification.replay import replay_rounds
 from layerfair.verification.updates import build_update_traces
 
+RELEASE_CHECKS = (
+    check_releases.check_release_order,
+    check_releases.check_release_digests,
+    check_releases.check_release_permanence,
+    check_releases.check_release_sources,
+    check_release_reports.check_pairs,
+    check_release_reports.check_release_results,
+    check_release_reports.check_release_visibility,
+)
 _CHECKS = (
+    *RELEASE_CHECKS,
     check_updates.check_receipts,
     check_updates.check_stale_refusals,
     check_updates.check_round_membership,

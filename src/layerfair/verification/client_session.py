@@ -3,11 +3,12 @@
 from collections.abc import Callable
 from dataclasses import asdict
 
-from layerfair.client import Client, Model
+from layerfair.client import Candidate, Client, Model, Release
 from layerfair.client.errors import ApiError
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.kit import Kit, derive_directory_name
+from layerfair.protocol.releases import CandidateNotice
 from layerfair.verification.content import Update
 from layerfair.verification.history import (
     UNKNOWN_OUTCOME,
@@ -15,6 +16,7 @@ from layerfair.verification.history import (
     Event,
     HistoryWriter,
     ReceivedModel,
+    ReleaseKind,
 )
 
 _TIMEOUT_SECONDS = 10.0
@@ -27,6 +29,7 @@ class ClientSession:
         self._writer = writer
         state_directory = writer.directory / "clients" / derive_directory_name(self.member_id)
         self._client = Client(kit.directory, state_directory=state_directory)
+        self._candidates: dict[CandidateNotice, Candidate] = {}
 
     def fetch_model(self, after_version: int | None = None) -> ReceivedModel | None:
         received: ReceivedModel | None = None
@@ -86,6 +89,51 @@ class ClientSession:
 
         return self._record(kind, {"round_number": round_number, "revision": revision}, call)
 
+    def fetch_release(self) -> Event:
+        return self._record(
+            "release", {}, lambda: _describe_weights(self._client.fetch_release(_TIMEOUT_SECONDS))
+        )
+
+    def fetch_candidate(self) -> CandidateNotice | None:
+        notice: CandidateNotice | None = None
+
+        def call() -> Document | None:
+            nonlocal notice
+            if candidate := self._client.fetch_candidate(_TIMEOUT_SECONDS):
+                release = candidate.release
+                fields = (release.number, release.digest) if release else (None, None)
+                notice = CandidateNotice(candidate.number, candidate.digest, *fields)
+                self._candidates = {notice: candidate}
+            return _describe_weights(candidate)
+
+        self._record("candidate", {}, call)
+        return notice
+
+    def submit_pair(self, notice: CandidateNotice, pair: Document) -> Event:
+        """`notice` is that of the last candidate that was fetched."""
+        values = {name: _convert_evaluation(evaluation) for name, evaluation in pair.items()}
+
+        def call() -> Document:
+            self._client.submit_candidate_evaluation(
+                self._candidates[notice],
+                values["candidate"],
+                values.get("release"),
+                _TIMEOUT_SECONDS,
+            )
+            return {}
+
+        request = {"notice": vars(notice), "pair": pair}
+        return self._record("pair", request, call, success_status=204)
+
+    def get_release_report(self, kind: ReleaseKind, number: int | None, prefix: str = "") -> Event:
+        client = self._client
+        get_report = client.get_release_report if kind == "release" else client.get_candidate_report
+        return self._record(
+            f"{prefix}{kind}_report",
+            {"number": number},
+            lambda: get_report(number or "latest", _TIMEOUT_SECONDS),
+        )
+
     def get_status(self) -> Event:
         return self._record("status", {}, lambda: self._client.get_status(_TIMEOUT_SECONDS))
 
@@ -119,5 +167,12 @@ class ClientSession:
 def _convert_arguments(model: ReceivedModel, evaluation: Document) -> tuple[Model, Evaluation]:
     if model.client_model is None:
         raise TypeError(f"version {model.version} was not fetched through Client")
-    values = Evaluation(evaluation["loss"], evaluation["accuracy"], evaluation["sample_count"])
-    return model.client_model, values
+    return model.client_model, _convert_evaluation(evaluation)
+
+
+def _convert_evaluation(evaluation: Document) -> Evaluation:
+    return Evaluation(evaluation["loss"], evaluation["accuracy"], evaluation["sample_count"])
+
+
+def _describe_weights(weights: Candidate | Release | None) -> Document | None:
+    return {"number": weights.number, "digest": weights.digest} if weights else None

@@ -12,6 +12,7 @@ from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
 from layerfair.protocol.encodings import ALIASES_METADATA_KEY, MAX_DELTA_MAGNITUDE, Encoding
 from layerfair.protocol.evaluation import MAX_LOSS, MAX_SAMPLE_COUNT
+from layerfair.protocol.releases import CandidateNotice
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import view_weights
 from layerfair.tensors.quantization import decode_values
@@ -23,6 +24,8 @@ _DELTA_SCALE = np.float32(0.05)
 _VERSIONS_PER_DIRECTION = 16
 _LOSS_PERIOD = 6
 _REGRESSION_PERIOD = 53
+_CANDIDATE_PERIOD = 12
+_LOSING_CANDIDATES = (3, 6, 7, 8)
 
 
 @dataclass(frozen=True)
@@ -137,6 +140,22 @@ def create_evaluation(member_id: str, model: ReceivedModel, variant: int = 0) ->
         "accuracy": generator.uniform(0.5, 1.0),
         "sample_count": generator.randrange(50, 5000),
     }
+
+
+def create_pair(member_id: str, notice: CandidateNotice, variant: int = 0) -> Document:
+    """Return evaluations of a candidate and its release, unique to the member and `variant`.
+
+    Most candidates win. Some lose, also consecutively, which restores training from the release.
+    """
+    is_better = notice.number % _CANDIDATE_PERIOD not in _LOSING_CANDIDATES
+    generator, pair = random.Random(f"{member_id} {notice} {variant}"), {}
+    sample_count = generator.randrange(50, 5000)
+    for name, digest in (("candidate", notice.digest), ("release", notice.release_digest)):
+        accuracy = generator.uniform(0.5, 0.6) + 0.3 * (is_better == (name == "candidate"))
+        if digest:
+            values = {"loss": 1 - accuracy, "accuracy": accuracy, "sample_count": sample_count}
+            pair[name] = {"digest": digest} | values
+    return pair
 
 
 def draw_extreme_values(generator: random.Random) -> Document:

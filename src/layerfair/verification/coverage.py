@@ -1,8 +1,9 @@
-"""Counts the forms of upload, step and download that a history contains."""
+"""Counts the forms of upload, step, download and release that a history contains."""
 
 from collections import Counter
 
-from layerfair.verification.history import History
+from layerfair.verification.history import RELEASE_KINDS, History
+from layerfair.verification.release_timeline import list_whole_reports
 
 
 def count_encodings(history: History) -> dict[str, int]:
@@ -28,4 +29,14 @@ def count_encodings(history: History) -> dict[str, int]:
                 counts[f"download {form}"] += 1
             elif event.server_url != event.request["first_server_url"]:
                 counts[f"download {form} resumed on another server"] += 1
+    for kind in RELEASE_KINDS:
+        for event in history.select_events(kind, 200):
+            if event.response.get("body_size"):
+                counts[
+                    f"{kind} download {'steps' if event.response['step_count'] else 'whole'}"
+                ] += 1
+        field = "origin" if kind == "release" else "outcome"
+        counts.update(
+            f"{kind} {field} {e.response[field]}" for e in list_whole_reports(history, kind)
+        )
     return dict(sorted(counts.items()))

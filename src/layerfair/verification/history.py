@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -23,6 +23,8 @@ _EVENTS_FILE_NAME = "history.jsonl"
 _NAMES_KEY = "frozen_and_quantized_names"
 
 Document = dict[str, Any]
+ReleaseKind = Literal["release", "candidate"]
+RELEASE_KINDS: tuple[ReleaseKind, ...] = ("release", "candidate")
 
 
 @dataclass(frozen=True)

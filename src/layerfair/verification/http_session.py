@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from urllib.parse import quote, urlencode, urlsplit
 
 from layerfair.protocol.kit import Kit
+from layerfair.protocol.releases import CandidateNotice
 from layerfair.verification.content import Update
 from layerfair.verification.downloads import Download
 from layerfair.verification.history import (
@@ -20,6 +21,7 @@ from layerfair.verification.history import (
     Event,
     HistoryWriter,
     ReceivedModel,
+    ReleaseKind,
 )
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
@@ -27,6 +29,7 @@ _READ_TIMEOUT_SECONDS = 10.0
 _LONG_POLL_SECONDS = 0.5
 _AVOID_FAILED_SERVER_SECONDS = 3.0
 _RETAINED_DOWNLOAD_COUNT = 6
+_JSON_HEADERS = {"Content-Type": "application/json"}
 
 
 @dataclass(frozen=True)
@@ -54,6 +57,7 @@ class HttpSession:
         self._connections: dict[str, http.client.HTTPSConnection] = {}
         self._avoided_until: dict[str, float] = {}
         self._downloads: deque[Download] = deque(maxlen=_RETAINED_DOWNLOAD_COUNT)
+        self._held_contents: dict[ReleaseKind, bytes] = {}
 
     def fetch_model(
         self, after_version: int | None = None, server_url: str | None = None
@@ -117,9 +121,8 @@ class HttpSession:
         return self._record("update", request, self._send("PUT", path, headers, body, url))
 
     def submit_evaluation(self, model: ReceivedModel, evaluation: Document) -> Event:
-        headers = {"Content-Type": "application/json"}
         path = f"/v1/evaluations/{model.version}"
-        reply = self._send("PUT", path, headers, json.dumps(evaluation).encode())
+        reply = self._send("PUT", path, _JSON_HEADERS, json.dumps(evaluation).encode())
         request = {"version": model.version, "evaluation": evaluation}
         return self._record("evaluation", request, reply)
 
@@ -135,12 +138,55 @@ class HttpSession:
         reply = self._send("GET", f"/v1/reports/{round_number or 'latest'}{query}")
         return self._record(kind, {"round_number": round_number, "revision": revision}, reply)
 
+    def fetch_release(self, server_url: str | None = None) -> Event:
+        return self._fetch_weights("release", "/v1/release", {}, server_url)
+
+    def fetch_candidate(self) -> CandidateNotice | None:
+        """Download the candidate that awaits this member, after its release."""
+        if not (pending := self.get_status().response.get("releases", {}).get("pending_candidate")):
+            return None
+        notice = CandidateNotice(**pending)
+        if notice.release_digest:
+            self.fetch_release()
+        path = f"/v1/candidates/{notice.number}/model"
+        event = self._fetch_weights("candidate", path, {"digest": notice.digest})
+        return notice if event.status == 200 else None
+
+    def submit_pair(self, notice: CandidateNotice, pair: Document) -> Event:
+        path = f"/v1/candidates/{notice.number}/evaluation"
+        reply = self._send("PUT", path, _JSON_HEADERS, json.dumps(pair).encode())
+        return self._record("pair", {"notice": vars(notice), "pair": pair}, reply)
+
+    def get_release_report(self, kind: ReleaseKind, number: int | None, prefix: str = "") -> Event:
+        """`number=None` requests the latest report. `prefix` begins the event's kind."""
+        reply = self._send("GET", f"/v1/{kind}s/{number or 'latest'}")
+        return self._record(f"{prefix}{kind}_report", {"number": number}, reply)
+
     def get_status(self) -> Event:
         return self._record("status", {}, self._send("GET", "/v1/status"))
 
     def close(self) -> None:
         for connection in self._connections.values():
             connection.close()
+
+    def _fetch_weights(
+        self, kind: ReleaseKind, path: str, request: Document, server_url: str | None = None
+    ) -> Event:
+        """Usually request the steps from the held release, candidate or version."""
+        contents = [*self._held_contents.values(), *[d.content for d in self._downloads][-1:]]
+        held = {hashlib.sha256(content).hexdigest(): content for content in contents}
+        if held and self._generator.random() < 0.9:
+            path += f"?{urlencode({'held_digest': ','.join(held)})}"
+        reply = self._send("GET", path, server_url=server_url)
+        if reply.status != 200:
+            return self._record(kind, request, reply)
+        base = held.get(reply.headers.get("Layerfair-Base-Digest", ""), b"")
+        download = Download(reply.server_url, reply.headers, reply.body, base)
+        response = download.describe() | {"number": int(reply.headers[f"Layerfair-{kind}"])}
+        if response["sha256"] == response["digest"]:
+            self._held_contents[kind] = download.content
+            self._writer.write_model(download.decode_model())
+        return self._record(kind, request, reply, response)
 
     def _choose_server(self) -> str:
         now = time.monotonic()

@@ -16,6 +16,7 @@ from layerfair.verification.content import (
 )
 from layerfair.verification.history import Document, Event, ReceivedModel
 from layerfair.verification.http_session import HttpSession
+from layerfair.verification.release_actions import ReleaseActions
 
 _RETAINED_MODEL_COUNT = 12
 _RETAINED_UPDATE_COUNT = 8
@@ -46,6 +47,7 @@ class WorkloadMember:
         # Needs an HttpSession, because `Client` derives a delta from rounded trained weights.
         self.sends_extreme_values = False
         self._generator = generator
+        self._releases = ReleaseActions(session, admin_session, generator)
         self._stop_event = stop_event
         self._models: deque[ReceivedModel] = deque(maxlen=_RETAINED_MODEL_COUNT)
         # Acknowledged updates: the newest, and a sample of all ages.
@@ -62,6 +64,8 @@ class WorkloadMember:
             self.refresh_model()
             if self._models:
                 self.submit_new_update()
+            if self._generator.random() < 0.25:
+                self.session.fetch_release()
 
     def run_random_actions(self, interval: float) -> None:
         choose = self._generator.choice
@@ -78,6 +82,8 @@ class WorkloadMember:
             lambda: self.session.get_receipt(choose(self.update_ids or ["unused"])): 1,
             self._read_report: 4,
             self.session.get_status: 1,
+            self.session.fetch_release: 2,
+            self._releases.submit_other_pair: 1,
             lambda: self._stop_event.wait(self._generator.uniform(5, 50) * interval): 0.5,
         }
         if isinstance(self.session, HttpSession):
@@ -88,6 +94,7 @@ class WorkloadMember:
             # Skipping some refreshes leaves versions that are evaluated late or never.
             if not self._models or self._generator.random() < 0.6:
                 self.refresh_model()
+            self._releases.read_new_reports()
             if self._models:
                 self._generator.choices(actions, weights)[0]()
 
@@ -95,10 +102,12 @@ class WorkloadMember:
         model = self.session.fetch_model(after_version)
         if model is None:
             return
-        if not self._models or model.version != self.latest_version:
+        if is_new := not self._models or model.version != self.latest_version:
             self._models.append(model)
         if model.version not in self.evaluated_versions:
             self._evaluate_model(model)
+        if is_new:
+            self._releases.compare_candidate()
 
     def submit_new_update(self, base: ReceivedModel | None = None, is_valid: bool = True) -> None:
         base = base or self._models[-1]

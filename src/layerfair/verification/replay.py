@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.aggregation import LayerReport
-from layerfair.in_process import AggregationResult, Encodings, FairAggregator, MemberUpdate
+from layerfair.in_process import AggregationResult, Encodings, FairAggregator, MemberUpdate, Release
 from layerfair.protocol.encodings import BIT_COUNTS
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import ModelSchema, Weights
@@ -89,9 +89,13 @@ def replay_rounds(history: History) -> ReplayResult:
                 report["step_encoding"],
                 published_direction=history.load_direction(round_count + 1),
             )
-            result = _replay_round(aggregator, report, updates)
+            release = _load_restored_release(history, report, aggregator)
+            result = _replay_round(aggregator, report, updates, release)
             replayed[result.version] = result.weights
-            if not any(map(is_skipped, (result.version, result.base_version))):
+            if not (
+                report["restored_release"]
+                or any(map(is_skipped, (result.version, result.base_version)))
+            ):
                 error = _compare_steps(
                     result, replayed[result.base_version], load_model, latest_deltas.values()
                 )
@@ -128,6 +132,19 @@ def _create_aggregator(model: ReceivedModel, history: History) -> FairAggregator
     )
 
 
+def _load_restored_release(
+    history: History, report: Document, aggregator: FairAggregator
+) -> Release | None:
+    """Use the weights that the round published, whose digest `P2.rollback` checks.
+
+    If no member received them, a rollback followed, and no later round depends on them.
+    """
+    if (release := report["restore_release"]) is None:
+        return None
+    weights = (history.load_model(report["version"]) or aggregator).weights
+    return Release(release["number"], release["version"], weights)
+
+
 def _rebuild_update(
     trace: UpdateTrace | None, load_model: Callable[[int], ReceivedModel]
 ) -> MemberUpdate:
@@ -140,7 +157,10 @@ def _rebuild_update(
 
 
 def _replay_round(
-    aggregator: FairAggregator, report: Document, updates: list[MemberUpdate]
+    aggregator: FairAggregator,
+    report: Document,
+    updates: list[MemberUpdate],
+    release: Release | None,
 ) -> AggregationResult:
     aggregator.settings = replace(
         aggregator.settings, strategy=report["strategy"], **report["policy_settings"]
@@ -149,6 +169,8 @@ def _replay_round(
         updates,
         {member_id: Evaluation(**values) for member_id, values in report["evaluations"].items()},
         restore_version=report["restore_version"],
+        restore_release=release,
+        has_paired_evaluations=report["has_paired_evaluations"],
         removed_member_ids=report["removed_member_ids"],
         dropped_member_ids=report.get("dropped_member_ids", ()),
     )

@@ -1,0 +1,98 @@
+"""P2 to P4 for releases: their numbers only increase, each has one digest, and none is lost."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from layerfair.verification.history import RELEASE_KINDS, Document, Event, History, Violation
+from layerfair.verification.release_timeline import (
+    is_undone_by_restore,
+    iterate_current_releases,
+    iterate_digests,
+    list_whole_reports,
+)
+from layerfair.verification.timeline import Watermark, iterate_published_versions
+
+
+def check_release_order(history: History) -> Iterator[Violation]:
+    """The current release is linearizable: no older than any that anyone received before."""
+    known = Watermark(
+        (event.end, number) for event, number, _ in iterate_digests(history, "release")
+    )
+    for event, release in iterate_current_releases(history):
+        number, known_number = release and release["number"], known.get_value_before(event.start)
+        if (number or 0) < known_number:
+            yield Violation(
+                "P2.release_stale", f"release {number} after {known_number}: {event.describe()}"
+            )
+    for event in history.select_events("release") + history.select_events("candidate"):
+        if event.code == "ModelVersionError":
+            yield Violation("P2.release_stale", f"{event.response['detail']}: {event.describe()}")
+
+
+def check_release_digests(history: History) -> Iterator[Violation]:
+    for kind in RELEASE_KINDS:
+        events_by_number: dict[int, dict[str, Event]] = defaultdict(dict)
+        for event, number, digest in iterate_digests(history, kind):
+            events_by_number[number].setdefault(digest, event)
+        for number, events in events_by_number.items():
+            if len(events) > 1:
+                sources = " and ".join(f"{d} in the {e.describe()}" for d, e in events.items())
+                yield Violation("P4.release_fork", f"{kind} {number} has digests {sources}")
+        for event in history.select_events(kind, 200):
+            digest = event.request.get("digest") or event.response["digest"]
+            # Client verifies the SHA-256 itself, and does not expose the bytes.
+            if event.response.get("sha256", digest) != digest:
+                yield Violation(
+                    "P2.release_content", f"the body is not {digest}: {event.describe()}"
+                )
+
+
+def check_release_permanence(history: History) -> Iterator[Violation]:
+    """A release keeps its report, and no report changes. Those of old candidates expire."""
+    received_times: dict[int, float] = {}
+    for event, number, _ in iterate_digests(history, "release"):
+        if not is_undone_by_restore(history, event):
+            received_times[number] = min(event.end, received_times.get(number, event.end))
+    for event in history.select_events("release_report", 404):
+        if received_times.get(event.request["number"], event.start) < event.start:
+            yield Violation("P3.release_lost", f"{event.request}: {event.describe()}")
+    for kind in RELEASE_KINDS:
+        first_events: dict[int, Event] = {}
+        for event in list_whole_reports(history, kind):
+            first = first_events.setdefault(number := event.response["number"], event)
+            # A restore withdraws the candidate that was open in the backup.
+            if first is not event and not (
+                kind == "candidate" and is_undone_by_restore(history, first)
+            ):
+                yield Violation("P3.release_report_changed", f"{kind} {number}: {event.describe()}")
+
+
+def check_release_sources(history: History) -> Iterator[Violation]:
+    """A release has the weights that its origin names, and each winner is released once."""
+    releases = [event.response for event in list_whole_reports(history, "release")]
+    decisions = list_whole_reports(history, "candidate")
+    decisions = [event for event in decisions if not is_undone_by_restore(history, event)]
+    outcomes = {event.response["number"]: event.response["outcome"] for event in decisions}
+    candidates = {number: digest for _, number, digest in iterate_digests(history, "candidate")}
+    versions = {version: digest for _, version, digest in iterate_published_versions(history)}
+    counts = Counter(r["candidate_number"] for r in releases if r["origin"] != "backup")
+
+    def has_valid_source(release: Document) -> bool:
+        digest = release["digest"]
+        if release["origin"] == "backup":
+            return any(r["digest"] == digest and r["number"] < release["number"] for r in releases)
+        if (number := release["candidate_number"]) is None:
+            is_version: bool = versions.get(release["version"], digest) == digest
+            return is_version and release["origin"] in ("administrator", "rollback")
+        expected = (digest, "won", 1)
+        return (candidates.get(number), outcomes.get(number, "won"), counts[number]) == expected
+
+    for release in releases:
+        if not has_valid_source(release):
+            fields = ("number", "origin", "version", "candidate_number", "digest")
+            yield Violation("P5.release_source", str({name: release[name] for name in fields}))
+    is_automatic = history.header["settings"]["release_approval"] == "automatic"
+    if is_automatic and history.select_events("audit", 200):
+        for number, outcome in outcomes.items():
+            if outcome == "won" and not counts[number]:
+                yield Violation("P3.release_lost", f"candidate {number} won, and has no release")
