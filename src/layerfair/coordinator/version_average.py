@@ -26,6 +26,12 @@ _PUBLICATION_POLL_SECONDS = 0.02
 _COPY_BYTES = 4 << 20
 
 
+def _write_range(path: Path, offset: int, content: bytes) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
 @dataclass
 class VersionAverage:
     term: Term
@@ -40,6 +46,10 @@ class VersionAverage:
         self._step_path = self.cache.get_temporary_path()
 
     def delete_files(self) -> None:
+        """Delete in a thread, because a term also ends when this server's disk blocks."""
+        asyncio.get_running_loop().run_in_executor(None, self._unlink_files)
+
+    def _unlink_files(self) -> None:
         for path in (self._path, self._model_path, self._step_path):
             with suppress(OSError):
                 path.unlink()
@@ -52,7 +62,7 @@ class VersionAverage:
         counts = range(count, count + (published.version - self._version if count else 1))
         weight = 1 - math.prod(1 - compute_average_weight(n, interval) for n in counts)
         self._version = -1  # After a failure, only some tensors include this version.
-        self._path.touch()
+        await asyncio.to_thread(self._path.touch)
         async with self._hold_model(published.model):
             async for batch in self._iterate_batches(list_batches(self.term.schema, "float32")):
                 await self.pool.run(
@@ -70,22 +80,21 @@ class VersionAverage:
         offsets: dict[bytes, int] = {}
         async with self._hold_model(release):
             await asyncio.to_thread(self._copy_model, release, model_path)
-            with step_path.open("wb") as step_file:
-                step_file.seek(get_table_size(sum(map(len, batches))))
-                async for batch in self._iterate_batches(batches):
-                    payloads = await self.pool.run(
-                        write_candidate, self._path, release.reference, model_path, batch
+            await asyncio.to_thread(step_path.write_bytes, b"")
+            step_size = get_table_size(sum(map(len, batches)))
+            async for batch in self._iterate_batches(batches):
+                payloads = await self.pool.run(
+                    write_candidate, self._path, release.reference, model_path, batch
+                )
+                for (_, record), payload in zip(batch, payloads, strict=True):
+                    offset = offsets.setdefault(xxh3_128_digest(payload), step_size)
+                    if offset == step_size:
+                        await asyncio.to_thread(_write_range, step_path, offset, payload)
+                        step_size += len(payload)
+                    records.append(
+                        record._replace(payload_offset=offset, payload_size=len(payload))
                     )
-                    for (_, record), payload in zip(batch, payloads, strict=True):
-                        offset = offsets.setdefault(xxh3_128_digest(payload), step_file.tell())
-                        if offset == step_file.tell():
-                            step_file.write(payload)
-                        records.append(
-                            record._replace(payload_offset=offset, payload_size=len(payload))
-                        )
-                table = encode_table(records, step_file.tell())
-                step_file.seek(0)
-                step_file.write(table)
+            await asyncio.to_thread(_write_range, step_path, 0, encode_table(records, step_size))
         return (
             await asyncio.to_thread(self._insert_file, model_path, CANDIDATE_KIND),
             await asyncio.to_thread(self._insert_file, step_path, CANDIDATE_STEP_KIND),
