@@ -71,7 +71,8 @@ def time_layer_solves(arguments, strategy, workload):
 
         def solve_layer(index):
             gram = grams[index % len(grams)]
-            return aggregation.solve_layers(plan, assessment, [layer], [gram])[0]
+            partition = aggregation.PartitionGrams.from_exact([0], [layer], [gram])
+            return aggregation.solve_layers(plan, assessment, partition)[0]
 
         start_cpu_time = time.process_time()
         for _ in range(arguments.repeats):

@@ -11,7 +11,8 @@ import numpy as np
 
 from fairness_support.runs import run_task
 from layerfair import FairAggregator
-from layerfair.aggregation import step_rounding
+from layerfair.aggregation import LayerShape
+from layerfair.aggregation.passes.rounding import plan_rounding
 from layerfair.protocol.encodings import BIT_COUNTS
 
 AUDIT_INTERVAL = 10
@@ -90,10 +91,11 @@ class AuditedAggregator(FairAggregator):
         audit.min_unrounded_cosine = min(audit.min_unrounded_cosine, cosine)
 
 
-def plan_as_large_layer(plan_attempt, group, *arguments):
+def plan_as_large_layer(plan, geometry, *arguments):
     """Give a layer the margin, and the error per value, of a layer with LARGE_LAYER_SIZE values."""
-    step = plan_attempt(replace(group, size=LARGE_LAYER_SIZE), *arguments)
-    return replace(step, max_scale=step.max_scale * math.sqrt(LARGE_LAYER_SIZE / group.size))
+    large = replace(geometry, layers=(LayerShape("large", LARGE_LAYER_SIZE),))
+    rounding, ratio = plan_rounding(plan, large, *arguments), large.size / geometry.size
+    return rounding and replace(rounding, max_scale=rounding.max_scale * math.sqrt(ratio))
 
 
 def run_audited(task, label, seed, flags):
@@ -103,9 +105,8 @@ def run_audited(task, label, seed, flags):
         "simulation.fair.FairAggregator": partial(AuditedAggregator, audit, "perturbed" in flags),
     }
     if "forced" in flags:
-        plan_attempt = partial(plan_as_large_layer, step_rounding._plan_attempt)
-        replacements["aggregation.step_rounding._plan_attempt"] = plan_attempt
-        replacements["aggregation.step_rounding._MIN_MEASURED_COSINE"] = -1
+        replacements["aggregation.passes.planning.plan_rounding"] = plan_as_large_layer
+        replacements["aggregation.passes.verification._MIN_MEASURED_COSINE"] = -1
     with ExitStack() as stack:
         for name, value in replacements.items():
             stack.enter_context(patch(f"layerfair.{name}", value))

@@ -17,7 +17,7 @@ from threadpoolctl import threadpool_limits
 
 from layerfair import aggregation
 from layerfair._support.cpus import count_usable_cpus
-from layerfair.aggregation.step_rounding import solve_correction
+from layerfair.aggregation.passes.rounding import solve_correction
 from layerfair.tensors import Weights
 from round_support.errors import BenchmarkError
 from round_support.records import Record, Run
@@ -31,6 +31,8 @@ _STEP_TOLERANCE = 2e-4
 # A layer with fewer parameters than members has a singular Gram matrix, which amplifies it more.
 _SMALL_LAYER_STEP_TOLERANCE = 1e-2
 _MIN_COSINE = -1e-6
+# Above the margin that the solver leaves for float32 errors.
+_ACTIVE_COSINE = 1e-3
 _MIN_QUANTIZED_SIZE = 1024
 _DITHER_KEYS = np.frombuffer(hashlib.shake_128(b"layerfair").digest(65536), "<u4")
 _DITHER = np.tile((_DITHER_KEYS.argsort(kind="stable") - 8191.5) / 16384, 2).astype(np.float32)
@@ -171,7 +173,8 @@ class Replay:
                 workload.build_update(index, version), update["encoding"]
             )
         rows = [(live if row.kind == "live" else self._stored)[row.member_id] for row in plan.rows]
-        outcome, coefficients = self._solve_round(report, plan, _compute_grams(workload, rows))
+        grams = _compute_grams(workload, rows)
+        outcome, coefficients, active_fraction = self._solve_round(report, plan, grams)
         step = [published[name].astype(np.float64) - base[name] for name in workload.tensor_names]
         expected, cosines = _combine_rows(workload, rows, coefficients, step, len(live))
         errors = [
@@ -192,6 +195,7 @@ class Replay:
         return {
             "version": version,
             "history_count": len({row.member_id for row in plan.rows} - {None, *live}),
+            "active_fraction": active_fraction,
             "error_ratio": max(errors),
             "min_cosine": cosines[:, 0].min(),
             "min_unrounded_cosine": cosines[:, 1].min(),
@@ -199,29 +203,33 @@ class Replay:
 
     def _solve_round(
         self, report: Record, plan: aggregation.RoundPlan, grams: list[Vector]
-    ) -> tuple[aggregation.RoundOutcome, Vector]:
-        """Return the outcome, and the rows' coefficients in each layer's step."""
+    ) -> tuple[aggregation.RoundOutcome, Vector, float]:
+        """Return the outcome, each layer's step coefficients, and the active constraints' share."""
         layers = list(map(aggregation.LayerShape, self.workload.tensor_names, self.workload.sizes))
         assessment = aggregation.assess_round(plan, aggregation.summarize_layers(layers, grams))
         solutions = []
-        for part in aggregation.partition_layers(layers, len(plan.rows)):
-            span = slice(part.start, part.stop)
-            solutions += aggregation.solve_layers(plan, assessment, layers[span], grams[span])
+        for indexes in aggregation.partition_layers(layers, len(plan.rows)):
+            partition = aggregation.PartitionGrams.from_exact(indexes, layers, grams)
+            solutions += aggregation.solve_layers(plan, assessment, partition).values()
         outcome = aggregation.finish_round(plan, assessment, solutions)
         coefficients = np.array([solution.coefficients for solution in solutions])
-        is_live = [
-            r.kind == "live" and r.member_id not in outcome.outlier_member_ids for r in plan.rows
-        ]
-        for index, layer in enumerate(layers):
+        all_grams = aggregation.PartitionGrams.from_exact(range(len(layers)), layers, grams)
+        active_fractions = []
+        for index, (layer, solution) in enumerate(zip(layers, solutions, strict=True)):
             entry = _get_layer_entry(report, layer.name)
+            indexes = list(map(self.workload.tensor_names.index, entry["tensor_names"]))
+            geometry, relaxed_ids = all_grams.get_geometry(indexes), entry["relaxed_member_ids"]
+            is_constraint = np.array(
+                [row.kind == "live" and row.member_id not in relaxed_ids for row in plan.rows]
+            )
+            products = geometry.cosines @ (coefficients[index] * geometry.norms)
+            is_active = products[is_constraint] <= _ACTIVE_COSINE * solution.length
+            active_fractions.append(is_active.mean())
             if margin := entry["rounding_margin"]:
-                gram = sum(
-                    grams[self.workload.tensor_names.index(n)] for n in entry["tensor_names"]
-                )
-                norms = np.sqrt(gram.diagonal()) + 1e-100
-                arguments = (gram / np.outer(norms, norms), norms, np.array(is_live), margin)
-                coefficients[index] += solve_correction(solutions[index], *arguments) or 0
-        return outcome, np.array(outcome.steps)[:, None] * coefficients
+                correction = solve_correction(solution, geometry, is_constraint, margin)
+                coefficients[index] += 0 if correction is None else correction
+        coefficients *= np.array(outcome.steps)[:, None]
+        return outcome, coefficients, float(np.mean(active_fractions))
 
     def _compare_layer(
         self, report: Record, name: str, actual: Vector, expected: Vector, weights: NDArray

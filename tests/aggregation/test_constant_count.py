@@ -11,7 +11,7 @@ MAX_CONSTANT_COUNT = 30
 ARITHMETIC_VALUES = (0, 1, 2, 0.5)
 # Their numbers set precision and cost, summarize reports, or describe earlier formats.
 EXEMPT_PATHS = (
-    *("solvers", "geometry.py", "kernels.py", "step_rounding.py"),
+    *("solvers", "geometry.py", "kernels.py", "passes"),
     *("fairness_score.py", "migration.py"),
 )
 # Format versions, valid ranges, and floating-point limits.

@@ -56,7 +56,7 @@ def test_layer_that_admits_no_margin_is_sent_exactly():
 
 
 def test_layer_whose_rounding_errors_exceed_the_margin_is_summed_again(monkeypatch):
-    monkeypatch.setattr("layerfair.aggregation.step_rounding._MARGIN_DEVIATIONS", 1e-3)
+    monkeypatch.setattr("layerfair.aggregation.passes.rounding._MARGIN_DEVIATIONS", 1e-3)
     rounds = [run_round(create_conflicting_deltas(30, 20_000, seed), "int4") for seed in range(8)]
     # Without a margin, each active constraint is violated with probability 1/2.
     assert sum(4 < layer.step_bit_count < 32 for layer, _ in rounds) >= 3

@@ -120,8 +120,8 @@ def test_download_with_another_digest_fails(tmp_path):
 
 
 def test_rounded_step_that_conflicts_with_an_update_fails(tmp_path, monkeypatch):
-    monkeypatch.setattr("layerfair.aggregation.step_rounding._MIN_MEASURED_COSINE", -1)
-    monkeypatch.setattr("layerfair.aggregation.step_rounding._MARGIN_DEVIATIONS", 1e-3)
+    monkeypatch.setattr("layerfair.aggregation.passes.verification._MIN_MEASURED_COSINE", -1)
+    monkeypatch.setattr("layerfair.aggregation.passes.rounding._MARGIN_DEVIATIONS", 1e-3)
     run = record_run(tmp_path, encodings=Encodings("int4", "int4"))
     with pytest.raises(BenchmarkError, match="has cosine -"):
         list(verify_run(run, "projected", tmp_path))

@@ -9,10 +9,10 @@ from support.injection import Injector
 from support.members import EVALUATION
 
 from layerfair import Client, FairAggregator, MemberUpdate
-from layerfair.compute.driver import split_passes
+from layerfair.compute.gram_driver import split_passes
 from layerfair.compute.triangles import (
     GrowingTriangle,
-    build_entry_mask,
+    get_squared_norms,
     get_triangle_size,
     pack_rows,
     unpack_triangle,
@@ -24,15 +24,17 @@ from layerfair.tensors.quantization import round_values
 def test_triangle_equals_the_dense_matrix_as_rows_are_replaced(late_scale):
     """Entries with `late_scale` overflow float32. All entries are exact in their dtype."""
     generator = np.random.default_rng(0)
-    vectors, triangle = np.empty((0, 5)), GrowingTriangle(900)
+    vectors, triangle = np.empty((0, 5)), GrowingTriangle()
     for number, new_count in enumerate((0, 1, 64, 700, 0, 130, 1)):
         kept = np.flatnonzero(generator.random(len(vectors)) < 0.9).tolist()
         new = generator.integers(-9, 9, (new_count, 5)) * (late_scale if number == 5 else 1)
         vectors = np.vstack([vectors[kept], new])
         gram = vectors @ vectors.T
-        triangle.replace_rows(build_entry_mask(kept), pack_rows(gram[len(kept) :]))
+        rows = np.column_stack([vectors[:, 0], gram])[len(kept) :]
+        triangle.replace_rows(("row",) * len(gram), tuple(kept), [pack_rows(rows)])
         order = generator.permutation(len(vectors))
         assert np.array_equal(unpack_triangle(triangle.entries, order), gram[np.ix_(order, order)])
+        assert np.array_equal(get_squared_norms(triangle.entries, order), vectors[order, 0])
 
 
 @pytest.mark.parametrize("layer_count", [1, 40, 1000])
@@ -46,8 +48,8 @@ def test_partial_sums_of_a_pass_take_at_most_400_megabytes(kept_count, layer_cou
 
 def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, monkeypatch):
     constants = {
-        "compute.driver._MAX_PASS_LAYER_ENTRIES": 10,
-        "aggregation.step_rounding._MARGIN_DEVIATIONS": 1e-3,
+        "compute.gram_driver._MAX_PASS_LAYER_ENTRIES": 10,
+        "aggregation.passes.rounding._MARGIN_DEVIATIONS": 1e-3,
     }
     Injector(tmp_path, monkeypatch, constants=constants)
     weights = {f"layer{index}.weight": np.zeros(20_000, np.float32) for index in range(4)}
@@ -77,11 +79,11 @@ def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, m
 
 
 @pytest.mark.parametrize("is_coordinator_killed", [True, False])
-def test_gram_rows_are_resumed_unless_a_layer_is_lost(tmp_path, monkeypatch, is_coordinator_killed):
+def test_only_the_lost_layers_are_computed_again(tmp_path, monkeypatch, is_coordinator_killed):
     module = "coordinator.precomputation"
     constants = {f"{module}._MIN_PRODUCTS": 0, f"{module}._BATCH_ROWS": 1}
     Injector(tmp_path, monkeypatch, constants=constants)
-    weights = {f"layer{index}.weight": np.zeros(5000, np.float32) for index in range(4)}
+    weights = {f"layer{index}.weight": np.zeros(5000, np.float32) for index in range(6)}
     generator, updates = np.random.default_rng(0), {}
     with start_cluster(tmp_path, weights, 3, 5, min_updates=5, step_encoding="float32") as cluster:
         clients = [Client(kit, upload_dtype="float32") for kit in cluster.member_kits.values()]
@@ -103,6 +105,6 @@ def test_gram_rows_are_resumed_unless_a_layer_is_lost(tmp_path, monkeypatch, is_
         for index in (1, 4):
             submit_update(index)
         actual = clients[0].fetch_model(after_version=0, timeout=120).weights
-        assert bool(find_servers("resumed Gram matrices of 4 rows")) == is_coordinator_killed
+        assert find_servers("resumed Gram matrices of 4 rows in 4 layers")
     for name, expected in FairAggregator(weights).aggregate(updates.values()).weights.items():
         np.testing.assert_allclose(actual[name], expected, atol=1e-5)

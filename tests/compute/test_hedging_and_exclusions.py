@@ -7,9 +7,10 @@ import pytest
 from xxhash import xxh3_128_hexdigest
 
 from layerfair.compute.assembly import PayloadSource, _fetch_payloads
-from layerfair.compute.driver import GramMemory, RoundJob, StageError
+from layerfair.compute.driver import RoundJob, StageError
+from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.job_order import JobEpoch
-from layerfair.compute.messages import SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
+from layerfair.compute.messages import GRAM_PATH, SOURCE_FAILED_STATUS, SOURCE_TIMEOUT_STATUS
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
@@ -229,8 +230,8 @@ async def test_one_attempt_finds_every_source_that_timed_out():
     control = SimpleNamespace(table=table, server_index=1, request=fetch_from_all_servers)
     with pytest.raises(StageError) as raised:
         await RoundJob(
-            control, GramMemory(1), tuple(range(7)), tuple(range(7)), JobEpoch(1, 0)
-        ).update_grams([])
+            control, GramMemory(None), tuple(range(7)), tuple(range(7)), JobEpoch(1, 0)
+        ).run_stage(GRAM_PATH, None)
     assert {source for _, source in raised.value.timed_out_links} == blocked_indexes
 
 

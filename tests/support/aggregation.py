@@ -99,17 +99,13 @@ class RoundRunner:
         grams = [np.zeros((len(matrix), len(matrix))) for _ in blocks]
         for gram, block in zip(grams, blocks, strict=True):
             aggregation.accumulate_gram(gram, block)
-        parts = [
-            (self.layers[indices.start : indices.stop], grams[indices.start : indices.stop])
-            for indices in aggregation.partition_layers(self.layers, len(matrix))
-        ]
-        summary = sum(aggregation.summarize_layers(*part) for part in parts)
-        assessment = aggregation.assess_round(plan, summary)
-        solutions = [
-            solution
-            for part in parts
-            for solution in aggregation.solve_layers(plan, assessment, *part)
-        ]
+        assessment = aggregation.assess_round(
+            plan, aggregation.summarize_layers(self.layers, grams)
+        )
+        solutions = []
+        for indexes in aggregation.partition_layers(self.layers, len(matrix)):
+            partition = aggregation.PartitionGrams.from_exact(indexes, self.layers, grams)
+            solutions += aggregation.solve_layers(plan, assessment, partition).values()
         outcome = aggregation.finish_round(plan, assessment, solutions)
         direction = np.concatenate(
             [

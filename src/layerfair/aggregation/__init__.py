@@ -1,13 +1,14 @@
 """Fair aggregation from per-layer Gram matrices and scalars, with no I/O.
 
-A round runs these steps. Only the two kernels read tensor data.
+A round runs these steps. Only 2 and 5 read tensor data.
 
 1. `plan_round` selects the rows (live updates, stored updates, previous direction).
-2. `accumulate_gram` builds each layer's Gram matrix from blocks of those rows.
+2. `accumulate_gram` builds each layer's Gram matrix from those rows, or from their sketches.
 3. `summarize_layers` and `assess_round` make the decisions that span layers.
 4. `solve_layers` computes row coefficients for each range of `partition_layers`.
-5. `finish_round` returns the step of each layer, the reports and the next state.
-6. `combine_rows` computes the direction: next weights = base + step * direction.
+5. `passes` sums the direction, measures it, and refines it until it conflicts with no update.
+6. `finish_round` returns the reports, the next state and each layer's step:
+   next weights = base + step * direction.
 """
 
 from layerfair.aggregation.assessment import assess_round, summarize_layers
@@ -16,6 +17,7 @@ from layerfair.aggregation.fairness_score import (
     compute_confidence_interval,
     summarize_accuracies,
 )
+from layerfair.aggregation.grams import PartitionGrams
 from layerfair.aggregation.kernels import accumulate_gram, combine_rows
 from layerfair.aggregation.layers import partition_layers, solve_layers
 from layerfair.aggregation.planning import finish_round, plan_round
@@ -44,6 +46,7 @@ __all__ = [
     "LayerReport",
     "LayerShape",
     "LayerSolution",
+    "PartitionGrams",
     "RoundInputs",
     "RoundOutcome",
     "RoundPlan",

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from layerfair.aggregation.geometry import compute_norms, invert_norms
+from layerfair.aggregation.geometry import invert_norms
 from layerfair.aggregation.policies.norms import MAX_UNCONFIRMED_NORM
 from layerfair.aggregation.policies.outliers import INFLATED_NORM_RATIO
 from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
@@ -22,7 +22,11 @@ _OUTLIER_NORM_RATIO = INFLATED_NORM_RATIO**2
 
 
 def average_buffer(
-    plan: RoundPlan, assessment: Assessment, is_live: BoolArray, layer: LayerShape, gram: FloatArray
+    plan: RoundPlan,
+    assessment: Assessment,
+    is_live: BoolArray,
+    layer: LayerShape,
+    norms: FloatArray,
 ) -> LayerSolution:
     """Average the freshest live updates. The weight that clipping removes stays on the base."""
     if not plan.rows:
@@ -34,7 +38,6 @@ def average_buffer(
     if plan.settings.strategy == "average":
         return LayerSolution(tuple(weights.tolist()), None)
 
-    norms = compute_norms(gram, layer.size)
     known_count = _count_known_members(plan, assessment)
     outlier_limit = compute_outlier_limit(known_count)
     reference = _compute_reference_norm(norms[is_live], outlier_limit)

@@ -12,9 +12,8 @@ _MIN_MEAN_SQUARE = 1e-36
 NEGLIGIBLE_RATIO = 1e-3
 
 
-def compute_norms(gram: FloatArray, size: int) -> FloatArray:
+def compute_norms(squares: FloatArray, size: int) -> FloatArray:
     """Return the row norms, with zero for a row whose squares underflowed or overflowed."""
-    squares = gram.diagonal()
     is_usable = np.isfinite(squares) & (squares > _MIN_MEAN_SQUARE * size)
     return np.sqrt(np.where(is_usable, squares, 0.0))
 
@@ -23,11 +22,13 @@ def invert_norms(norms: FloatArray) -> FloatArray:
     return np.divide(1.0, norms, out=np.zeros_like(norms), where=norms > 0)
 
 
-def compute_cosines(gram: FloatArray, norms: FloatArray) -> FloatArray:
+def compute_cosines(
+    gram: FloatArray, norms: FloatArray, out: FloatArray | None = None
+) -> FloatArray:
     """Return the Gram matrix of the unit rows. A zero row has cosine 0 with every row."""
     inverse_norms = invert_norms(norms)
     with np.errstate(invalid="ignore"):
-        cosines: FloatArray = gram * inverse_norms
+        cosines: FloatArray = np.multiply(gram, inverse_norms, out=out)
     cosines *= inverse_norms[:, None]
     cosines[norms == 0] = 0.0
     cosines[:, norms == 0] = 0.0

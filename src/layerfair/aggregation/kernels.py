@@ -1,4 +1,4 @@
-"""The two operations that read tensor data, on float32 blocks of shape [rows, columns]."""
+"""The operations that read tensor data, on float32 blocks of shape [rows, columns]."""
 
 from collections.abc import Sequence
 
@@ -9,6 +9,7 @@ from layerfair.aggregation.records import FloatArray
 
 # Bounds the float32 rounding error of a Gram entry, and keeps sums of 1e15 ** 2 finite.
 MAX_BLOCK_COLUMNS = 16384
+_RUN_LENGTH = 1024
 
 
 def accumulate_gram(gram_columns: FloatArray, block: NDArray[np.float32]) -> None:
@@ -40,3 +41,29 @@ def combine_rows(
         "r,rc->c", np.asarray(coefficients, dtype=np.float32), block
     )
     return combined[:column_count]
+
+
+def create_products(vectors: NDArray[np.float32], row_count: int) -> FloatArray:
+    """Return for each vector `row_count` zeros, then its squared norm."""
+    products = np.zeros((len(vectors), row_count + 1))
+    precise = vectors.astype(np.float64)
+    products[:, -1] = np.vecdot(precise, precise)
+    return products
+
+
+def accumulate_products(
+    products: FloatArray, block: NDArray[np.float32], vectors: NDArray[np.float32]
+) -> None:
+    """Add `vectors @ block.T`. For so few vectors, gemv is faster and more precise than gemm."""
+    for totals, vector in zip(products, vectors, strict=True):
+        totals += block @ vector
+
+
+def sum_squares(block: NDArray[np.float32]) -> FloatArray:
+    """Return the squared norm of each row. Only short runs of values are added in float32."""
+    stop = block.shape[1] - block.shape[1] % _RUN_LENGTH
+    runs, rest = (
+        block[:, :stop].reshape(len(block), stop // _RUN_LENGTH, _RUN_LENGTH),
+        block[:, stop:],
+    )
+    return np.asarray(np.vecdot(runs, runs).sum(axis=1, dtype=np.float64) + np.vecdot(rest, rest))

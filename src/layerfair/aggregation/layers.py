@@ -1,7 +1,7 @@
 """Per-layer solutions: merging of small layers, the bound on history, and buffer averages."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -15,6 +15,7 @@ from layerfair.aggregation.geometry import (
     compute_norms,
     invert_norms,
 )
+from layerfair.aggregation.grams import Geometry, PartitionGrams
 from layerfair.aggregation.policies.blocking import BLOCKED_PROGRESS, detect_blocking_rows
 from layerfair.aggregation.records import (
     Assessment,
@@ -24,8 +25,12 @@ from layerfair.aggregation.records import (
     LayerShape,
     LayerSolution,
     RoundPlan,
+    SketchedParts,
 )
-from layerfair.aggregation.solvers.conflict_check import estimate_squared_length_error
+from layerfair.aggregation.solvers.conflict_check import (
+    SKETCHED_SHARE_FACTOR,
+    estimate_squared_length_error,
+)
 from layerfair.aggregation.solvers.min_norm import solve_min_norm
 from layerfair.aggregation.solvers.problem import LayerProblem
 from layerfair.aggregation.solvers.projected import solve_projected
@@ -61,33 +66,23 @@ def partition_layers(layers: Sequence[LayerShape], row_count: int) -> list[range
 
 
 def solve_layers(
-    plan: RoundPlan,
-    assessment: Assessment,
-    layers: Sequence[LayerShape],
-    grams: Sequence[FloatArray] | Mapping[int, FloatArray],
-) -> list[LayerSolution]:
-    """Solve one range of `partition_layers`, given each layer's symmetric Gram matrix."""
-    is_live = np.array(
-        [
-            row.kind == "live" and row.member_id not in assessment.outlier_member_ids
-            for row in plan.rows
-        ],
-        dtype=bool,
-    )
+    plan: RoundPlan, assessment: Assessment, grams: PartitionGrams
+) -> dict[int, LayerSolution]:
+    """Return the solutions of one range of `partition_layers`, by layer index."""
+    layers, is_live = grams.layers, _select_live_rows(plan, assessment)
 
     def solve_group(indices: list[int]) -> _Group:
-        gram = sum((grams[index] for index in indices[1:]), start=grams[indices[0]])
-        group_layers = [layers[index] for index in indices]
-        return _Group(indices, _solve_trainable(plan, assessment, is_live, group_layers, gram))
+        return _Group(indices, solve_trainable(plan, assessment, grams.get_geometry(indices)))
 
-    solutions = []
+    solutions = {}
     groups = []
-    for index, layer in enumerate(layers):
+    for index, layer in layers.items():
         if layer.is_buffer:
-            solutions.append(average_buffer(plan, assessment, is_live, layer, grams[index]))
+            norms = grams.compute_norms([index])
+            solutions[index] = average_buffer(plan, assessment, is_live, layer, norms)
             continue
         group = solve_group([index])
-        solutions.append(group.solution)
+        solutions[index] = group.solution
         # Merging would let history and momentum change a frozen layer.
         if group.status != "frozen":
             groups.append(group)
@@ -110,21 +105,25 @@ def solve_layers(
     return solutions
 
 
-def _solve_trainable(
+def _select_live_rows(plan: RoundPlan, assessment: Assessment) -> BoolArray:
+    outlier_ids = set(assessment.outlier_member_ids)
+    return np.array([r.kind == "live" and r.member_id not in outlier_ids for r in plan.rows], bool)
+
+
+def solve_trainable(
     plan: RoundPlan,
     assessment: Assessment,
-    is_live: BoolArray,
-    layers: Sequence[LayerShape],
-    gram: FloatArray,
+    geometry: Geometry,
+    previous: SketchedParts | None = None,
 ) -> LayerSolution:
-    settings = plan.settings
+    """Solve the layers of `geometry` as one. `previous` only saves iterations."""
+    settings, is_live = plan.settings, _select_live_rows(plan, assessment)
+    layers, size, norms, cosines = geometry.layers, geometry.size, geometry.norms, geometry.cosines
     report = LayerReport(
         layer_names=tuple(layer.name for layer in layers),
         status="frozen",
         relaxed_member_ids=assessment.outlier_member_ids,
     )
-    size = sum(layer.size for layer in layers)
-    norms = compute_norms(gram, size)
     is_nonzero = is_live & (norms > 0)
     if not is_nonzero.any():
         return LayerSolution((0.0,) * len(plan.rows), replace(report, min_cosine=1.0))
@@ -140,7 +139,6 @@ def _solve_trainable(
     report = replace(
         report, relaxed_member_ids=tuple(sorted(relaxed_ids.union(report.relaxed_member_ids)))
     )
-    cosines = compute_cosines(gram, norms)
     problem = LayerProblem(
         settings=settings,
         size=size,
@@ -156,9 +154,10 @@ def _solve_trainable(
         is_live=is_live,
         is_constraint=is_constraint,
         is_direction=np.array([row.kind == "direction" for row in plan.rows]),
+        previous_multipliers=previous.multipliers if previous else (),
     )
     live_mean = problem.compute_fair_mean(use_history=False)
-    solution = _solve_problem(problem, norms, live_mean, report)
+    solution = _solve_problem(problem, geometry, live_mean, report)
     coefficients = np.array(solution.coefficients) * norms
     suspect_products = {
         update.member_id: float(norms[index] * (cosines[index] @ coefficients))
@@ -168,6 +167,8 @@ def _solve_trainable(
     is_short = solution.length < BLOCKED_PROGRESS * compute_length(cosines, live_mean)
     # A smaller layer is blocked by chance, and merges with a neighbour instead.
     if (is_short or relaxed_ids) and size >= is_live.sum():
+        if geometry.is_sketched:  # Duplicates and opposite pairs need a diagonal of exactly 1.
+            cosines = compute_cosines(cosines, compute_norms(cosines.diagonal(), 1))
         is_blocking, _ = detect_blocking_rows(cosines, is_nonzero, assessment.max_blocking_count)
         member_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_blocking))
         solution = replace(solution, blocking_member_ids=member_ids)
@@ -175,9 +176,9 @@ def _solve_trainable(
 
 
 def _solve_problem(
-    problem: LayerProblem, norms: FloatArray, live_mean: FloatArray, report: LayerReport
+    problem: LayerProblem, geometry: Geometry, live_mean: FloatArray, report: LayerReport
 ) -> LayerSolution:
-    settings = problem.settings
+    settings, norms = problem.settings, geometry.norms
     mean_products = problem.cosines @ live_mean
     report = replace(report, conflict_count=int((mean_products[problem.is_constraint] < 0).sum()))
 
@@ -190,22 +191,35 @@ def _solve_problem(
     if live_direction is None:
         return LayerSolution((0.0,) * len(norms), replace(report, status="blocked"))
     coefficients, history_share = live_direction.coefficients, 0.0
-    is_fallback = live_direction.is_fallback
+    is_fallback, multipliers = live_direction.is_fallback, [live_direction.multipliers]
     if settings.max_history_share > 0 and problem.decay_weights.any():
         full_direction = solve_strategy(problem, live_direction)
         if full_direction is None:
             is_fallback = True
         else:
+            multipliers.append(full_direction.multipliers)
+            max_share = settings.max_history_share
             coefficients, history_share = _limit_history(
-                problem, live_direction.coefficients, full_direction.coefficients
+                problem,
+                live_direction.coefficients,
+                full_direction.coefficients,
+                max_share * SKETCHED_SHARE_FACTOR if geometry.is_sketched else max_share,
             )
     report = replace(
         report, status="fallback" if is_fallback else "solved", history_share=history_share
     )
+    parts = None
+    if geometry.is_sketched:
+        means, inverse_norms = [live_mean], invert_norms(norms)
+        if settings.strategy == "min-norm":
+            means.append(problem.compute_plain_mean())
+        history = (coefficients - live_direction.coefficients) * inverse_norms
+        parts = SketchedParts(history, np.array(means) * inverse_norms, tuple(multipliers))
     update_norm, squared_length = float(live_mean.sum()), float(live_mean @ mean_products)
     return replace(
         _build_solution(problem, norms, coefficients, report),
         size=problem.size,
+        sketched_parts=parts,
         update_norm=update_norm,
         cancellation=update_norm**2 / squared_length if squared_length > 0 else 1.0,
     )
@@ -226,7 +240,7 @@ def _build_solution(
 
 
 def _limit_history(
-    problem: LayerProblem, live: FloatArray, full: FloatArray
+    problem: LayerProblem, live: FloatArray, full: FloatArray, max_share: float
 ) -> tuple[FloatArray, float]:
     """Interpolate from `full` toward `live` until the history share is within its limit."""
     live_length = compute_length(problem.cosines, live)
@@ -235,7 +249,6 @@ def _limit_history(
     live_error = estimate_squared_length_error(live, problem.size)
     min_live_length = math.sqrt(max(0.0, live_length**2 - live_error))
     max_distance = math.sqrt(distance**2 + estimate_squared_length_error(full - live, problem.size))
-    max_share = problem.settings.max_history_share
     allowed_distance = min_live_length * max_share / (1 - max_share)
     fraction = allowed_distance / max_distance if max_distance > allowed_distance else 1.0
     coefficients = live + fraction * (full - live)

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pydantic import model_validator
 
+from layerfair._support.json_arrays import JsonFloat64Array
 from layerfair.aggregation.migration import migrate_state
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.errors import ConfigurationError
@@ -269,6 +270,17 @@ class LayerReport:
 
 
 @dataclass(frozen=True)
+class SketchedParts:
+    """The intermediate results of a solve from a sketch, which exact passes go on to refine."""
+
+    # Row coefficients of the change that history causes, and of the means whose lengths were used.
+    history: JsonFloat64Array
+    means: JsonFloat64Array
+    # Those of the solve without history, then with it. They warm-start the next solve.
+    multipliers: tuple[JsonFloat64Array, ...]
+
+
+@dataclass(frozen=True)
 class LayerSolution:
     """One coefficient per row. Merged layers share a report, and a buffer layer has none."""
 
@@ -288,6 +300,7 @@ class LayerSolution:
     # For a buffer layer: its entry of `AggregatorState.buffer_norms`, and who sent extreme values.
     buffer_norms: dict[str, float] = field(default_factory=dict)
     outlier_member_ids: tuple[str, ...] = ()
+    sketched_parts: SketchedParts | None = None
 
 
 @dataclass(frozen=True)

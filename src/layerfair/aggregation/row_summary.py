@@ -61,7 +61,7 @@ def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
             base_versions.append(plan.updates[live_indices[row.member_id]].base_version)
         else:
             base_versions.append(state.history[row.member_id].base_version)
-    norms = compute_norms(gram, size=1)
+    norms = compute_norms(gram.diagonal(), size=1)
     return RowSummary(
         norms=norms,
         cosines=compute_cosines(gram, norms),

@@ -1,11 +1,44 @@
-"""Which server computes each chunk, which is one tile of every row."""
+"""Which server computes each chunk, which is one tile of every row, and solves each layer.
 
-from collections.abc import Sequence
+When a further server fails, only its own work moves, so the others keep what they have computed.
+"""
+
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import zip_longest
 
+from layerfair.aggregation import LayerShape, partition_layers
 from layerfair.storage.layout import Layout
+from layerfair.tensors import ModelSchema
+from layerfair.tensors.sketches import round_row_count
+
+
+def _select_owner(
+    item_index: int, item_count: int, server_count: int, available: Container[int]
+) -> int:
+    """Split the items into one range per server. An unavailable server's range is split in turn."""
+    candidates, position = list(range(server_count)), 2 * item_index + 1
+    while True:
+        index, position = divmod(position * len(candidates), 2 * item_count)
+        if (owner := candidates.pop(index)) in available:
+            return owner
+
+
+def list_layer_shapes(schema: ModelSchema) -> list[LayerShape]:
+    return [LayerShape(layer.name, layer.size, layer.is_buffer) for layer in schema.layers]
+
+
+def assign_layers(
+    schema: ModelSchema, row_count: int, server_count: int, server_indexes: Sequence[int]
+) -> tuple[int, ...]:
+    """Return each layer's server. Partitions for more rows are unions of those for fewer."""
+    partitions = partition_layers(list_layer_shapes(schema), round_row_count(row_count))
+    return tuple(
+        _select_owner(index, len(partitions), server_count, server_indexes)
+        for index, partition in enumerate(partitions)
+        for _ in partition
+    )
 
 
 @dataclass(frozen=True)
@@ -20,7 +53,7 @@ def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, C
     """Assign every chunk to an available server.
 
     One owner takes all of a stripe's absent chunks, so that the stripe is decoded once. Its stripes
-    are consecutive, so that it reads one range of each shard.
+    are mostly consecutive, so that it reads few ranges of each shard.
     """
     home: dict[int, list[int]] = {index: [] for index in owner_indexes}
     substitute: dict[int, list[int]] = {index: [] for index in owner_indexes}
@@ -29,7 +62,7 @@ def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, C
         if home_index in home:
             home[home_index].append(chunk_index)
         else:
-            owner = owner_indexes[stripe_index * len(owner_indexes) // layout.stripe_count]
+            owner = _select_owner(stripe_index, layout.stripe_count, layout.server_count, home)
             substitute[owner].append(chunk_index)
     return {index: ChunkShare(tuple(home[index]), tuple(substitute[index])) for index in home}
 

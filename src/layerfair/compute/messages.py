@@ -1,16 +1,10 @@
 """The requests that the coordinator sends to every server, in the order of a round's stages."""
 
-from base64 import b64decode, b64encode
 from dataclasses import dataclass
-from typing import Annotated
 
-import numpy as np
-from numpy.typing import NDArray
-from pydantic import PlainSerializer, PlainValidator
-
-from layerfair.aggregation import Assessment, RoundPlan, Row
-from layerfair.aggregation.step_rounding import LayerStep
-from layerfair.compute.triangles import get_triangle_size
+from layerfair._support.json_arrays import JsonFloat64Array
+from layerfair.aggregation import Assessment, RoundPlan
+from layerfair.aggregation.passes.records import LayerStep, LayerSum, MeasuredStep
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 RESUME_PATH = "/compute/resume"
@@ -32,41 +26,22 @@ SOURCE_FAILED_STATUS = 424
 SOURCE_TIMEOUT_STATUS = 504
 STAGE_TIMEOUT_SECONDS = 3600.0
 
-# Vectors travel as base64, which is 2 to 4 times smaller than decimal text.
-_AS_BASE64 = PlainSerializer(lambda vector: b64encode(vector.tobytes()).decode(), str)
-_Float32Vector = Annotated[
-    NDArray[np.float32],
-    PlainValidator(lambda text: np.frombuffer(b64decode(text), np.float32)),
-    _AS_BASE64,
-]
-_Float64Vector = Annotated[
-    NDArray[np.float64],
-    PlainValidator(lambda text: np.frombuffer(b64decode(text), np.float64)),
-    _AS_BASE64,
-]
-
 
 @dataclass(frozen=True)
 class GramSession:
-    """Servers that keep Gram matrices from one pass to the next, each for its own layers."""
+    """By layer, the server that keeps its Gram matrix from one pass to the next, and its sketch."""
 
     session_id: str
-    server_indexes: tuple[int, ...]
-    max_row_count: int
-
-    def is_usable(self, server_indexes: tuple[int, ...], coordinator_index: int) -> bool:
-        """Return whether `server_indexes` are this session's servers, plus the coordinator."""
-        own = set(self.server_indexes)
-        return own <= set(server_indexes) <= own | {coordinator_index}
+    layer_owners: tuple[int, ...]
+    sketch_widths: tuple[int, ...]
 
 
 @dataclass(frozen=True)
-class ResumeRequest:
-    """Gives the session that the servers hold a new ID, so that its earlier requests fail."""
+class HeldLayers:
+    """The matrices that a server has kept for a new session."""
 
-    session_id: str
-    server_indexes: tuple[int, ...]
-    coordinator_index: int
+    row_ids: tuple[str, ...]
+    layer_indexes: tuple[int, ...]
 
 
 @dataclass(frozen=True)
@@ -79,15 +54,7 @@ class GramRequest:
     """Where the first rows were in the previous pass."""
     owner_indexes: tuple[int, ...]
     """The servers that read rows."""
-
-    @property
-    def new_entry_count(self) -> int:
-        return get_triangle_size(len(self.row_ids)) - get_triangle_size(len(self.kept_indexes))
-
-
-@dataclass(frozen=True)
-class ReduceRequest:
-    session: GramSession
+    layer_indexes: tuple[int, ...]
 
 
 @dataclass(frozen=True)
@@ -99,8 +66,8 @@ class PartialsRequest:
 @dataclass(frozen=True)
 class SolveRequest:
     session: GramSession
-    row_order: tuple[int, ...]
-    """The index of each of the plan's rows in the latest pass."""
+    row_ids: tuple[str, ...]
+    """In the order of the plan's rows."""
     plan: RoundPlan
     assessment: Assessment
     bit_counts: tuple[int, ...]
@@ -114,13 +81,9 @@ class JobRequest:
 
 
 @dataclass(frozen=True)
-class LayerSum:
-    """The part of a `LayerStep` that the weighted sum reads."""
-
-    coefficients: _Float32Vector
-    bit_count: int
-    max_scale: float
-    is_verified: bool
+class PlannedSteps:
+    steps: dict[int, LayerStep | None]
+    """By layer index. None if the layer needs its exact Gram matrix."""
 
 
 @dataclass(frozen=True)
@@ -145,17 +108,15 @@ class Payload:
 class CombineResult:
     payloads: dict[int, Payload | None]
     """By piece index. None if the piece is zero."""
-    products: dict[int, _Float64Vector]
-    """By unverified layer, this server's part of the argument of `verify_steps`."""
+    products: dict[int, JsonFloat64Array]
+    """By measured layer, this server's part of the argument of `verify_steps`."""
 
 
 @dataclass(frozen=True)
 class ReplanRequest:
     session: GramSession
-    row_order: tuple[int, ...]
-    rows: tuple[Row, ...]
-    steps: dict[int, LayerStep]
-    """The steps that failed verification."""
+    steps: list[MeasuredStep]
+    """Those of the receiving server's layers that need another pass."""
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,10 @@
-"""Load one tile of many rows in their stored encodings, and decode it a few columns at a time."""
+"""Load one tile of many rows in their stored encodings."""
 
 import itertools
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Container, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -13,13 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair._support.concurrency import gather_or_cancel
+from layerfair.compute.piece_rows import CompiledRowGroup, RowGroup
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.tile_fetching import fetch_tiles
 from layerfair.compute.worker import Worker
 from layerfair.storage.codec import Buffer, compute_checksum, unwrap_record
 from layerfair.storage.layout import CODEC_HEADER_BYTES, RECORD_PREFIX_BYTES
 from layerfair.storage.reader import ObjectReader, open_reader
-from layerfair.tensors.quantization import Encoding, decode_values, get_encoded_size
+from layerfair.tensors.quantization import Encoding
 from layerfair.tensors.tiles import Piece
 
 _FETCH_BATCH_BYTES = 512 * 1024
@@ -37,19 +38,16 @@ class TileLoader:
         for shard_index, _, record_index in map(worker.layout.locate_chunk, tile_indexes):
             self._record_indexes[shard_index].append(record_index)
         self._encodings = [get_row_encoding(row_id) for row_id in row_ids]
-        self._rows_by_encoding: dict[Encoding, list[int]] = defaultdict(list)
+        rows_by_encoding: dict[Encoding, list[int]] = defaultdict(list)
         for row, encoding in enumerate(self._encodings):
-            self._rows_by_encoding[encoding or "float32"].append(row)
-        self._tiles: dict[Encoding, NDArray[np.uint8]] = {}
+            rows_by_encoding[encoding or "float32"].append(row)
+        self._tiles: dict[Encoding, tuple[NDArray[np.int64], NDArray[np.uint8]]] = {}
         self._records: dict[int, memoryview] = {}
-        # The commonest encoding has a slot for every row, so that it decodes to the whole block.
-        groups = sorted(self._rows_by_encoding.items(), key=lambda item: -len(item[1]))
-        for encoding, rows in groups:
+        for encoding, rows in rows_by_encoding.items():
             record_size = RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[encoding]
-            records = np.zeros((len(rows if self._tiles else row_ids), record_size), np.uint8)
-            for index, row in enumerate(rows):
-                self._records[row] = records[index if self._tiles else row].data
-            self._tiles[encoding] = records[:, RECORD_PREFIX_BYTES:]
+            records = np.empty((len(rows), record_size), np.uint8)
+            self._records.update(zip(rows, (record.data for record in records), strict=True))
+            self._tiles[encoding] = np.array(rows, np.int64), records
         self._descriptors: dict[tuple[int, int | Path], int | None] = {}
         self._directory = worker.scratch.tiles
         self._reader: ObjectReader | None = None
@@ -65,30 +63,23 @@ class TileLoader:
             if descriptor is not None:
                 os.close(descriptor)
 
-    async def load_tile(self, tile_index: int) -> None:
-        """Load and verify this tile of every row."""
-        if absent_rows := [r for r in self._records if not self._try_read_local(tile_index, r)]:
-            await self._fetch_rows(tile_index, absent_rows)
+    async def iterate_pieces(
+        self, layer_indexes: Container[int]
+    ) -> AsyncIterator[tuple[Piece, list[RowGroup]]]:
+        """Yield each piece of these layers with its verified rows, valid until the next tile."""
+        for index in self._tile_indexes:
+            if absent_rows := [r for r in self._records if not self._try_read_local(index, r)]:
+                await self._fetch_rows(index, absent_rows)
+            for piece in self._worker.tiling.tiles[index]:
+                if piece.tensor.layer_index in layer_indexes:
+                    yield piece, [self._create_group(piece, encoding) for encoding in self._tiles]
 
-    def iterate_blocks(self, piece: Piece, column_count: int) -> Iterator[NDArray[np.float32]]:
-        """Yield a piece of the loaded tile as [rows, columns]. `column_count` is whole blocks."""
-        for start in range(0, piece.size, column_count):
-            count = min(column_count, piece.size - start)
-            commonest, *others = self._tiles
-            block = self._decode_columns(piece, commonest, start, count)
-            for name in others:
-                block[self._rows_by_encoding[name]] = self._decode_columns(
-                    piece, name, start, count
-                )
-            yield block
-
-    def _decode_columns(
-        self, piece: Piece, row_encoding: Encoding, start: int, count: int
-    ) -> NDArray[np.float32]:
-        encoding = piece.get_encoding(row_encoding)
-        offset = piece.offsets[row_encoding] + get_encoded_size(start, encoding)
-        content = self._tiles[row_encoding][:, offset : offset + get_encoded_size(count, encoding)]
-        return decode_values(content, encoding, count)
+    def _create_group(self, piece: Piece, row_encoding: Encoding) -> RowGroup:
+        rows, records = self._tiles[row_encoding]
+        offset = RECORD_PREFIX_BYTES + piece.offsets[row_encoding]
+        if (encoding := piece.get_encoding(row_encoding)) != "float32" and self._worker.kernels:
+            return CompiledRowGroup(rows, records, offset, encoding, self._worker.kernels)
+        return RowGroup(rows, records, offset, encoding)
 
     def _get_descriptor(self, row: int, source: int | Path) -> int | None:
         """Open the row's shard with this index, or its fetched tiles in this directory."""

@@ -1,6 +1,10 @@
-"""Symmetric matrices as packed lower triangles. Appending rows appends to the packed form."""
+"""Gram matrices as packed lower triangles. Appending rows appends to the packed form.
 
-from collections.abc import Iterator, Mapping, Sequence
+Each packed row begins with the row's exact squared norm, which a sketch's diagonal only estimates.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -15,7 +19,7 @@ _CHUNK_ENTRY_COUNT = 1 << 17
 
 
 def get_triangle_size(row_count: int) -> int:
-    return row_count * (row_count + 1) // 2
+    return row_count * (row_count + 3) // 2
 
 
 def narrow_entries(entries: Triangle) -> Triangle:
@@ -24,17 +28,37 @@ def narrow_entries(entries: Triangle) -> Triangle:
     return entries.astype(np.float32, copy=False) if magnitude < _MAX_FLOAT32_ENTRY else entries
 
 
+def sum_triangles(parts: Sequence[Triangle], entry_count: int) -> Triangle:
+    """Sum in float64 and in order, so that the result does not depend on timing."""
+    total = np.zeros(entry_count)
+    for start in range(0, entry_count, _CHUNK_ENTRY_COUNT):
+        chunk = slice(start, start + _CHUNK_ENTRY_COUNT)
+        for part in parts:
+            total[chunk] += part[chunk]
+    return narrow_entries(total)
+
+
 def pack_rows(rows: NDArray[np.float64]) -> Triangle:
-    """Pack the last `len(rows)` rows of a symmetric matrix."""
+    """Pack the last `len(rows)` rows of a symmetric matrix, each after its squared norm."""
     row_count, column_count = rows.shape
     return narrow_entries(rows[np.tri(row_count, column_count, column_count - row_count, np.bool_)])
+
+
+def _get_row_offsets(row_count: int) -> NDArray[np.intp]:
+    indexes = np.arange(row_count)
+    return indexes * (indexes + 3) // 2
+
+
+def get_squared_norms(triangle: Triangle, order: Sequence[int]) -> NDArray[np.float64]:
+    offsets = _get_row_offsets(max(order, default=-1) + 1)
+    return triangle[offsets[list(order)]].astype(np.float64)
 
 
 def unpack_triangle(triangle: Triangle, order: Sequence[int]) -> NDArray[np.float64]:
     """Return the dense matrix whose row and column i are `order[i]` of the packed one."""
     indexes = np.array(order, np.intp)
     row_count = indexes.max(initial=-1) + 1
-    offsets = np.arange(row_count).cumsum()
+    offsets = _get_row_offsets(row_count) + 1
     matrix = np.empty((len(indexes), len(indexes)))
     for start in range(0, row_count, _STRIP_ROW_COUNT):
         stop = min(row_count, start + _STRIP_ROW_COUNT)
@@ -48,55 +72,52 @@ def unpack_triangle(triangle: Triangle, order: Sequence[int]) -> NDArray[np.floa
     return matrix
 
 
-class UnpackedMatrices(Mapping[int, NDArray[np.float64]]):
-    """The dense forms of `triangles` by index. Only the most recently read one is kept."""
-
-    def __init__(self, triangles: Sequence[Triangle], order: Sequence[int]) -> None:
-        self._triangles = triangles
-        self._order = order
-        self._cache: dict[int, NDArray[np.float64]] = {}
-
-    def __getitem__(self, index: int) -> NDArray[np.float64]:
-        if index not in self._cache:
-            self._cache.clear()
-            self._cache[index] = unpack_triangle(self._triangles[index], self._order)
-        return self._cache[index]
-
-    def __iter__(self) -> Iterator[int]:
-        return iter(range(len(self)))
-
-    def __len__(self) -> int:
-        return len(self._triangles)
-
-
-def build_entry_mask(row_indexes: Sequence[int]) -> NDArray[np.bool_]:
+@lru_cache(maxsize=1)
+def _build_entry_mask(row_indexes: tuple[int, ...]) -> NDArray[np.bool_]:
     """Flag the packed entries of the submatrix with these rows, up to the end of its last row."""
-    is_selected = np.zeros(max(row_indexes, default=-1) + 1, np.bool_)
-    is_selected[list(row_indexes)] = True
-    mask = np.zeros(get_triangle_size(len(is_selected)), np.bool_)
+    is_selected = np.zeros(row_indexes[-1] + 2, np.bool_)
+    is_selected[0] = is_selected[1:][list(row_indexes)] = True
+    mask = np.zeros(get_triangle_size(row_indexes[-1] + 1), np.bool_)
     for index in row_indexes:
-        mask[get_triangle_size(index) : get_triangle_size(index + 1)] = is_selected[: index + 1]
+        mask[get_triangle_size(index) : get_triangle_size(index + 1)] = is_selected[: index + 2]
     return mask
 
 
 class GrowingTriangle:
     """A packed triangle that changes in place. Its unused capacity takes no physical memory."""
 
-    def __init__(self, max_row_count: int = 0) -> None:
-        self._buffer: Triangle = np.empty(get_triangle_size(max_row_count), np.float32)
-        self.entries: Triangle = self._buffer[:0]
+    def __init__(self) -> None:
+        self.row_ids: tuple[str, ...] = ()
+        self._buffer: Triangle = np.empty(0, np.float32)
+        self.entries: Triangle = self._buffer
 
-    def replace_rows(self, is_kept: NDArray[np.bool_], new_rows: Triangle) -> None:
-        """Keep the entries that `build_entry_mask` flagged, and append the packed `new_rows`."""
+    def find_rows(self, row_ids: Sequence[str]) -> list[int]:
+        index_by_id = {row_id: index for index, row_id in enumerate(self.row_ids)}
+        return [index_by_id[row_id] for row_id in row_ids]
+
+    def replace_rows(
+        self, row_ids: tuple[str, ...], kept_indexes: tuple[int, ...], parts: Sequence[Triangle]
+    ) -> Triangle:
+        """Keep the rows with these ascending indexes. Append and return the sum of `parts`."""
+        size = get_triangle_size(len(kept_indexes))
+        if kept_indexes and kept_indexes[-1] >= len(kept_indexes):
+            self._compact_entries(_build_entry_mask(kept_indexes))
+        new_rows = sum_triangles(parts, get_triangle_size(len(row_ids)) - size)
+        stop = size + len(new_rows)
+        if stop > len(self._buffer) or new_rows.itemsize > self._buffer.itemsize:
+            self._buffer = np.empty(2 * stop, np.result_type(self._buffer, new_rows))
+            self._buffer[:size] = self.entries[:size]
+        self.row_ids, self.entries = row_ids, self._buffer[:stop]
+        self.entries[size:] = new_rows
+        return self.entries[size:]
+
+    def add_entries(self, entries: Triangle) -> None:
+        self.replace_rows(self.row_ids, (), [self.entries, entries])
+
+    def _compact_entries(self, is_kept: NDArray[np.bool_]) -> None:
         size = 0
         for start in range(0, len(is_kept), _CHUNK_ENTRY_COUNT):
             mask = is_kept[start : start + _CHUNK_ENTRY_COUNT]
             kept = self.entries[start : start + len(mask)][mask]
             self._buffer[size : size + len(kept)] = kept
             size += len(kept)
-        new_rows = narrow_entries(new_rows)
-        if new_rows.itemsize > self._buffer.itemsize:
-            self._buffer = np.empty(len(self._buffer))
-            self._buffer[:size] = self.entries[:size]
-        self.entries = self._buffer[: size + len(new_rows)]
-        self.entries[size:] = new_rows

@@ -6,11 +6,13 @@ import traceback
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import cached_property, partial
+from types import ModuleType
 from typing import Any, Concatenate, NoReturn, ParamSpec, TypeVar
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.disk_reserve import get_reserved_bytes
+from layerfair.compute.kernel_loading import load_kernels
 from layerfair.compute.messages import STAGE_TIMEOUT_SECONDS
 from layerfair.compute.row_objects import get_tile_layout
 from layerfair.config import ServerConfig
@@ -37,6 +39,7 @@ class Worker:
     layout: Layout
     network: ShardNetwork
     scratch: Scratch
+    kernels: ModuleType | None = None
 
     @cached_property
     def tiling(self) -> Tiling:
@@ -57,7 +60,9 @@ async def _serve_tasks(
     os.nice(_NICE_INCREMENT)
     layout = get_tile_layout(schema, table.server_count)
     network = open_shard_network(config, table)
-    worker = Worker(config, schema, layout, network, Scratch(config.data_directory))
+    kernels = load_kernels(schema, config.data_directory)
+    worker = Worker(config, schema, layout, network, Scratch(config.data_directory), kernels)
+    await parent.send(None)  # Signals that the worker is ready.
 
     async def run_call(call: _Call) -> tuple[object, Exception | None]:
         try:
@@ -82,6 +87,7 @@ class WorkerPool:
         self.worker_count = worker_count
         # More tasks than workers even out their different speeds.
         self.task_count = 2 * worker_count
+        self.has_started = asyncio.Event()
         self._calls: asyncio.Queue[tuple[_Call, asyncio.Future[Any]]] = asyncio.Queue()
         serve = partial(_serve_tasks, config, schema, table)
         self.workers = [
@@ -102,6 +108,8 @@ class WorkerPool:
         return await outcome
 
     async def _send_calls(self, worker: Channel) -> NoReturn:
+        await worker.receive()
+        self.has_started.set()
         while True:
             await _send_call(worker, *await self._calls.get())
 

@@ -181,8 +181,7 @@ def plan_closed_round(
 async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
     """Have the servers cache the Gram entries that the open round would need if it closed now."""
     admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
-    members = keys.build_range(keys.MEMBERS, count_only=True)
-    snapshot = await term.metadata.read(admissions, members)
+    snapshot = await term.metadata.read(admissions)
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(state.published)
     settings = _build_settings(state.settings.strategy, state.settings.get_policy_settings())
@@ -197,7 +196,9 @@ async def precompute_open_round(term: Term, job: RoundJob, state: RoundState) ->
     deferred_ids = {checkpoint.history[member_id].object_id for member_id in returning_ids}
     row_ids = _list_row_ids(plan, updates, checkpoint, state.published)
     if row_ids := [row_id for row_id in row_ids if row_id not in deferred_ids]:
-        await job.update_grams(row_ids, snapshot.count(members.key))
+        bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[state.settings.step_encoding])
+        row_count = max(len(plan.rows), state.settings.min_updates)
+        await job.update_grams(row_ids, bit_counts, row_count)
 
 
 async def publish_closed_round(

@@ -13,7 +13,8 @@ from layerfair._support.concurrency import (
 )
 from layerfair._support.task_failures import TaskFailures
 from layerfair.archive.lookup import RoundLookup
-from layerfair.compute.driver import GramMemory, RoundJob, StageError, create_job
+from layerfair.compute.driver import RoundJob, StageError, create_job
+from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
@@ -83,7 +84,7 @@ class Coordinator:
         self._excluded_indexes: set[int] = set()
         self._open_age = _Stopwatch()
         self._published_age = _Stopwatch()
-        self._grams = GramMemory(len(term.schema.layers))
+        self._grams = GramMemory(term.schema)
         self._guard_check = GuardCheck(term)
         self._precomputer = Precomputer(term, self._create_job)
 

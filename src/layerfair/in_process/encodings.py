@@ -1,15 +1,14 @@
 """Round updates and steps in memory as clients and servers do when they encode them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from layerfair.aggregation import LayerReport, LayerShape, LayerSolution, RoundPlan
-from layerfair.aggregation.records import FloatArray
-from layerfair.aggregation.step_rounding import StepRounding, plan_steps, replan_steps
+from layerfair.aggregation import LayerReport
+from layerfair.aggregation.passes.records import LayerSum
 from layerfair.errors import ConfigurationError, InvalidUpdateError
-from layerfair.in_process.row_matrix import RowData, RowMatrix, Vector, copy_row
+from layerfair.in_process.row_matrix import RowData, Vector, copy_row
 from layerfair.protocol.encodings import (
     BIT_COUNTS,
     DEFAULT_STEP_ENCODING,
@@ -48,9 +47,8 @@ class Encodings:
         if encoding == "float32":
             return row
         vector = copy_row(row, None)
-        self._round_tensors(
-            schema, schema.tensors, vector, BIT_COUNTS[encoding], rounding="stochastic"
-        )
+        spans = schema.iterate_tensors(0, schema.coordinate_count)
+        self._round_spans(schema, spans, vector, BIT_COUNTS[encoding], rounding="stochastic")
         return vector
 
     def round_momentum(
@@ -60,56 +58,39 @@ class Encodings:
         bit_count = BIT_COUNTS[get_direction_encoding(self.step_encoding)]
         names = {name for r in reports if r.step_bit_count > bit_count for name in r.layer_names}
         tensors = [t for t in schema.tensors if schema.layers[t.layer_index].name in names]
-        self._round_tensors(schema, tensors, direction, bit_count)
+        self._round_spans(schema, [(t, t.start, t.stop) for t in tensors], direction, bit_count)
 
-    def compute_direction(
-        self,
-        plan: RoundPlan,
-        matrix: RowMatrix,
-        layers: Sequence[LayerShape],
-        grams: Sequence[FloatArray],
-        solutions: Sequence[LayerSolution],
-    ) -> tuple[Vector, list[LayerSolution]]:
-        """Return the quantized direction, and the solutions with its measured cosines."""
-        schema, bit_count = matrix.schema, STEP_BIT_COUNTS[self.step_encoding]
-        bit_counts = schema.list_bit_counts(bit_count, self.min_quantized_size)
-        direction = np.zeros(schema.coordinate_count, np.float32)
-        shapes, gram_by_layer = dict(enumerate(layers)), dict(enumerate(grams))
-        rounding = StepRounding(
-            plan_steps(plan.rows, dict(enumerate(solutions)), shapes, gram_by_layer, bit_counts)
-        )
-        while rounding.pending:
-            matrix.sum_rows(
-                {i: step.coefficients for i, step in rounding.pending.items()}, direction
-            )
-            for index, step in rounding.pending.items():
-                tensors = [schema.tensor_by_name[n] for n in schema.layers[index].tensor_names]
-                self._round_tensors(schema, tensors, direction, step.bit_count, step.max_scale)
-            products = matrix.compute_products(rounding.unverified.keys(), direction)
-            failed = rounding.verify_steps(products)
-            rounding.retry_steps(replan_steps(plan.rows, failed, shapes, gram_by_layer))
-        return direction, rounding.solutions
+    def round_direction(
+        self, schema: ModelSchema, direction: Vector, columns: slice, layer_sum: LayerSum
+    ) -> None:
+        """Round these columns in place. They must not divide a block."""
+        spans = schema.iterate_tensors(columns.start, columns.stop)
+        self._round_spans(schema, spans, direction, layer_sum.bit_count, layer_sum.max_scale)
 
-    def _round_tensors(
+    def _round_spans(
         self,
         schema: ModelSchema,
-        tensors: Sequence[TensorSpec],
+        spans: Iterable[tuple[TensorSpec, int, int]],
         vector: Vector,
         bit_count: int,
         max_scale: float = np.inf,
         rounding: Rounding = "nearest",
     ) -> None:
-        """Round in place, with one call for all tensors, each padded to whole blocks."""
-        quantized = [t for t in tensors if schema.is_quantized(t, self.min_quantized_size)]
-        if not quantized or bit_count == BIT_COUNTS["float32"]:
+        """Round in place, with one call for all spans, each padded to whole blocks."""
+        if bit_count == BIT_COUNTS["float32"]:
             return
-        offsets = np.cumsum([0, *(t.size + -t.size % BLOCK_SIZE for t in quantized)]).tolist()
+        parts = [
+            vector[start:stop]
+            for tensor, start, stop in spans
+            if schema.is_quantized(tensor, self.min_quantized_size)
+        ]
+        offsets = np.cumsum([0, *(len(part) + -len(part) % BLOCK_SIZE for part in parts)]).tolist()
         padded = np.zeros(offsets.pop(), np.float32)
-        for tensor, offset in zip(quantized, offsets, strict=True):
-            padded[offset : offset + tensor.size] = vector[tensor.start : tensor.stop]
+        for part, offset in zip(parts, offsets, strict=True):
+            padded[offset : offset + len(part)] = part
         padded = round_values(padded, bit_count, max_scale, rounding)
-        for tensor, offset in zip(quantized, offsets, strict=True):
-            vector[tensor.start : tensor.stop] = padded[offset : offset + tensor.size]
+        for part, offset in zip(parts, offsets, strict=True):
+            part[:] = padded[offset : offset + len(part)]
 
 
 EXACT_ENCODINGS = Encodings("float32", "float32")

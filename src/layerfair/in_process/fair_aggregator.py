@@ -15,7 +15,6 @@ from layerfair.aggregation import (
     AggregationSettings,
     AggregatorState,
     LayerReport,
-    LayerShape,
     RoundInputs,
     RoundOutcome,
     RoundPlan,
@@ -33,6 +32,7 @@ from layerfair.in_process.inputs import (
     validate_count,
 )
 from layerfair.in_process.releases import Release, ReleaseRecord, ReleaseTracker, copy_weights
+from layerfair.in_process.round_solver import solve_round
 from layerfair.in_process.row_matrix import (
     DeltaView,
     RowData,
@@ -348,19 +348,7 @@ class FairAggregator:
     def _solve_round(
         self, plan: RoundPlan, rows: Sequence[RowData], map_tasks: MapFunction
     ) -> tuple[RoundOutcome, Vector]:
-        shapes = [LayerShape(item.name, item.size, item.is_buffer) for item in self.schema.layers]
-        matrix = RowMatrix(self.schema, rows, map_tasks)
-        grams = matrix.compute_grams()
-        assessment = aggregation.assess_round(plan, aggregation.summarize_layers(shapes, grams))
-        # A solve is many short NumPy calls, which threads made up to 15x slower.
-        solutions = []
-        for indices in aggregation.partition_layers(shapes, len(rows)):
-            part = slice(indices.start, indices.stop)
-            solutions += aggregation.solve_layers(plan, assessment, shapes[part], grams[part])
-        direction, solutions = self.encodings.compute_direction(
-            plan, matrix, shapes, grams, solutions
-        )
-        return aggregation.finish_round(plan, assessment, solutions), direction
+        return solve_round(plan, RowMatrix(self.schema, rows, map_tasks), self.encodings)
 
     def _apply_direction(
         self, base_weights: Weights, outcome: RoundOutcome, direction: Vector

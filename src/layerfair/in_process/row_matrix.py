@@ -2,19 +2,23 @@
 
 import bisect
 import threading
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.aggregation import accumulate_gram, combine_rows
+from layerfair.aggregation.kernels import accumulate_products, create_products, sum_squares
+from layerfair.aggregation.passes.records import LayerSum
 from layerfair.aggregation.records import FloatArray
-from layerfair.aggregation.step_rounding import accumulate_products
 from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.threads import MapFunction
 from layerfair.tensors import ModelSchema, check_delta_layout, check_delta_values
 from layerfair.tensors.deltas import convert_to_array
+from layerfair.tensors.quantization import BLOCK_SIZE
+from layerfair.tensors.sketches import get_signs, sketch_rows
+from layerfair.tensors.tiles import Piece, get_tiling
 
 Vector = NDArray[np.float32]
 # (layer index, first coordinate, stop coordinate)
@@ -23,7 +27,7 @@ _Task = tuple[int, int, int]
 _BLOCK_COLUMNS = 8192
 # Copying each row's piece releases the GIL, so narrow pieces make the threads queue for it. A
 # width that is a power of two would map all rows to the same cache sets.
-_TASK_COLUMNS = 65_040
+_TASK_COLUMNS = 1015 * BLOCK_SIZE
 
 
 class DeltaView:
@@ -78,68 +82,94 @@ class RowMatrix:
         self._rows = rows
         self._map_tasks = map_tasks
         self._scratch = threading.local()
-        self._tasks = [
-            (layer_index, start, min(stop, start + _TASK_COLUMNS))
-            for layer_index, segment_start, stop in schema.list_segments(0, schema.coordinate_count)
-            for start in range(segment_start, stop, _TASK_COLUMNS)
-            if rows
-        ]
+        self._tasks = list(_split_columns(schema)) if rows else []
 
-    def compute_grams(self) -> list[FloatArray]:
-        """Return each layer's Gram matrix. Partial sums are added in a fixed order."""
+    def compute_grams(
+        self, sketch_widths: Sequence[int]
+    ) -> tuple[list[FloatArray], list[FloatArray]]:
+        """Return each layer's Gram matrix and exact squared norms, summed in a fixed order."""
         shape = (len(self._rows), len(self._rows))
 
-        def compute_partial_gram(task: _Task) -> FloatArray:
+        def compute_part(task: _Task | Piece) -> tuple[int, FloatArray, FloatArray]:
             gram = np.zeros(shape)
-            for _, block in self._iterate_blocks(task):
-                accumulate_gram(gram, block)
-            return gram
-
-        grams: dict[int, FloatArray] = {}
-        partial_grams = self._map_tasks(compute_partial_gram, self._tasks)
-        for (layer_index, _, _), gram in zip(self._tasks, partial_grams, strict=True):
-            if layer_index in grams:
-                grams[layer_index] += gram
+            if isinstance(task, Piece):
+                index, offset = task.tensor.layer_index, task.tensor.start
+                matrix = self._gather_columns(offset + task.start, offset + task.stop)
+                squares = sum_squares(matrix)
+                matrix = sketch_rows(matrix, get_signs(task), min(task.size, sketch_widths[index]))
             else:
-                grams[layer_index] = gram
-        return [grams[i] if i in grams else np.zeros(shape) for i in range(len(self.schema.layers))]
+                index, matrix, squares = task[0], self._gather_columns(*task[1:]), gram.diagonal()
+            for columns in _split_blocks(matrix):
+                accumulate_gram(gram, matrix[:, columns])
+            return index, gram, squares.copy()
 
-    def sum_rows(self, coefficients: Mapping[int, FloatArray], direction: Vector) -> None:
-        """Write the weighted sum of the rows to `direction`, in the layers of `coefficients`."""
+        tasks: list[_Task | Piece] = [task for task in self._tasks if not sketch_widths[task[0]]]
+        if self._rows and any(sketch_widths):
+            pieces = get_tiling(self.schema).pieces
+            tasks += [piece for piece in pieces if sketch_widths[piece.tensor.layer_index]]
+        grams: dict[int, FloatArray] = {}
+        squared_norms = np.zeros((len(self.schema.layers), len(self._rows)))
+        for index, gram, squares in self._map_tasks(compute_part, tasks):
+            squared_norms[index] += squares
+            if index in grams:
+                grams[index] += gram
+            else:
+                grams[index] = gram
+        indexes = range(len(self.schema.layers))
+        return [grams[i] if i in grams else np.zeros(shape) for i in indexes], list(squared_norms)
 
-        def combine_task(task: _Task) -> None:
-            for columns, block in self._iterate_blocks(task):
-                direction[columns] = combine_rows(coefficients[task[0]], block)
-
-        list(self._map_tasks(combine_task, [t for t in self._tasks if t[0] in coefficients]))
-
-    def compute_products(
-        self, layer_indexes: Collection[int], direction: Vector
+    def run_pass(
+        self,
+        layer_sums: Mapping[int, LayerSum],
+        direction: Vector,
+        round_direction: Callable[[ModelSchema, Vector, slice, LayerSum], None],
     ) -> dict[int, FloatArray]:
-        """Return the result of `accumulate_products` for each of these layers."""
+        """Write the candidates to `direction`, and return the argument of `verify_steps`."""
 
-        def multiply_task(task: _Task) -> FloatArray:
-            products = np.zeros(len(self._rows) + 1)
-            for columns, block in self._iterate_blocks(task):
-                accumulate_products(products, block, direction[columns])
+        def run_task(task: _Task) -> FloatArray:
+            layer_sum, matrix = layer_sums[task[0]], self._gather_columns(*task[1:])
+            sums = np.empty((len(layer_sum.coefficients), matrix.shape[1]), np.float32)
+            for columns in _split_blocks(matrix):
+                for total, coefficients in zip(sums, layer_sum.coefficients, strict=True):
+                    total[columns] = combine_rows(coefficients, matrix[:, columns])
+            quantized = None
+            if layer_sum.is_candidate:
+                quantized = direction[task[1] : task[2]]
+                quantized[:] = sums[-1]
+                round_direction(self.schema, direction, slice(*task[1:]), layer_sum)
+            vectors = layer_sum.select_measured(sums, quantized)
+            products = create_products(vectors, len(matrix))
+            for columns in _split_blocks(matrix):
+                accumulate_products(products[:, :-1], matrix[:, columns], vectors[:, columns])
             return products
 
-        totals = {index: np.zeros(len(self._rows) + 1) for index in layer_indexes}
-        tasks = [task for task in self._tasks if task[0] in totals]
-        for task, products in zip(tasks, self._map_tasks(multiply_task, tasks), strict=True):
-            totals[task[0]] += products
+        totals: dict[int, FloatArray] = {}
+        tasks = [task for task in self._tasks if task[0] in layer_sums]
+        for task, products in zip(tasks, self._map_tasks(run_task, tasks), strict=True):
+            totals[task[0]] = products + totals.get(task[0], 0.0)
         return totals
 
-    def _iterate_blocks(self, task: _Task) -> Iterator[tuple[slice, Vector]]:
-        """Gather the task's columns of every row into this thread's buffer; yield its blocks."""
-        _, task_start, task_stop = task
-        row_count = len(self._rows)
-        if not hasattr(self._scratch, "buffer"):
-            max_width = max(stop - start for _, start, stop in self._tasks)
-            self._scratch.buffer = np.empty(row_count * max_width, np.float32)
-        buffer = self._scratch.buffer[: row_count * (task_stop - task_start)]
-        np.concatenate([row[task_start:task_stop] for row in self._rows], out=buffer)
-        matrix = buffer.reshape(row_count, -1)
-        for start in range(0, matrix.shape[1], _BLOCK_COLUMNS):
-            block = matrix[:, start : start + _BLOCK_COLUMNS]
-            yield slice(task_start + start, task_start + start + block.shape[1]), block
+    def _gather_columns(self, start: int, stop: int) -> Vector:
+        """Copy these columns of every row into this thread's buffer."""
+        value_count = len(self._rows) * (stop - start)
+        if len(getattr(self._scratch, "buffer", ())) < value_count:
+            max_width = max(stop - start, *(task[2] - task[1] for task in self._tasks))
+            self._scratch.buffer = np.empty(len(self._rows) * max_width, np.float32)
+        buffer: Vector = self._scratch.buffer[:value_count]
+        np.concatenate([row[start:stop] for row in self._rows], out=buffer)
+        return buffer.reshape(len(self._rows), -1)
+
+
+def _split_columns(schema: ModelSchema) -> Iterator[_Task]:
+    """Yield ranges within one layer that divide no quantization block."""
+    for layer_index, start, layer_stop in schema.list_segments(0, schema.coordinate_count):
+        while (stop := start + _TASK_COLUMNS) < layer_stop:
+            tensor, _, _ = next(schema.iterate_tensors(stop, layer_stop))
+            stop -= (stop - tensor.start) % BLOCK_SIZE
+            yield layer_index, start, stop
+            start = stop
+        yield layer_index, start, layer_stop
+
+
+def _split_blocks(matrix: Vector) -> list[slice]:
+    return [slice(i, i + _BLOCK_COLUMNS) for i in range(0, matrix.shape[1], _BLOCK_COLUMNS)]

@@ -143,7 +143,7 @@ async def _serve_schema(
     listener = await control.start_listening()
 
     async def run_control_plane() -> None:
-        await asyncio.gather(*(event.wait() for event in started))
+        await asyncio.gather(*(event.wait() for event in (*started, pool.has_started)))
         logger.info("listening at %s", config.address.url)
         await control.run()
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from fault_points import name_transaction, wrap_attribute
 
-from layerfair.aggregation import step_rounding
+from layerfair.aggregation.passes import rounding, verification
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator import publication
@@ -114,9 +114,13 @@ def plant_report_of_another_version():
 def plant_unguarded_rounding():
     """A step is quantized without a margin, and the report has the cosines before rounding."""
 
-    @wrap_attribute(step_rounding, "_plan_attempt")
-    def plan_without_margin(plan_attempt, *arguments):
-        return replace(plan_attempt(*arguments), correction=(), is_verified=True)
+    @wrap_attribute(rounding, "solve_correction")
+    def omit_margin(solve_correction, solution, geometry, *arguments):
+        return 0 * geometry.norms
+
+    @wrap_attribute(verification, "_measure_report")
+    def skip_measurement(measure_report, report, *arguments):
+        return report
 
 
 def plant_incomplete_step_chain():

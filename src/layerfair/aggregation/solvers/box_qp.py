@@ -18,6 +18,8 @@ _MAX_STALLED_ITERATIONS = 4
 # Thousands of variables may violate at first, while tens are free at the optimum. An iteration
 # releases the most violating ones: this many, or as many as are free.
 _MIN_RELEASE_COUNT = 128
+# The bounds of a warm start's problem may have been slightly lower.
+_NEAR_BOUND_FRACTION = 0.97
 _MAX_WORKING_SETS = 16
 _MIN_WORKING_SET_GROWTH = 32
 # DAQP takes about a second at this size, and minutes at 5,000.
@@ -65,7 +67,7 @@ def solve_by_pivoting(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
     """Solve for the free variables, then move every violating variable on or off its bound."""
     upper_bounds = problem.upper_bounds
     is_variable = upper_bounds > 0
-    is_at_upper = is_variable & (initial >= upper_bounds)
+    is_at_upper = is_variable & (initial >= _NEAR_BOUND_FRACTION * upper_bounds)
     is_free = is_variable & (initial > 0) & ~is_at_upper
     fewest_violations, stalled_count = len(initial) + 1, 0
     for _ in range(_MAX_PIVOT_ITERATIONS):

@@ -10,6 +10,8 @@ from layerfair.aggregation.geometry import compute_length, is_negligible
 from layerfair.aggregation.records import BoolArray, FloatArray
 
 MIN_COSINE = -1e-6
+# A solve from a sketch aims at this fraction of `max_history_share`. A pass measures the share.
+SKETCHED_SHARE_FACTOR = 0.999
 # Error of <unit row, direction> per unit of the coefficients' L1 norm.
 _RANDOM_ERROR = 3e-7
 # When a row's values have equal magnitudes (sign-compressed updates), every addition rounds the

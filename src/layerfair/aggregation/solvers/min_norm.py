@@ -26,7 +26,7 @@ def solve_min_norm(problem: LayerProblem, live_direction: Direction | None) -> D
 
     Returns None when no nonzero direction can be verified.
     """
-    mean = problem.clipped_norms * problem.is_live / problem.is_live.sum()
+    mean = problem.compute_plain_mean()
     if is_negligible(problem.cosines, mean):
         return None
     fairness_rows = [np.zeros_like(mean)]
@@ -73,5 +73,6 @@ def _solve_dual(
     margins = np.append(np.where(problem.is_constraint, 1.0, problem.decay_weights), 1.0)
     objective_floor = -0.5 / _MIN_HULL_DISTANCE**2
     return solve_box_qp(
-        BoxProblem(hessian, -margins, upper_bounds, _RIDGE, objective_floor), initial
+        BoxProblem(hessian, -margins, upper_bounds, _RIDGE, objective_floor),
+        problem.get_initial_multipliers(live_direction is not None, initial),
     )

@@ -24,6 +24,12 @@ class LayerProblem:
     is_live: BoolArray
     is_constraint: BoolArray
     is_direction: BoolArray
+    # From an earlier solve of nearly the same problem: without history, then with it.
+    previous_multipliers: tuple[FloatArray, ...] = ()
+
+    def get_initial_multipliers(self, use_history: bool, default: FloatArray) -> FloatArray:
+        previous = self.previous_multipliers
+        return previous[use_history] if len(previous) > use_history else default
 
     def verify_direction(
         self, coefficients: FloatArray, is_orthogonal: BoolArray | None = None
@@ -31,6 +37,10 @@ class LayerProblem:
         return verify_direction(
             self.cosines, self.size, self.is_constraint, coefficients, is_orthogonal
         )
+
+    def compute_plain_mean(self) -> FloatArray:
+        """Return the coefficients of the mean of the clipped live updates."""
+        return np.asarray(self.clipped_norms * self.is_live / self.is_live.sum())
 
     def compute_fair_mean(self, use_history: bool) -> FloatArray:
         """Return the coefficients of the priority-weighted mean of the clipped updates."""

@@ -103,6 +103,7 @@ def _solve_dual(
         # The optimum is -|d - target|^2 / 2, so below this d is farther from the target than 0 is.
         objective_floor=-(length**2) / 2,
     )
-    initial = live_direction.multipliers / scale if live_direction else np.zeros_like(target)
-    solution = solve_box_qp(box_problem, initial)
+    default = live_direction.multipliers if live_direction else np.zeros_like(target)
+    initial = problem.get_initial_multipliers(live_direction is not None, default)
+    solution = solve_box_qp(box_problem, initial / scale)
     return replace(solution, values=scale * solution.values)

@@ -138,10 +138,10 @@ def create_control_application(
         node,
         [
             *heartbeats,
-            create_route(messages.RESUME_PATH, messages.ResumeRequest, grams.resume_session),
+            create_route(messages.RESUME_PATH, messages.GramSession, grams.resume_session),
             create_route(messages.GRAM_PATH, messages.GramRequest, grams.compute_partials),
             create_route(messages.PARTIALS_PATH, messages.PartialsRequest, grams.get_partials),
-            create_route(messages.REDUCE_PATH, messages.ReduceRequest, grams.reduce_partials),
+            create_route(messages.REDUCE_PATH, messages.GramSession, grams.reduce_partials),
             create_route(messages.SOLVE_PATH, messages.SolveRequest, grams.solve_layers),
             create_route(messages.COMBINE_PATH, messages.CombineRequest, models.combine_rows),
             create_route(messages.REPLAN_PATH, messages.ReplanRequest, grams.replan_steps),

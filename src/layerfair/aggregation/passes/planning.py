@@ -1,0 +1,113 @@
+"""Plan each layer's next pass, where its Gram matrix is.
+
+A sketched matrix is corrected to agree with every exact product that the passes have measured, and
+the layer is solved again. The error of the new solution is proportional to its distance from the
+previous one, so it falls by a factor of about 10 in each pass. See journal/sketched-hessian.md.
+
+A step of None means that the layer needs its exact matrix: a sketch never proves that a layer is
+blocked, or that it needs the solver's fallback.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from layerfair.aggregation.geometry import compute_length, invert_norms
+from layerfair.aggregation.grams import Geometry, PartitionGrams
+from layerfair.aggregation.layers import solve_layers, solve_trainable
+from layerfair.aggregation.passes.records import (
+    EXACT_BIT_COUNT,
+    LayerStep,
+    MeasuredStep,
+    Refinement,
+)
+from layerfair.aggregation.passes.rounding import plan_rounding
+from layerfair.aggregation.records import Assessment, LayerSolution, RoundPlan
+from layerfair.aggregation.solvers.secant import apply_secants
+
+_MAX_PASS_COUNT = 12
+# The part of the rounding margin that a candidate keeps for rounding. The sketch may use the rest.
+ROUNDING_MARGIN_SHARE = 0.6
+# Bounds the expected error of a candidate's cosines, and so its distance from the exact solution.
+_MAX_COSINE_ERROR = 5e-4
+
+
+def group_layers(solutions: Mapping[int, LayerSolution]) -> list[tuple[int, ...]]:
+    """Return the indexes of the trainable layers that were solved as one."""
+    indexes_by_report = defaultdict(list)
+    for index, solution in solutions.items():
+        if solution.report and solution.report.status != "frozen":
+            indexes_by_report[solution.report].append(index)
+    return list(map(tuple, indexes_by_report.values()))
+
+
+def plan_steps(
+    plan: RoundPlan, assessment: Assessment, grams: PartitionGrams, bit_counts: Sequence[int]
+) -> dict[int, LayerStep | None]:
+    """Solve a partition and plan its first pass. `bit_counts` is 32 where nothing is quantized."""
+    solutions = solve_layers(plan, assessment, grams)
+    steps: dict[int, LayerStep | None] = {i: LayerStep(item) for i, item in solutions.items()}
+    # A small layer stays blocked only if merging it with its neighbour failed too.
+    is_blocked = any(s.report and s.report.status == "blocked" for s in solutions.values())
+    for indexes in group_layers(solutions):
+        solution, bit_count = solutions[indexes[0]], min(bit_counts[index] for index in indexes)
+        is_sketched = not grams.sketched_indexes.isdisjoint(indexes)
+        if is_sketched and is_blocked:
+            steps |= dict.fromkeys(indexes)
+        elif is_sketched or bit_count < EXACT_BIT_COUNT:
+            geometry = grams.get_geometry(indexes)
+            step = LayerStep(solution, plan_rounding(plan, geometry, solution, bit_count))
+            steps |= dict.fromkeys(indexes, _plan_refinement(geometry, step, None))
+    return steps
+
+
+def replan_step(
+    plan: RoundPlan, assessment: Assessment, grams: PartitionGrams, measured: MeasuredStep
+) -> dict[int, LayerStep | None]:
+    """Plan the pass that follows `measured`."""
+    solution, rounding = measured.step.solution, measured.step.rounding
+    assert rounding is not None  # For the type checker: only such steps are measured.
+    geometry = grams.compute_geometry(measured.layer_indexes)
+    if geometry.is_sketched:
+        vectors = measured.coefficients * geometry.norms
+        products = measured.products * invert_norms(geometry.norms)
+        if not apply_secants(geometry.cosines, vectors, products):
+            return dict.fromkeys(measured.layer_indexes)
+        solution = solve_trainable(plan, assessment, geometry, solution.sketched_parts)
+    rounding = plan_rounding(plan, geometry, solution, rounding.min_bit_count, rounding.min_margin)
+    step = _plan_refinement(geometry, LayerStep(solution, rounding), measured)
+    return dict.fromkeys(measured.layer_indexes, step)
+
+
+def _plan_refinement(
+    geometry: Geometry, step: LayerStep, measured: MeasuredStep | None
+) -> LayerStep | None:
+    if not geometry.is_sketched:
+        return step
+    solution, rounding, norms = step.solution, step.rounding, geometry.norms
+    previous = measured.step.refinement if measured else None
+    pass_number = previous.pass_number + 1 if previous else 1
+    is_solved = solution.report and solution.report.status == "solved"
+    if not (is_solved and rounding) or pass_number > _MAX_PASS_COUNT:
+        return None
+    rows = [step.coefficients]
+    if parts := solution.sketched_parts:
+        rows = [*(() if previous else parts.means), parts.history, *rows]
+    coefficients = np.array([row for row in rows if row.any()], np.float32)
+    direction = coefficients[-1] * norms
+    expected_products = geometry.cosines @ direction
+    change, is_candidate = solution.length, False
+    if measured and previous:
+        change = compute_length(geometry.cosines, direction - measured.coefficients[-1] * norms)
+        errors = measured.products[-1] * invert_norms(norms) - previous.expected_products
+        contraction = change / previous.change if change < previous.change else 1.0
+        expected_error = np.abs(errors).max() * contraction / solution.length
+        max_error = _MAX_COSINE_ERROR
+        if rounding.margin:
+            min_cosine = expected_products[rounding.inverse_norms > 0].min() / solution.length
+            max_error = min(max_error, min_cosine - ROUNDING_MARGIN_SHARE * rounding.margin)
+        is_candidate = bool(expected_error <= max_error)
+    refinement = Refinement(pass_number, is_candidate, coefficients, expected_products, change)
+    return replace(step, refinement=refinement)

@@ -1,0 +1,140 @@
+"""The coordinator's side of keeping the servers' Gram matrices up to date with a round's rows."""
+
+import asyncio
+import logging
+import math
+import uuid
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import safetensors.numpy
+
+from layerfair._support.serialization import decode_json
+from layerfair._support.text import format_count
+from layerfair.aggregation.grams import rescale_gram
+from layerfair.aggregation.records import FloatArray
+from layerfair.compute import messages
+from layerfair.compute.assignment import assign_layers
+from layerfair.compute.triangles import (
+    GrowingTriangle,
+    get_squared_norms,
+    get_triangle_size,
+    unpack_triangle,
+)
+from layerfair.rpc import PeerClient
+from layerfair.tensors import ModelSchema
+
+logger = logging.getLogger(__name__)
+
+# A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
+_MAX_PASS_LAYER_ENTRIES = get_triangle_size(2048)
+_MAX_PASS_ENTRIES = 50_000_000
+
+
+class Job(Protocol):
+    """The servers of one attempt at a round."""
+
+    control: PeerClient
+    server_indexes: tuple[int, ...]
+    owner_indexes: tuple[int, ...]
+    job_id: str
+    timings: dict[str, float]
+
+    async def run_stage(self, path: str, request: object | Mapping[int, object]) -> list[bytes]: ...
+
+
+@dataclass
+class _LayerSet:
+    """Layers whose matrices have the same rows. `summary` is the sum of the trainable ones."""
+
+    layer_indexes: tuple[int, ...]
+    summary: GrowingTriangle = field(default_factory=GrowingTriangle)
+
+
+@dataclass
+class GramMemory:
+    """The coordinator's record of what the servers hold. Jobs that share it must not overlap."""
+
+    schema: ModelSchema
+    session: messages.GramSession | None = None
+    """None if what the servers hold is unknown."""
+    _layer_sets: list[_LayerSet] = field(default_factory=list)
+
+    async def update_rows(
+        self, job: Job, row_ids: Sequence[str], sketch_widths: tuple[int, ...], max_row_count: int
+    ) -> messages.GramSession:
+        """Compute only the entries that the servers lack. Rows are immutable objects."""
+        server_count = job.control.table.server_count
+        owners = assign_layers(self.schema, max_row_count, server_count, job.server_indexes)
+        session, self.session = self.session, None
+        if not session or (session.layer_owners, session.sketch_widths) != (owners, sketch_widths):
+            session = messages.GramSession(uuid.uuid4().hex, owners, sketch_widths)
+            await self._resume_session(job, session)
+        for layer_set in self._layer_sets:
+            await _extend_rows(job, session, layer_set, row_ids)
+            row_ids = layer_set.summary.row_ids
+        if len(self._layer_sets) > 1:
+            held, recomputed = self._layer_sets
+            await asyncio.to_thread(held.summary.add_entries, recomputed.summary.entries)
+            self._layer_sets = [_LayerSet(tuple(range(len(owners))), held.summary)]
+        self.session = session
+        return session
+
+    def unpack_summary(self, row_ids: Sequence[str]) -> FloatArray:
+        """Return the argument of `assess_round`, after `update_rows`."""
+        summary = self._layer_sets[0].summary
+        entries, order = summary.entries, summary.find_rows(row_ids)
+        return rescale_gram(unpack_triangle(entries, order), get_squared_norms(entries, order))
+
+    async def _resume_session(self, job: Job, session: messages.GramSession) -> None:
+        """Keep the matrices that outlasted a failure or an earlier coordinator."""
+        responses = await job.run_stage(messages.RESUME_PATH, session)
+        parts = list(map(safetensors.numpy.load, responses))
+        holdings = [decode_json(messages.HeldLayers, part["held"].tobytes()) for part in parts]
+        # A pass that failed may have extended only some servers' matrices.
+        entry_counts: Counter[tuple[str, ...]] = Counter()
+        for held in holdings:
+            entry_counts[held.row_ids] += len(held.layer_indexes) * len(held.row_ids) ** 2
+        row_ids = entry_counts.most_common(1)[0][0]
+        selected = [index for index, held in enumerate(holdings) if held.row_ids == row_ids]
+        resumed = _LayerSet(tuple(sorted(i for k in selected for i in holdings[k].layer_indexes)))
+        missing = set(range(len(session.layer_owners))).difference(resumed.layer_indexes)
+        layer_sets = (resumed, _LayerSet(tuple(sorted(missing))))
+        self._layer_sets = [layer_set for layer_set in layer_sets if layer_set.layer_indexes]
+        if resumed.layer_indexes:
+            summaries = [parts[index]["summary"] for index in selected]
+            await asyncio.to_thread(resumed.summary.replace_rows, row_ids, (), summaries)
+            logger.info(
+                "resumed Gram matrices of %s in %s",
+                format_count(len(row_ids), "row"),
+                format_count(len(resumed.layer_indexes), "layer"),
+            )
+
+
+async def _extend_rows(
+    job: Job, session: messages.GramSession, layer_set: _LayerSet, row_ids: Sequence[str]
+) -> None:
+    summary, layer_indexes, required_ids = layer_set.summary, layer_set.layer_indexes, set(row_ids)
+    kept = tuple(i for i, row_id in enumerate(summary.row_ids) if row_id in required_ids)
+    ordered_ids = tuple(dict.fromkeys([*(summary.row_ids[i] for i in kept), *row_ids]))
+    for row_count in split_passes(len(kept), len(ordered_ids), len(layer_indexes)):
+        pass_ids = ordered_ids[:row_count]
+        request = messages.GramRequest(session, pass_ids, kept, job.owner_indexes, layer_indexes)
+        await job.run_stage(messages.GRAM_PATH, request)
+        responses = await job.run_stage(messages.REDUCE_PATH, session)
+        parts = [safetensors.numpy.load(response)["summary"] for response in responses if response]
+        await asyncio.to_thread(summary.replace_rows, pass_ids, kept, parts)
+        kept = tuple(range(row_count))
+
+
+def split_passes(kept_count: int, row_count: int, layer_count: int) -> list[int]:
+    """Return the number of rows after each pass. There is at least one pass."""
+    max_entry_count = min(_MAX_PASS_LAYER_ENTRIES, _MAX_PASS_ENTRIES // max(1, layer_count))
+    counts: list[int] = []
+    while not counts or kept_count < row_count:
+        max_size = get_triangle_size(kept_count) + max_entry_count
+        kept_count = min(row_count, max(kept_count + 1, (math.isqrt(8 * max_size + 9) - 3) // 2))
+        counts.append(kept_count)
+    return counts

@@ -1,0 +1,74 @@
+"""The coordinator's side of solving a round: assess it, then alternate solves and exact passes."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Mapping, Sequence
+
+from layerfair._support.serialization import decode_json
+from layerfair.aggregation import Assessment, RoundOutcome, RoundPlan, assess_round, finish_round
+from layerfair.aggregation.passes.verification import RoundPasses
+from layerfair.compute import messages
+from layerfair.compute.gram_driver import GramMemory, Job
+from layerfair.compute.tasks import merge_results
+from layerfair.tensors.sketches import plan_sketch_widths, remove_sketches
+
+logger = logging.getLogger(__name__)
+
+
+async def solve_round(
+    job: Job, grams: GramMemory, plan: RoundPlan, row_ids: Sequence[str], bit_counts: Sequence[int]
+) -> tuple[RoundOutcome, messages.StepDescription]:
+    """Solve every layer, and sum it until its quantized direction conflicts with no update."""
+    widths, failure_count = plan_sketch_widths(grams.schema, bit_counts, len(row_ids)), 0
+    while True:
+        session = await grams.update_rows(job, row_ids, widths, len(row_ids))
+        assessment = await _assess_round(job, grams, plan, row_ids)
+        request = messages.SolveRequest(
+            session, tuple(row_ids), plan, assessment, tuple(bit_counts)
+        )
+        passes = RoundPasses(plan.settings.max_history_share)
+        payloads = await _run_passes(job, request, passes)
+        if not passes.unsolved_indexes:
+            outcome = finish_round(plan, assessment, passes.solutions)
+            return outcome, messages.StepDescription(payloads, outcome.steps, outcome.state.version)
+        names = [grams.schema.layers[index].name for index in sorted(passes.unsolved_indexes)]
+        logger.warning("the sketches of %s gave no direction; using exact Gram matrices", names)
+        failure_count += 1
+        widths = remove_sketches(widths, passes.unsolved_indexes, failure_count)
+
+
+async def _assess_round(
+    job: Job, grams: GramMemory, plan: RoundPlan, row_ids: Sequence[str]
+) -> Assessment:
+    started_at = time.monotonic()
+    assessment = await asyncio.to_thread(lambda: assess_round(plan, grams.unpack_summary(row_ids)))
+    job.timings["assess"] = job.timings.get("assess", 0.0) + time.monotonic() - started_at
+    return assessment
+
+
+async def _run_passes(
+    job: Job, request: messages.SolveRequest, passes: RoundPasses
+) -> dict[int, messages.Payload]:
+    """Return the nonzero payloads of the verified direction, unless a layer is left unsolved."""
+
+    async def plan_steps(path: str, stage_request: object | Mapping[int, object]) -> None:
+        for response in await job.run_stage(path, stage_request):
+            passes.add_steps(decode_json(messages.PlannedSteps, response).steps)
+
+    session = request.session
+    payloads: dict[int, messages.Payload | None] = {}
+    await plan_steps(messages.SOLVE_PATH, request)
+    while passes.pending and not passes.unsolved_indexes:
+        sums = messages.CombineRequest(
+            job.job_id, job.owner_indexes, request.row_ids, passes.pending
+        )
+        responses = await job.run_stage(messages.COMBINE_PATH, sums)
+        result = merge_results([decode_json(messages.CombineResult, body) for body in responses])
+        payloads |= result.payloads
+        if unfinished := passes.verify_steps(result.products):
+            retries = {index: messages.ReplanRequest(session, []) for index in job.server_indexes}
+            for measured in unfinished:
+                retries[session.layer_owners[measured.layer_indexes[0]]].steps.append(measured)
+            await plan_steps(messages.REPLAN_PATH, retries)
+    return {index: payload for index, payload in payloads.items() if payload}
