@@ -5,6 +5,7 @@
 A variant is UPLOAD_DTYPE/STEP_ENCODING. Every trainable tensor is quantized, however small. The
 layers of these tasks are small, so their steps get more bits than STEP_ENCODING. The suffix
 "/forced" rounds them like the layers of a 100 MB model, and accepts the conflicts that result.
+The suffix "/sketched" solves every layer from a sketch, unless it falls back to its exact matrix.
 The control "float32/float32/perturbed" changes every update value by one unit in the last place.
 Float32 runs are shared with benchmarks/fairness.py.
 """
@@ -77,6 +78,7 @@ def summarize_tasks(tasks):
         ),
         np.average(list(value_counts), weights=list(value_counts.values())),
         f"{value_counts[32] / value_counts.total():.1%}",
+        f"{sum(audit.sketched_value_count for audit in audits) / value_counts.total():.0%}",
         f"{min(audit.min_decoded_cosine for audit in audits):.0e}",
         f"{min(audit.min_unrounded_cosine for audit in audits):.2f}",
     ]
@@ -116,7 +118,7 @@ def main():
         }
         headers = ["Worst 10%, float32", "Change", "Change of the mean", "Step bits", "Exact"]
         print_table(
-            [variant, "Pairs", *headers, "Lowest cosine", "With unrounded updates"],
+            [variant, "Pairs", *headers, "Sketched", "Lowest cosine", "With unrounded updates"],
             [
                 [title, sum(map(len, group)), *summarize_tasks(group)]
                 for title, group in groups.items()

@@ -11,9 +11,11 @@ import numpy as np
 
 from fairness_support.runs import run_task
 from layerfair import FairAggregator
-from layerfair.aggregation import LayerShape
+from layerfair.aggregation import LayerShape, finish_round
 from layerfair.aggregation.passes.rounding import plan_rounding
 from layerfair.protocol.encodings import BIT_COUNTS
+from layerfair.tensors.sketches import remove_sketches
+from layerfair.tensors.tiles import get_tiling
 
 AUDIT_INTERVAL = 10
 # One of the 40 layers of a model with 25 million values.
@@ -27,6 +29,8 @@ class Audit:
     value_counts: Counter[int] = field(default_factory=Counter)
     min_decoded_cosine: float = 1.0
     min_unrounded_cosine: float = 1.0
+    # Of those values, the number whose direction came from a sketch.
+    sketched_value_count: int = 0
 
 
 def assert_quantized(unrounded, decoded, bit_count):
@@ -98,6 +102,22 @@ def plan_as_large_layer(plan, geometry, *arguments):
     return rounding and replace(rounding, max_scale=rounding.max_scale * math.sqrt(ratio))
 
 
+def plan_halving_sketches(schema, bit_counts, row_count):
+    """Give every trainable layer a sketch with half of the columns of its largest piece."""
+    widths = [0] * len(schema.layers)
+    for piece in get_tiling(schema).pieces:
+        if not schema.layers[index := piece.tensor.layer_index].is_buffer:
+            widths[index] = max(widths[index], piece.size // 2 | 1)
+    return tuple(widths)
+
+
+def count_sketched_values(audit, plan, assessment, solutions):
+    if plan.state.version % AUDIT_INTERVAL == 0:
+        sizes = {item.report: item.size for item in solutions if item.sketched_parts}
+        audit.sketched_value_count += sum(sizes.values())
+    return finish_round(plan, assessment, solutions)
+
+
 def run_audited(task, label, seed, flags):
     """Return the result and its audit. benchmarks/encoding_accuracy.py describes the `flags`."""
     audit = Audit()
@@ -107,6 +127,14 @@ def run_audited(task, label, seed, flags):
     if "forced" in flags:
         replacements["aggregation.passes.planning.plan_rounding"] = plan_as_large_layer
         replacements["aggregation.passes.verification._MIN_MEASURED_COSINE"] = -1
+    if "sketched" in flags:
+        replacements |= {
+            "in_process.round_solver.plan_sketch_widths": plan_halving_sketches,
+            "in_process.round_solver.remove_sketches": lambda widths, indexes, _: remove_sketches(
+                widths, indexes, failure_count=1
+            ),
+            "aggregation.finish_round": partial(count_sketched_values, audit),
+        }
     with ExitStack() as stack:
         for name, value in replacements.items():
             stack.enter_context(patch(f"layerfair.{name}", value))

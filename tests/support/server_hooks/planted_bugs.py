@@ -84,9 +84,9 @@ def plant_stale_read():
     """A server without a majority serves downloads from the results of its last reads."""
     last_results = {}
 
-    async def fall_back_to_last_result(call, store, key, *arguments):
+    async def fall_back_to_last_result(call, store, key, *arguments, **options):
         try:
-            last_results[key] = result = await call(store, key, *arguments)
+            last_results[key] = result = await call(store, key, *arguments, **options)
         except UnavailableError:
             if (result := last_results.get(key)) is None:
                 raise
