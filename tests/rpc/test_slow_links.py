@@ -47,10 +47,16 @@ async def test_request_that_needs_a_slow_link_has_its_whole_timeout(link):
         await link.client.request(1, "/path", b"", timeout=1)
 
 
-@pytest.mark.parametrize(("byte_count", "is_slow"), [(1 << 20, True), (100 << 20, False)])
-async def test_link_that_carries_other_data_is_not_slow(link, byte_count, is_slow):
+@pytest.mark.parametrize(
+    ("is_dropped", "byte_count", "is_slow"),
+    [(True, 1 << 20, True), (True, 100 << 20, False), (False, 0, False)],
+    ids=["lost packets", "link busy with other data", "busy process"],
+)
+async def test_only_an_idle_link_that_delays_packets_is_slow(link, is_dropped, byte_count, is_slow):
     probe = _LinkProbe(link.config, 1, link.client, link.client)
-    link.table.set_probe_requested(1, True)
-    asyncio.get_running_loop().call_soon(link.table.record_transfer, 1, byte_count)
-    await probe.probe_bandwidth_if_due()
+    link.listener.listen(0 if is_dropped else 8)  # The kernel drops packets beyond the backlog.
+    with socket.create_connection(link.listener.getsockname()):
+        link.table.request_probe(1)
+        asyncio.get_running_loop().call_soon(link.table.record_transfer, 1, byte_count)
+        await probe.probe_bandwidth_if_due()
     assert probe.is_slow == is_slow

@@ -14,6 +14,7 @@ _MAX_UNSENT_BYTES = 512 * 1024
 _TCP_NOTSENT_LOWAT_BY_PLATFORM = {"linux": 25, "darwin": 0x201}
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
+_TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
 
 
 def limit_retransmission_timeout(connection: socket.socket) -> None:
@@ -44,6 +45,18 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
     with suppress(OSError):
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
     return connection
+
+
+def is_awaiting_acknowledgement(connection: socket.socket) -> bool:
+    """Return whether a sent packet is unacknowledged, or True if the platform does not say.
+
+    The other end's kernel acknowledges packets however busy its process is.
+    """
+    if sys.platform == "linux":
+        with suppress(OSError):
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_UNACKED.size)
+            return bool(_TCPI_UNACKED.unpack(info)[0])
+    return connection.fileno() >= 0
 
 
 def reset_connection(transport: "asyncio.Transport") -> None:

@@ -5,6 +5,7 @@ import socket
 import time
 from collections.abc import Mapping
 from typing import Any, Literal
+from weakref import WeakSet
 
 import aiohttp
 
@@ -68,18 +69,23 @@ class PeerClient:
         self._config = config
         self._port_name = port_name
         self._handshake = Handshake(config, schema_version)
+        self.sockets: WeakSet[socket.socket] = WeakSet()
         tls = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
             connector=_Connector(
                 ssl=tls,
                 limit=0,
                 keepalive_timeout=60,
-                socket_factory=lambda address: configure_peer_socket(socket.socket(*address[:3])),
+                socket_factory=self._create_socket,
             ),
             timeout=aiohttp.ClientTimeout(total=None),
             read_bufsize=_READ_BUFFER_BYTES,
             cookie_jar=aiohttp.DummyCookieJar(),
         )
+
+    def _create_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
+        self.sockets.add(connection := configure_peer_socket(socket.socket(*address[:3])))
+        return connection
 
     async def close(self) -> None:
         await self._session.close()
@@ -128,7 +134,7 @@ class PeerClient:
                 if self._is_bypassed(server_index) and not was_bypassed:
                     raise PeerError(server_index, f"the link to {name} became slow during {path}")
                 if time.monotonic() - started_at > SLOW_REQUEST_SECONDS:
-                    self.table.set_probe_requested(server_index, True)
+                    self.table.request_probe(server_index)
             self.table.record_transfer(server_index, len(body) + len(task.result()))
             return task.result()
         finally:

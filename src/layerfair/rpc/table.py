@@ -6,6 +6,7 @@ The table only steers work away from failed servers. No safety property depends 
 import ctypes
 import time
 from dataclasses import replace
+from enum import IntEnum
 from multiprocessing.sharedctypes import RawArray
 
 from layerfair._support.quorum import get_majority_count
@@ -20,12 +21,20 @@ _MAX_DETAIL_CHARACTERS = 500
 _MAX_HEALTH_BYTES = 64 * 1024
 
 
+class ProbeRequest(IntEnum):
+    """In which directions the control process should probe the bandwidth of a link."""
+
+    NONE = 0
+    OUTGOING = 1
+    BOTH = 2
+
+
 class _Row(ctypes.Structure):
     """The health is double-buffered JSON, so that a stopped writer never blocks a reader."""
 
     _fields_ = (
         ("is_up", ctypes.c_bool),
-        ("is_probe_requested", ctypes.c_bool),
+        ("probe_request", ctypes.c_int8),
         ("backoff", Backoff),
         ("transferred_bytes", ctypes.c_int64),
         ("written_at", ctypes.c_double),
@@ -97,12 +106,14 @@ class PeerTable:
     def get_transferred_bytes(self, server_index: int) -> int:
         return int(self._rows[server_index].transferred_bytes)
 
-    def set_probe_requested(self, server_index: int, is_requested: bool) -> None:
-        """Set whether the control process should probe the bandwidth to a server."""
-        self._rows[server_index].is_probe_requested = is_requested
+    def request_probe(self, server_index: int, request: ProbeRequest = ProbeRequest.BOTH) -> None:
+        row = self._rows[server_index]
+        row.probe_request = max(row.probe_request, request)
 
-    def is_probe_requested(self, server_index: int) -> bool:
-        return bool(self._rows[server_index].is_probe_requested)
+    def pop_probe_request(self, server_index: int) -> ProbeRequest:
+        row = self._rows[server_index]
+        request, row.probe_request = row.probe_request, ProbeRequest.NONE
+        return ProbeRequest(request)
 
     def is_up(self, server_index: int) -> bool:
         return bool(self._rows[server_index].is_up)

@@ -65,7 +65,7 @@ class ControlPlane:
         self._identity = IdentityMonitor(node)
         self._publisher = ReportPublisher(node.table, node.config.server_index)
         self._heartbeats = PeerClient(node.config, node.table, "control_port")
-        self._links = LinkProbes(node.config, node.network.peers, self._heartbeats)
+        self._links = LinkProbes(node.config, node.network.peers)
         self._metadata_monitor = MetadataMonitor(node.config, node.table, self._election.read_term)
         self._attempts = AttemptHistory(node.config.server_index)
         self._coordinator: Coordinator | None = None
@@ -73,7 +73,7 @@ class ControlPlane:
 
     async def start_listening(self) -> asyncio.Task[None]:
         config = self._node.config
-        heartbeats = self._publisher.create_routes()
+        heartbeats = [*self._publisher.create_routes(), self._links.create_route()]
         return await start_listener(
             create_control_application(self._node, self._grams, self._models, heartbeats),
             config.listen_host,

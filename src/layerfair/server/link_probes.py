@@ -6,15 +6,17 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from aiohttp import web
 
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
-from layerfair._support.sockets import reset_connection
+from layerfair._support.sockets import is_awaiting_acknowledgement, reset_connection
 from layerfair.config import ServerAddress, ServerConfig
 from layerfair.rpc import PeerClient, PeerError
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.hedging import call_with_duplicate
+from layerfair.rpc.table import ProbeRequest
 from layerfair.rpc.timing import (
     BANDWIDTH_PROBE_SECONDS,
     FAILURE_SECONDS,
@@ -25,26 +27,29 @@ from layerfair.rpc.timing import (
 logger = logging.getLogger(__name__)
 
 _PROBE_PATH = "/probe"
-# In each direction. Within BANDWIDTH_PROBE_SECONDS, that needs 4 Mbit/s.
+_REVERSE_PROBE_PATH = "/probe/reverse"
+# Within BANDWIDTH_PROBE_SECONDS, that needs 4 Mbit/s.
 _PROBE_BYTES = 768 * 1024
 # Several packets of full size, which a path with a wrong MTU drops while heartbeats pass.
 _CONTROL_PROBE_BYTES = 32 * 1024
 # A link that carries this much for other requests while a probe times out is busy, not slow.
 _BUSY_LINK_BYTES = 4 << 20
 _CONNECTION_DUPLICATE_COUNT = 3
+_SAMPLE_COUNT = 16
+
+
+async def _answer_probe(request: web.Request) -> web.Response:
+    await request.read()
+    return web.Response()
 
 
 def create_probe_route() -> web.RouteDef:
-    async def answer_probe(request: web.Request) -> web.Response:
-        await request.read()
-        return web.Response(body=bytes(min(int(request.query["size"]), _PROBE_BYTES)))
-
-    return web.post(_PROBE_PATH, answer_probe)
+    return web.post(_PROBE_PATH, _answer_probe)
 
 
 @dataclass
 class _LinkProbe:
-    """Probes the link to one other server. `peers` uses its `peer_port`."""
+    """Probes the link to one other server. Its two clients send no other request."""
 
     config: ServerConfig
     server_index: int
@@ -95,34 +100,54 @@ class _LinkProbe:
     async def probe_bandwidth_if_due(self) -> None:
         """Probe after a slow request, and after each backoff for as long as the link is slow."""
         table, index = self.peers.table, self.server_index
-        is_requested = self.is_slow or table.is_probe_requested(index)
-        if not is_requested or self.backoff.is_active(time.monotonic()) or not self._can_answer():
+        if self.backoff.is_active(time.monotonic()):
             return
-        table.set_probe_requested(index, False)
-        busy_threshold = table.get_transferred_bytes(index) + _BUSY_LINK_BYTES
-        try:
-            await gather_or_cancel(
-                client.request_unconditionally(
-                    index, _PROBE_PATH, bytes(sent), {"size": received}, BANDWIDTH_PROBE_SECONDS
-                )
-                for client, sent, received in (
-                    (self.peers, _PROBE_BYTES, 0),
-                    (self.peers, 0, _PROBE_BYTES),
-                    (self.control, _CONTROL_PROBE_BYTES, _CONTROL_PROBE_BYTES),
-                )
-            )
-            is_slow = False
-        except PeerError as error:
-            is_busy = table.get_transferred_bytes(index) >= busy_threshold
-            is_slow = not is_busy and (self.is_slow or isinstance(error.__cause__, TimeoutError))
+        request = table.pop_probe_request(index)
+        if not (request or self.is_slow) or not self._can_answer():
+            return
+        started_at, is_slow = time.monotonic(), await self._probe_bandwidth(request)
         if is_slow != self.is_slow:
             self.is_slow = is_slow
             self._log_change(not is_slow, "bandwidth probes")
         # A link without heartbeats may be cut instead, and is probed as soon as they resume.
         if is_slow and table.get_health_age(index) < BANDWIDTH_PROBE_SECONDS:
             self.backoff.record_failure(time.monotonic())
-        else:
-            await asyncio.sleep(BANDWIDTH_PROBE_SECONDS)  # Bounds the traffic of probes.
+        # Bounds the traffic of probes.
+        await asyncio.sleep(started_at + BANDWIDTH_PROBE_SECONDS - time.monotonic())
+
+    async def _probe_bandwidth(self, request: ProbeRequest) -> bool:
+        """Return whether the link is slow. A probe that waits for a busy process shows nothing."""
+        table, index = self.peers.table, self.server_index
+        query = {"server_index": self.config.server_index}
+        control_path = _REVERSE_PROBE_PATH if request == ProbeRequest.BOTH else _PROBE_PATH
+        calls = {
+            self.peers: (_PROBE_PATH, _PROBE_BYTES),
+            self.control: (control_path, _CONTROL_PROBE_BYTES),
+        }
+        busy_threshold = table.get_transferred_bytes(index) + _BUSY_LINK_BYTES
+        network_wait_count = 0
+
+        async def sample_sockets() -> None:
+            nonlocal network_wait_count
+            while True:
+                await asyncio.sleep(BANDWIDTH_PROBE_SECONDS / _SAMPLE_COUNT)
+                connections = (connection for client in calls for connection in client.sockets)
+                network_wait_count += any(map(is_awaiting_acknowledgement, connections))
+
+        sampler = asyncio.create_task(sample_sockets())
+        try:
+            await gather_or_cancel(
+                client.request_unconditionally(
+                    index, path, bytes(size), query, BANDWIDTH_PROBE_SECONDS
+                )
+                for client, (path, size) in calls.items()
+            )
+        except PeerError:
+            is_busy = table.get_transferred_bytes(index) >= busy_threshold
+            return not is_busy and (self.is_slow or 2 * network_wait_count >= _SAMPLE_COUNT)
+        finally:
+            sampler.cancel()
+        return False
 
     def _can_answer(self) -> bool:
         table, index = self.peers.table, self.server_index
@@ -138,11 +163,25 @@ class _LinkProbe:
 class LinkProbes:
     """Probes the links to all other servers."""
 
-    def __init__(self, config: ServerConfig, peers: PeerClient, control: PeerClient) -> None:
-        indexes = set(range(len(config.servers))) - {config.server_index}
-        self._probes = [_LinkProbe(config, index, peers, control) for index in sorted(indexes)]
+    def __init__(self, config: ServerConfig, peers: PeerClient) -> None:
+        create_client = partial(PeerClient, config, peers.table)
+        self._probes = [
+            _LinkProbe(config, index, create_client("peer_port"), create_client("control_port"))
+            for index in range(len(config.servers))
+            if index != config.server_index
+        ]
         self._peers = peers
         self._had_fast_majority = False
+
+    def create_route(self) -> web.RouteDef:
+        """Only a sender can tell a slow link from a busy receiver, so each end probes the other."""
+
+        async def request_reverse_probe(request: web.Request) -> web.Response:
+            index = int(request.query["server_index"])
+            self._peers.table.request_probe(index, ProbeRequest.OUTGOING)
+            return await _answer_probe(request)
+
+        return web.post(_REVERSE_PROBE_PATH, request_reverse_probe)
 
     def list_blocked(self, port_name: str) -> tuple[int, ...]:
         return tuple(p.server_index for p in self._probes if port_name in p.blocked_port_names)
@@ -154,7 +193,12 @@ class LinkProbes:
         steps: list[Callable[[], Awaitable[None]]] = [self._reset_backoffs_if_due]
         for probe in self._probes:
             steps += (probe.probe_peer_port, probe.probe_etcd_port, probe.probe_bandwidth_if_due)
-        await gather_or_cancel(repeat_forever(step, HEARTBEAT_SECONDS) for step in steps)
+        try:
+            await gather_or_cancel(repeat_forever(step, HEARTBEAT_SECONDS) for step in steps)
+        finally:
+            for probe in self._probes:
+                await probe.peers.close()
+                await probe.control.close()
 
     async def _reset_backoffs_if_due(self) -> None:
         """A new fault can make a link necessary that has recovered since its latest probe."""

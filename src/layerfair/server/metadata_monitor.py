@@ -22,6 +22,10 @@ from layerfair.rpc.timing import (
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.stores import open_local_etcd
 
+# Generous bounds on a read's cost, in requests that stay on this server and in synced writes.
+_STATUS_REQUESTS_PER_READ = 20
+_SYNCS_PER_READ = 8
+
 
 class MetadataMonitor:
     """`read_metadata` makes a linearizable read."""
@@ -41,6 +45,7 @@ class MetadataMonitor:
         self._pause_backoff = Backoff()
         self._confirmed_state: object = None
         self._confirmed_at = 0.0
+        self._status_seconds = 0.0
         self._slow_since: float | None = None
 
     def is_slow(self) -> bool:
@@ -64,23 +69,30 @@ class MetadataMonitor:
             self.has_contact = False
         finally:
             timer.cancel()
-        if time.monotonic() - started_at < HEARTBEAT_SECONDS:
+        if time.monotonic() - started_at < max(HEARTBEAT_SECONDS, self._estimate_load_delay()):
             self._slow_since = None
         if self.has_contact and not self._slow_since:
             await asyncio.sleep(HEARTBEAT_SECONDS)
+
+    def _estimate_load_delay(self) -> float:
+        """Return the duration of a read that busy CPUs or disks explain."""
+        disk_seconds = self._table.get_health(self._server_index).disk_latency_seconds
+        return _STATUS_REQUESTS_PER_READ * self._status_seconds + _SYNCS_PER_READ * disk_seconds
 
     def _record_slow_read(self) -> None:
         if self.leader_index is not None:
             self._slow_since = self._slow_since or time.monotonic()
             # No other request flows meanwhile, and a successor must not have slow links too.
             for index in range(self._table.server_count):
-                self._table.set_probe_requested(index, True)
+                self._table.request_probe(index)
 
     async def _confirm_contact(self) -> bool:
         """A read is a Raft entry, so it is skipped while nothing has changed since the last one."""
         state = None
         if self._etcd:
+            started_at, self._status_seconds = time.monotonic(), math.inf
             status = await self._etcd.read_status()
+            self._status_seconds = time.monotonic() - started_at
             self.leader_index = status.leader_index
             if status.leader_index is None:
                 return False
