@@ -42,9 +42,11 @@ MAX_ATTEMPT_COUNT = 10
 
 
 class Member:
-    def __init__(self, session: aiohttp.ClientSession, kit_directory: Path, index: int) -> None:
+    """Its probes and status requests use the second of `sessions`, so they share no connection."""
+
+    def __init__(self, sessions: list[aiohttp.ClientSession], kit_directory: Path, index: int):
         kit = load_kit(kit_directory)
-        self.session = session
+        self.sessions = sessions
         self.url = kit.server_urls[index % len(kit.server_urls)]
         self.authorization = {"Authorization": f"Bearer {kit.credential}"}
         self.generator = np.random.default_rng(index)
@@ -53,9 +55,10 @@ class Member:
 
     async def send_request(self, method: str, path: str, headers=None, **options):
         headers = self.authorization | (headers or {})
+        session = self.sessions[path in ("/readyz", "/v1/status")]
         for _ in range(MAX_ATTEMPT_COUNT):
             try:
-                request = self.session.request(method, self.url + path, headers=headers, **options)
+                request = session.request(method, self.url + path, headers=headers, **options)
                 async with request as reply:
                     body = await reply.read()
                 if reply.ok:
@@ -215,6 +218,7 @@ async def run_phase(cluster: LocalCluster, federation: Federation, name: str, se
             await measure_phase(cluster, name, federation.run_round(seconds))
         case "polling" | "polled-round":
             async with run_in_background(members, Member.poll_status, 1):
+                await asyncio.sleep(SETTLING_SECONDS / 2)
                 for member in members:
                     member.status_seconds.clear()
                 work = asyncio.sleep(seconds) if name == "polling" else federation.run_round()
@@ -229,10 +233,13 @@ async def run_phase(cluster: LocalCluster, federation: Federation, name: str, se
 
 async def run_phases(cluster: LocalCluster, live_count: int, arguments: argparse.Namespace) -> None:
     context = ssl.create_default_context(cafile=cluster.servers[0].config.ca_path)
-    connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=60)
-    async with aiohttp.ClientSession(connector=connector) as session:
+    connectors = [
+        aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=100) for _ in range(2)
+    ]
+    sessions = [aiohttp.ClientSession(connector=connector) for connector in connectors]
+    async with sessions[0], sessions[1]:
         kits = enumerate(cluster.member_kits.values())
-        federation = Federation([Member(session, kit, index) for index, kit in kits], live_count)
+        federation = Federation([Member(sessions, kit, index) for index, kit in kits], live_count)
         await federation.fill_round(SETTLING_SECONDS / 4)
         for _ in range(HISTORY_ROUND_COUNT):
             await federation.run_round()

@@ -28,6 +28,13 @@ MEMBER_ROUTES = {
     "/v1/evaluations/{version}",
     "/v1/reports/{round_number}",
     "/v1/report-summaries",
+    "/v1/release",
+    "/v1/releases",
+    "/v1/releases/{number}",
+    "/v1/candidates",
+    "/v1/candidates/{number}",
+    "/v1/candidates/{candidate}/model",
+    "/v1/candidates/{candidate}/evaluation",
 }
 PROBES = {
     "peer_port": "/shards/list",

@@ -5,7 +5,9 @@ from support.raw_api import RawApi, connect_members
 
 
 def test_overdue_publication_names_the_corrupt_shards(tmp_path, monkeypatch):
-    injector = Injector(tmp_path, monkeypatch, constants={"server.api.status._OVERDUE_SECONDS": 0})
+    injector = Injector(
+        tmp_path, monkeypatch, constants={"server.api.status_document._OVERDUE_SECONDS": 0}
+    )
     with start_cluster(tmp_path, round_seconds=0.01) as cluster:
         member = connect_members(cluster)[0]
         injector.arm("before_publish", "delay")

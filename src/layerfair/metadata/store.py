@@ -47,7 +47,7 @@ RangeResult = list[Entry] | int
 
 
 def normalize_ranges(ranges: Iterable[Range | str]) -> list[Range]:
-    return [Range(item) if isinstance(item, str) else item for item in ranges]
+    return [Range(item) if isinstance(item, str) else item for item in dict.fromkeys(ranges)]
 
 
 class Snapshot:

@@ -34,10 +34,16 @@ def create_authentication_error() -> RequestError:
     return RequestError("unauthenticated", "the credential is unknown, rotated or revoked")
 
 
-def confirm_member(snapshot: Snapshot, credential_key: str, member_id: str | None) -> None:
-    """Raise unless the credential is valid in `snapshot`, for `member_id` if there is one."""
+def is_credential_valid(snapshot: Snapshot, credential_key: str, member_id: str | None) -> bool:
+    """Return whether `snapshot` has the credential, as that of `member_id` if there is one."""
     entry = snapshot.get(credential_key)
-    if entry is None or (member_id and decode_json(Identity, entry.value).member_id != member_id):
+    return entry is not None and (
+        member_id is None or decode_json(Identity, entry.value).member_id == member_id
+    )
+
+
+def confirm_member(snapshot: Snapshot, credential_key: str, member_id: str | None) -> None:
+    if not is_credential_valid(snapshot, credential_key, member_id):
         raise create_authentication_error()
 
 
@@ -56,12 +62,7 @@ async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
     raise create_authentication_error()
 
 
-async def count_enrolled_submitters(metadata: MetadataStore, round_number: int) -> int:
-    """Count the round's updates without those of revoked members, which it will reject."""
-    admissions = keys.build_range(keys.ADMISSIONS, round_number, keys_only=True)
-    snapshot = await metadata.read(admissions, keys.build_range(keys.MEMBERS))
-    submitter_ids = {keys.parse_last_part(entry.key) for entry in snapshot.list(admissions.key)}
-    return sum(
-        member.revoked_at is None and member.member_id in submitter_ids
-        for member in list_records(snapshot, keys.MEMBERS, Member)
-    )
+async def read_revoked_ids(metadata: MetadataStore) -> frozenset[str]:
+    snapshot = await metadata.read(keys.build_range(keys.MEMBERS))
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    return frozenset(member.member_id for member in members if member.revoked_at is not None)

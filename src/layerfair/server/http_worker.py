@@ -42,6 +42,7 @@ from layerfair.server.api.request_counters import (
     allocate_counters,
     count_requests,
 )
+from layerfair.server.api.status_reader import STATUS_READER, StatusReader
 from layerfair.server.api.version_watcher import WATCHER, VersionWatcher
 from layerfair.server.listener import start_listener
 from layerfair.server.node import NODE, Node, open_node
@@ -98,6 +99,7 @@ def create_api_application(node: Node, memory: SharedMemory, worker_index: int) 
     application[updates.INGEST_SLOTS] = PrioritySemaphore(
         min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
     )
+    application[STATUS_READER] = StatusReader(node)
     application[WATCHER] = VersionWatcher(node)
     application[downloads.SEND_LOCK] = asyncio.Lock()
     application[reports.REPORTS] = reports.ReportCache()

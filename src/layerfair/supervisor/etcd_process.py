@@ -19,6 +19,7 @@ from typing import IO
 
 import psutil
 
+from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.parent_death import create_parent_death_hook
 from layerfair._support.watchdog import Watchdog, create_cpu_counter
 from layerfair.config import ServerConfig, format_url, list_revoked_serials
@@ -134,7 +135,9 @@ def _build_environment(config: ServerConfig) -> dict[str, str]:
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
     }
-    environment["GOMAXPROCS"] = str(max(2, min(config.cpu_count or 4, 4)))
+    # With a second thread, Go spends 40% of an idle member's time on looking for work.
+    cpu_count = config.cpu_count or count_usable_cpus()
+    environment["GOMAXPROCS"] = str(1 if cpu_count <= 2 else min(cpu_count, 4))
     if platform.machine() in ("aarch64", "arm64"):
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     return environment

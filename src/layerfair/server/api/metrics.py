@@ -17,10 +17,11 @@ from prometheus_client.utils import floatToGoString
 from layerfair.protocol.status import ProblemCode, Status
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
+from layerfair.server.api.access import CALLER
 from layerfair.server.api.release_status import list_release_metrics
 from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
 from layerfair.server.api.score_metrics import list_score_metrics
-from layerfair.server.api.status import read_status
+from layerfair.server.api.status_reader import STATUS_READER
 from layerfair.server.node import NODE, Node
 from layerfair.tls.certificates import read_expiry_time
 
@@ -167,7 +168,7 @@ def _list_request_metrics(counters: RequestCounters) -> Iterator[Metric]:
 @routes.get("/metrics")
 async def get_metrics(request: web.Request) -> web.Response:
     node = request.app[NODE]
-    status = await read_status(node, None)
+    status = await request.app[STATUS_READER].read_status(request[CALLER])
     published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
     metrics = [
         *_list_round_metrics(status, published),

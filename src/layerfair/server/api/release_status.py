@@ -16,6 +16,9 @@ from layerfair.rounds.reports import describe_member
 from layerfair.rounds.schedule import RoundState
 from layerfair.server.node import Node
 
+RELEASE_STATUS_KEYS = (keys.RELEASES, keys.CANDIDATE_EVALUATED, keys.PUBLISHED, *keys.SETTINGS_KEYS)
+"""Every transaction that changes a member's `ReleaseStatus` writes one of these."""
+
 
 def _get_own_key(member_id: str | None) -> str:
     return keys.build_key(keys.RELEASE_EVALUATIONS, member_id or "")
@@ -76,6 +79,13 @@ async def read_release_status(
         pending_candidate=find_notice(snapshot, member_id),
         is_stalled=releases.is_stalled(state.published.version, settings.release_interval),
     )
+
+
+def update_release_age(status: ReleaseStatus) -> ReleaseStatus:
+    if status.current is None:
+        return status
+    age = {"age_seconds": max(0.0, time.time() - status.current.released_at)}
+    return status.model_copy(update={"current": status.current.model_copy(update=age)})
 
 
 def list_release_metrics(status: ReleaseStatus) -> Iterator[GaugeMetricFamily]:

@@ -1,30 +1,13 @@
 """The routes that describe the deployment and this server's health."""
 
-import time
-from collections.abc import Iterator, Sequence
-
 from aiohttp import web
 
-from layerfair._support.quorum import get_majority_count
-from layerfair._support.text import format_count, format_duration
-from layerfair.protocol.moves import Move
-from layerfair.protocol.status import PendingRollback, ServerStatus, Status
-from layerfair.rounds import keys
-from layerfair.rounds.members import count_enrolled_submitters
-from layerfair.rounds.records import find_record, get_archive
-from layerfair.rounds.schedule import RoundState, decide_action
-from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
-from layerfair.rounds.state import read_round_state
-from layerfair.rpc import ServerHealth
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.problems import create_problem
-from layerfair.server.api.release_status import list_release_ranges, read_release_status
-from layerfair.server.api.server_states import is_peer_table_current, list_server_statuses
-from layerfair.server.node import NODE, Node
+from layerfair.server.api.server_states import is_peer_table_current
+from layerfair.server.api.status_reader import STATUS_READER
+from layerfair.server.node import NODE
 
-_OVERDUE_SECONDS = 60
-# A server's failure during a round causes fewer failed attempts than this.
-_PERSISTENT_FAILURE_COUNT = 5
 routes = web.RouteTableDef()
 
 
@@ -59,113 +42,9 @@ async def get_readiness(request: web.Request) -> web.Response:
     return response
 
 
-def _list_storage_reasons(servers: Sequence[ServerStatus]) -> Iterator[str]:
-    """Yield the reasons why no update can be stored."""
-    running = [server for server in servers if server.state != "down"]
-    full_names = [server.name for server in running if server.has_problem("disk_full")]
-    if full_names and len(running) - len(full_names) < get_majority_count(len(servers)):
-        yield f"updates are refused: too little disk space is free on {', '.join(full_names)}"
-    yield from {
-        f"updates are refused: {problem.detail}"
-        for server in running
-        for problem in server.problems
-        if problem.code == "metadata_alarm"
-    }
-
-
-def _list_delay_reasons(node: Node, closed_seconds: float) -> Iterator[str]:
-    yield f"it closed {format_duration(closed_seconds)} ago"
-    for index, server in enumerate(node.config.servers):
-        if shard_count := node.table.get_health(index).missing_shard_count:
-            yield f"{server.name} has {format_count(shard_count, 'missing or corrupt shard')}"
-    yield "see the coordinator's log"
-
-
-def _describe_failed_attempts(coordinator: ServerHealth, number: int, has_details: bool) -> str:
-    """Describe the failures. The last error can name a member, so it needs `has_details`."""
-    description = f"its computation has failed {coordinator.failed_attempt_count} times"
-    if not has_details:
-        return description
-    return (
-        f"{description} ({coordinator.last_attempt_error}); "
-        f"`layerfair cluster reject-round {number}` rejects its updates"
-    )
-
-
-def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
-    number, restoring_version = state.open_round.number, state.open_round.restoring_version
-    if state.rollback_version is not None:
-        return PendingRollback(version=state.rollback_version, new_version=number)
-    if state.has_closed_round and restoring_version is not None:
-        return PendingRollback(version=restoring_version, new_version=number - 1)
-    return None
-
-
-async def read_status(node: Node, member_id: str | None) -> Status:
-    state, _ = await read_round_state(node.metadata)
-    credentials = keys.build_range(keys.CREDENTIALS, count_only=True)
-    named_credentials = keys.build_range(keys.NAMED_CREDENTIALS, count_only=True)
-    snapshot = await node.metadata.read(
-        keys.TERM,
-        keys.MOVE,
-        keys.ARCHIVE,
-        credentials,
-        named_credentials,
-        keys.build_range(keys.MEMBERS, count_only=True),
-        *AGREEMENT_KEYS,
-        *list_release_ranges(member_id),
-    )
-    coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
-    open_seconds = now - state.open_round.opened_at
-    decision = decide_action(state, open_seconds, now - state.published.published_at)
-    servers = list_server_statuses(
-        node, describe_differing_files(snapshot), is_administrator=member_id is None
-    )
-    storage_reasons = list(_list_storage_reasons(servers))
-    reasons, failed_attempt_count = [*storage_reasons, decision.reason], 0
-    if decision.action == "publish" and coordinator_index is not None:
-        coordinator, number = node.table.get_health(coordinator_index), state.published.version + 1
-        failed_attempt_count = coordinator.failed_attempt_count
-        if failed_attempt_count >= _PERSISTENT_FAILURE_COUNT:
-            reasons.append(_describe_failed_attempts(coordinator, number, member_id is None))
-        if open_seconds > _OVERDUE_SECONDS:
-            reasons += _list_delay_reasons(node, open_seconds)
-    if rollback := _find_pending_rollback(state):
-        reasons.insert(0, f"a rollback to version {rollback.version} is pending")
-    member_count = snapshot.count(credentials.key) - snapshot.count(named_credentials.key)
-    update_count = state.update_count
-    if update_count and snapshot.count(keys.MEMBERS) > member_count:  # Some member is revoked.
-        update_count = await count_enrolled_submitters(node.metadata, state.open_round.number)
-    return Status(
-        published_version=state.published.version,
-        digest=state.published.model.digest,
-        committed_version=state.committed_version,
-        open_round=state.open_round.number,
-        update_count=update_count,
-        waiting_reason="; ".join(reasons),
-        pending_rollback=rollback,
-        discarded_versions=state.published.discarded_versions,
-        releases=await read_release_status(node, state, snapshot, member_id),
-        replacement_version=state.replacement_version or state.open_round.schema_version or None,
-        move=find_record(snapshot, keys.MOVE, Move),
-        lost_rounds=get_archive(snapshot).lost_rounds,
-        is_accepting_updates=not storage_reasons and not state.is_sealed,
-        failed_attempt_count=failed_attempt_count,
-        blocked_layer_count=state.published.blocked_layer_count,
-        member_id=member_id,
-        member_count=member_count,
-        settings=state.settings.model_dump(),
-        coordinator=None if coordinator_index is None else servers[coordinator_index].name,
-        servers=servers,
-        revoked_serials=tuple(
-            serial for server in node.config.servers for serial in server.revoked_serials
-        ),
-    )
-
-
-@routes.get("/v1/status")
+@routes.get("/v1/status", name="confirming-status")
 async def get_status(request: web.Request) -> web.Response:
-    status = await read_status(request.app[NODE], request[CALLER].member_id)
+    status = await request.app[STATUS_READER].read_status(request[CALLER])
     if credential := request[CALLER].named_credential:
         fields = {"credential_name": credential.name, "credential_role": credential.role}
         status = status.model_copy(update=fields)

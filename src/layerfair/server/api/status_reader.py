@@ -1,0 +1,146 @@
+"""Answer the concurrent status requests of an HTTP worker from one read.
+
+A batch's read starts after all of its requests have arrived, so the status is linearizable. What
+concerns one caller is cached for as long as that read shows the same revisions of `_GUARD_KEYS`.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from aiohttp import web
+
+from layerfair.metadata import Snapshot
+from layerfair.protocol.status import ReleaseStatus, Status
+from layerfair.rounds import keys
+from layerfair.rounds.members import (
+    Caller,
+    create_authentication_error,
+    is_credential_valid,
+    read_revoked_ids,
+)
+from layerfair.rounds.records import get_revision, get_revisions
+from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.state import read_round_state
+from layerfair.server.api.release_status import (
+    RELEASE_STATUS_KEYS,
+    list_release_ranges,
+    read_release_status,
+    update_release_age,
+)
+from layerfair.server.api.status_document import STATUS_RANGES, build_status, count_members
+from layerfair.server.node import Node
+
+# While this many credentials have asked within _RECENT_SECONDS, batches start at intervals.
+_MIN_PACED_CALLER_COUNT = 10
+_RECENT_SECONDS = 2.0
+_BATCH_INTERVAL_SECONDS = 0.2
+# Every change of a credential is audited in its transaction, so a revocation applies at once.
+_GUARD_KEYS = (keys.AUDIT_COUNT, *RELEASE_STATUS_KEYS)
+_SHARED_RANGES = (*STATUS_RANGES, *_GUARD_KEYS, keys.build_range(keys.MEMBERS, count_only=True))
+
+
+@dataclass(frozen=True)
+class _BatchResult:
+    statuses: dict[bool, Status]
+    """By whether the caller is an administrator."""
+    releases: dict[Caller, ReleaseStatus]
+    """Only for callers whose credential is valid."""
+
+
+@dataclass
+class StatusReader:
+    node: Node
+    _next_batch: asyncio.Task[_BatchResult] | None = None
+    _next_callers: set[Caller] = field(default_factory=set)
+    _started_at: float = 0.0
+    _request_times: dict[str, float] = field(default_factory=dict)
+    """Of the latest few credentials, oldest first."""
+    _state: RoundState | None = None
+    _release_cache: tuple[dict[str, int], dict[Caller, ReleaseStatus]] = field(
+        default_factory=lambda: ({}, {})
+    )
+    """The revisions of `_GUARD_KEYS`, and the statuses that are valid at them."""
+    _revocation_cache: tuple[int | None, frozenset[str]] = (None, frozenset())
+    _update_count_cache: tuple[object, int] = (None, 0)
+
+    async def read_status(self, caller: Caller) -> Status:
+        self._request_times.pop(caller.credential_key, None)
+        self._request_times[caller.credential_key] = time.monotonic()
+        if len(self._request_times) > _MIN_PACED_CALLER_COUNT:
+            del self._request_times[next(iter(self._request_times))]
+        self._next_callers.add(caller)
+        if self._next_batch is None:
+            self._next_batch = asyncio.create_task(self._run_batch())
+        result = await asyncio.shield(self._next_batch)
+        if caller not in result.releases:
+            raise create_authentication_error()
+        releases = update_release_age(result.releases[caller])
+        return result.statuses[caller.member_id is None].model_copy(
+            update={"member_id": caller.member_id, "releases": releases}
+        )
+
+    async def _run_batch(self) -> _BatchResult:
+        now = time.monotonic()
+        recent_count = sum(now - item < _RECENT_SECONDS for item in self._request_times.values())
+        if recent_count >= _MIN_PACED_CALLER_COUNT:
+            await asyncio.sleep(self._started_at + _BATCH_INTERVAL_SECONDS - now)
+        callers, self._next_callers, self._next_batch = self._next_callers, set(), None
+        self._started_at = time.monotonic()
+        state, snapshot, releases = await self._read_metadata(callers)
+        update_count = await self._count_updates(state, snapshot)
+        statuses = {
+            is_administrator: build_status(
+                self.node, state, snapshot, update_count, is_administrator
+            )
+            for is_administrator in {caller.member_id is None for caller in callers}
+        }
+        return _BatchResult(statuses, releases)
+
+    async def _read_metadata(
+        self, callers: set[Caller]
+    ) -> tuple[RoundState, Snapshot, dict[Caller, ReleaseStatus]]:
+        """Read a caller's own keys only if its cached `ReleaseStatus` is absent or outdated."""
+        cached_revisions, releases = self._release_cache
+        uncached = {caller for caller in callers if caller not in releases}
+        while True:
+            ranges = {
+                item
+                for caller in uncached
+                for item in (caller.credential_key, *list_release_ranges(caller.member_id))
+            }
+            state, snapshot = await read_round_state(
+                self.node.metadata, self._state, *_SHARED_RANGES, *ranges
+            )
+            self._state = state
+            if (revisions := get_revisions(snapshot, *_GUARD_KEYS)) == cached_revisions:
+                break
+            cached_revisions, releases = self._release_cache = revisions, {}
+            if uncached == callers:
+                break
+            uncached = callers
+        for caller in uncached:
+            member_id = caller.member_id
+            if is_credential_valid(snapshot, caller.credential_key, member_id):
+                releases[caller] = await read_release_status(self.node, state, snapshot, member_id)
+        return state, snapshot, releases
+
+    async def _count_updates(self, state: RoundState, snapshot: Snapshot) -> int:
+        """Count the open round's updates without those of revoked members."""
+        if not state.update_count or snapshot.count(keys.MEMBERS) == count_members(snapshot):
+            return state.update_count
+        audit_revision, revoked_ids = self._revocation_cache
+        if audit_revision != (revision := get_revision(snapshot, keys.AUDIT_COUNT)):
+            revoked_ids = await read_revoked_ids(self.node.metadata)
+            self._revocation_cache = revision, revoked_ids
+        inputs = (state.open_round.number, state.update_count, revision)
+        cached_inputs, count = self._update_count_cache
+        if inputs != cached_inputs:
+            admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number, keys_only=True)
+            entries = (await self.node.metadata.read(admissions)).list(admissions.key)
+            count = sum(keys.parse_last_part(entry.key) not in revoked_ids for entry in entries)
+            self._update_count_cache = inputs, count
+        return count
+
+
+STATUS_READER = web.AppKey("status_reader", StatusReader)
