@@ -72,3 +72,20 @@ def test_limit_on_relaxed_members_spans_the_layers():
             deltas[index, index] = -np.delete(deltas[:, index], index, axis=0).mean(axis=0)
         layers = runner.run_round(deltas.reshape(MEMBER_COUNT, -1)).outcome.layers
     assert len({member_id for layer in layers for member_id in layer.relaxed_member_ids}) == 2
+
+
+def test_negated_mean_of_unequal_updates_is_relaxed_whatever_loss_it_claims():
+    runner, generator = RoundRunner([400]), np.random.default_rng(0)
+    deltas = generator.normal(size=(MEMBER_COUNT, 400)) * generator.lognormal(0, 1, (40, 1))
+    runner.run_round(deltas, 1.0)
+    deltas[0] = -deltas[1:].mean(axis=0)
+    (layer,) = runner.run_round(deltas, [0.8] + [0.3] * 39).outcome.layers
+    assert (layer.status, layer.relaxed_member_ids) == ("solved", ("0000",))
+
+
+@pytest.mark.parametrize(("rate", "expected"), [(1.01, 1), (0.99, 16)])
+def test_member_whose_loss_rises_along_its_own_updates_loses_its_priority(rate, expected):
+    runner = RoundRunner([5])
+    for index in range(-10, 1):
+        record = runner.run_round(np.eye(5), [2 * rate**index] + [0.5] * 4)
+    assert record.assessment.priorities[0] == pytest.approx(expected, rel=0.2)

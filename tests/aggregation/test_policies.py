@@ -74,14 +74,6 @@ def test_noisy_losses_after_an_overshoot_do_not_shorten_the_step():
     assert min(record.outcome.step_size for record in noisy) >= 1
 
 
-def test_step_size_above_one_does_not_multiply_a_suddenly_longer_direction():
-    runner = RoundRunner([SIZE])
-    for seed in range(20):
-        record = runner.run_round(generate_aligned_deltas(40, seed))
-    assert record.outcome.step_size > 3
-    assert runner.run_round(8 * generate_aligned_deltas(40)).outcome.step_size == 1
-
-
 @pytest.mark.parametrize(("noise", "expected"), [(0, 0), (100, 0.8)])
 def test_momentum_is_used_only_for_noisy_updates(noise, expected):
     runner, generator = RoundRunner([SIZE]), np.random.default_rng(0)

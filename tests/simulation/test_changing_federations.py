@@ -30,6 +30,14 @@ def test_member_that_joins_a_converged_model_gains_as_much_as_from_a_plain_mean(
     assert fair.minority_mean >= max(0.8, uniform.minority_mean)
 
 
+def test_no_score_is_behind_uniform_averaging_five_rounds_after_all_labels_shift():
+    data = replace(DEMO.data, shifts_majority=True)
+    scenario = replace(DEMO, data=data, shift_rounds=(60,), round_count=65)
+    fair, uniform = (get_last_checkpoint(scenario, name) for name in ("fair", "uniform"))
+    for name in ("worst_decile", "mean", "largest_mean"):
+        assert getattr(fair, name) > getattr(uniform, name) - 0.02
+
+
 def test_negating_member_with_16_times_the_rows_does_not_block_a_small_network():
     data = replace(
         DEMO.data,

@@ -51,6 +51,13 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     norms = clip_row_norms(plan, rows.norms, update_norms)
     peak_norm = get_peak_norm(state)
     plain_influences = np.minimum(rows.norms, MAX_WEIGHTED_NORM_RATIO * peak_norm)
+    # More weight cannot help a member whose loss rises along its own updates.
+    for index, row in enumerate(plan.rows):
+        if (suspect := state.suspects.get(row.member_id or "")) and suspect.harmed_round_count:
+            plain_influences[index] = 0
+            # Without its priority, the evidence that names an outlier would accumulate slowly.
+            if suspect.harmed_round_count >= RECENT_ROUND_COUNT and not suspect.rise_score:
+                loss_ratios[index] = min(1.0, loss_ratios[index])
     priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
     live_priority = priorities[is_live].sum()
     overdue_priority = (priorities * decay_weights)[rows.ages > RECENT_ROUND_COUNT].sum()
@@ -60,7 +67,7 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
 
     mean = norms * priorities * is_live / priorities[is_live].sum()
     # A member that joins a converged model needs steps as long as the others' once were.
-    weighted_norm = float(mean @ np.minimum(rows.norms, peak_norm) / (mean.sum() or 1.0))
+    weighted_norm = float(mean @ np.minimum(plain_influences, peak_norm) / (mean.sum() or 1.0))
     # Momentum that outweighs the current updates would overshoot a minimum that they have reached.
     norms[rows.is_direction] = np.minimum(
         rows.norms[rows.is_direction], compute_length(rows.cosines, mean)

@@ -101,7 +101,7 @@ class MemberLoss:
 
 @dataclass(frozen=True)
 class StepState:
-    """`applied_size` is `base_size` after reductions for overdue members and long directions."""
+    """`applied_size` is `base_size` after the reduction for overdue members."""
 
     base_size: float
     applied_size: float
@@ -130,6 +130,8 @@ class Suspect:
     outlier_score: float = 0.0
     # Rises in each round in which the update opposes the others' alone, and falls in other rounds.
     opposed_round_count: int = 0
+    # Rises when a step that the member favours raises its loss, and falls when one lowers it.
+    harmed_round_count: int = 0
     # The base version of its latest update, or None if that update was late.
     version: int | None = None
     # That update's norm, and its cosine with the direction of the same round.

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from layerfair.aggregation.geometry import compute_length
+from layerfair.aggregation.geometry import compare_with_others, compute_length
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER
 from layerfair.aggregation.records import (
@@ -75,7 +75,13 @@ def _detect_protected_rows(rows: RowSummary) -> BoolArray:
     latest, first = np.array([(loss.latest, loss.first) for loss in rows.losses]).T
     median, median_first = np.median(latest[rows.is_update]), np.median(first[rows.is_update])
     is_compatible = latest + median < (2 - SIGNIFICANT_CHANGE) * median_first
-    return np.asarray(is_compatible & (latest > (1 + SIGNIFICANT_CHANGE) * median))
+    # A member that is clearly worse off than at the start has no gains to preserve.
+    is_compatible &= latest < (1 + SIGNIFICANT_CHANGE) * median_first
+    # A stationary model balances weighted updates, so no honest one singles out the plain mean.
+    plain = compare_with_others(rows.cosines, rows.norms * rows.is_update)
+    unit = compare_with_others(rows.cosines, rows.is_update)
+    is_derived = 1 + plain < CANCELLED_PROGRESS * (1 + unit) - EIGENVALUE_TOLERANCE
+    return np.asarray(is_compatible & ~is_derived & (latest > (1 + SIGNIFICANT_CHANGE) * median))
 
 
 def detect_blocking_rows(

@@ -20,7 +20,7 @@ from layerfair.aggregation.policies.losses import (
     SIGNIFICANT_CHANGE,
     compute_loss_ceiling,
 )
-from layerfair.aggregation.ranks import get_lower_median
+from layerfair.aggregation.ranks import get_lower_median, get_ranked_value
 from layerfair.aggregation.records import (
     BoolArray,
     FloatArray,
@@ -82,6 +82,7 @@ def update_suspects(plan: RoundPlan, rows: RowSummary, mean: FloatArray) -> dict
     similarities = [compare_with_others(rows.cosines, item) for item in (rows.is_update, mean)]
     cosines = np.column_stack([rows.cosines @ rows.is_direction, *similarities]).tolist()
     is_lone_opponent = _detect_lone_opponents(rows, np.max(similarities, axis=0))
+    is_influential = mean > get_ranked_value(mean, rows.outlier_limit)
     for index, update in enumerate(plan.updates):
         suspect, loss = suspects.pop(update.member_id, _CLEARED), rows.losses[index]
         opposed_count = suspect.opposed_round_count + (1 if is_lone_opponent[index] else -1)
@@ -92,15 +93,20 @@ def update_suspects(plan: RoundPlan, rows: RowSummary, mean: FloatArray) -> dict
         ceiling = compute_loss_ceiling(loss, step.median_first_loss)
         if update.sample_count and update.loss is not None:
             observation = _observe_loss(observation, loss, ceiling, update.sample_count)
+        harmed_count = suspect.harmed_round_count + _measure_harm(suspect, observation)
         if suspect.outlier_score:
             suspect = _score_outlier(suspect, observation)
         else:
             suspect = _score_suspect(suspect, observation, step)
+        suspect = replace(
+            suspect,
+            opposed_round_count=min(RECENT_ROUND_COUNT, max(0, opposed_count)),
+            harmed_round_count=min(2 * RECENT_ROUND_COUNT, max(0, harmed_count)),
+        )
         is_rising = weighted_similarity < 0 and loss.latest > ceiling
-        if similarity < OPPOSED_COSINE or is_rising or opposed_count > 0 or suspect != _CLEARED:
+        if similarity < OPPOSED_COSINE or is_rising or is_influential[index] or suspect != _CLEARED:
             suspects[update.member_id] = replace(
                 suspect,
-                opposed_round_count=min(RECENT_ROUND_COUNT, max(0, opposed_count)),
                 version=version if is_fresh else None,
                 norm=float(rows.norms[index]),
             )
@@ -133,6 +139,15 @@ def _observe_loss(
         fall=weight * max(0.0, math.log(loss.lowest / loss.latest)),
         rise=weight * max(0.0, math.log(loss.latest / max(loss.highest, ceiling))),
     )
+
+
+def _measure_harm(suspect: Suspect, observation: _Observation) -> int:
+    """Return the change of `harmed_round_count`. It drifts upward if the loss changes at random."""
+    if not observation.is_paired or suspect.alignment <= NEGLIGIBLE_RATIO:
+        return 0
+    if observation.change > 0 and observation.alignment > 0:
+        return 2
+    return -1 if observation.change < 0 else 0
 
 
 def _score_suspect(suspect: Suspect, observation: _Observation, step: _Step) -> Suspect:

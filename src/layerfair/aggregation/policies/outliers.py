@@ -47,9 +47,9 @@ def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, BoolA
     # An outlier's update and norm are not kept, so the others are new or were outliers last time.
     proven_ids = plan.state.update_norms.keys() | plan.state.history.keys()
     is_unproven = np.array([row.member_id not in proven_ids for row in plan.rows])
-    is_blocking, progress = detect_blocking_rows(
-        rows.cosines, is_constraint, max_count, is_unproven
-    )
+    is_negated = compare_with_others(rows.cosines, rows.norms * is_constraint) < -DUPLICATE_COSINE
+    is_suspect = is_negated if is_negated[is_constraint].any() else is_unproven
+    is_blocking, progress = detect_blocking_rows(rows.cosines, is_constraint, max_count, is_suspect)
     if not is_blocking.any():
         return is_outlier, no_rows, False
     is_kept = is_constraint & ~is_blocking

@@ -21,10 +21,13 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
     A loss that has risen above the member's first one while most losses fell comes from labels that
     no model can fit.
 
-    A loss counts at least as its moving average. Otherwise two conflicting groups would take turns:
-    each would lose its priority after one good step, and the next step would undo it.
+    A loss is raised toward its moving average. Otherwise two conflicting groups would alternate:
+    each would lose its priority after one good step.
     """
-    latest = np.array([max(loss.latest, loss.smoothed) for loss in rows.losses])
+    latest = np.array([loss.latest for loss in rows.losses])
+    # A late member's first losses would otherwise give it priority long after it has caught up.
+    max_losses = 2 * latest + np.median(latest[is_live])
+    latest = np.clip([loss.smoothed for loss in rows.losses], latest, max_losses)
     median = np.median(latest[is_live])
     median_first = float(np.median([loss.first for loss in rows.losses]))
     ceilings = np.array([compute_loss_ceiling(loss, median_first) for loss in rows.losses])

@@ -9,7 +9,7 @@ Measurements: journal/gradient-policy.md.
 import math
 from dataclasses import replace
 
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
 
@@ -54,12 +54,13 @@ def choose_step(
     # Going farther than the members did is safe only as far as averaging reduces their noise.
     max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
     max_size = max_ratio * assessment.typical_norm / length
-    size = min(size, max_size)
-    # A size above 1 was only tried on directions about as long as the recent ones.
-    recent = state.recent_length or length
-    reduction = min(1.0, (1 + SIGNIFICANT_CHANGE) * recent / length)
     # The model forgets overdue members in proportion to the distance that it moves without them.
-    reduction *= assessment.coverage**2
+    reduction = assessment.coverage**2
+    size = min(size, max_size / max(reduction, 1 / 2))
+    recent = state.recent_length or length
+    if length > 2 * recent:
+        # The data has changed, so the earlier directions would only delay the response.
+        recent, mean_square = length, 1.0
 
     def clamp_size(value: float) -> float:
         bounded = max(value, settings.min_step_size or 0.0)
