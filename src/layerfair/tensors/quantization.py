@@ -49,12 +49,17 @@ def expand_scales(scales: NDArray[np.uint16]) -> NDArray[np.float32]:
     return np.left_shift(scales, 16, dtype=np.uint32).view(np.float32)
 
 
+def _view_rows(matrix: NDArray[Any]) -> NDArray[np.void]:
+    """View each row as one element, which NumPy copies several times as fast as a short row."""
+    return matrix.view(f"V{matrix.shape[1] * matrix.itemsize}")[:, 0]
+
+
 @cache
-def _get_dither_windows() -> NDArray[np.float32]:
+def _get_dither_windows() -> NDArray[np.void]:
     """Return every window of a fixed permutation of evenly spaced values in (-0.5, 0.5)."""
     count = len(_DITHER_KEYS)
     values = ((np.argsort(_DITHER_KEYS, kind="stable") + 0.5) / count - 0.5).astype(np.float32)
-    return sliding_window_view(np.resize(values, count + BLOCK_SIZE - 1), BLOCK_SIZE)
+    return _view_rows(sliding_window_view(np.resize(values, count + BLOCK_SIZE - 1), BLOCK_SIZE))
 
 
 def _draw_dither(magnitudes: NDArray[np.int32]) -> NDArray[np.float32]:
@@ -64,7 +69,8 @@ def _draw_dither(magnitudes: NDArray[np.int32]) -> NDArray[np.float32]:
     """
     blocks = magnitudes.view(np.uint32).reshape(-1, BLOCK_SIZE)
     hashes = np.einsum("ij,j->i", blocks, _HASH_MULTIPLIERS)
-    return _get_dither_windows()[hashes >> (32 - _DITHER_BITS), :]
+    windows = _get_dither_windows()[(hashes >> (32 - _DITHER_BITS)).astype(np.intp)]
+    return np.frombuffer(windows, np.float32).reshape(-1, BLOCK_SIZE)
 
 
 def quantize_values(
@@ -92,12 +98,13 @@ def quantize_values(
     scales[scales < _MIN_NORMAL_SCALE] = 0
     float_scales = expand_scales(scales)
     divisors = np.where(scales, float_scales, np.float32(np.inf))
-    codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
+    codes = divisors.repeat(BLOCK_SIZE).reshape(-1, BLOCK_SIZE)
+    np.divide(values.reshape(codes.shape), codes, out=codes)
     if rounding == "stochastic":
         codes += _draw_dither(magnitudes)
         # The largest code of a scale that was rounded up could take a legal update over the limit.
-        is_near_limit = float_scales * max_code > MAX_DELTA_MAGNITUDE
-        codes[is_near_limit] = codes[is_near_limit].clip(1 - max_code, max_code - 1)
+        if (is_near_limit := float_scales * max_code > MAX_DELTA_MAGNITUDE).any():
+            codes[is_near_limit] = codes[is_near_limit].clip(1 - max_code, max_code - 1)
     return np.rint(codes, out=codes).astype(get_code_dtype(bit_count)), scales
 
 
@@ -151,8 +158,14 @@ def pack_blocks(
     packed = codes.view(np.uint8)
     if encoding == "int4":
         # The product's high byte has the first code of a pair in its high nibble.
-        packed = ((codes.view("<u2") & 0x0F0F) * np.uint16(0x1001) >> 8).astype(np.uint8)
-    return np.hstack([scales.view(np.uint8).reshape(-1, SCALE_BYTES), packed]).reshape(-1)
+        pairs = codes.view("<u2") & 0x0F0F
+        pairs *= 0x1001
+        pairs >>= 8
+        packed = pairs.astype(np.uint8)
+    blocks = np.empty((len(packed), SCALE_BYTES + packed.shape[1]), np.uint8)
+    blocks.view("<u2")[:, 0] = scales
+    _view_rows(blocks[:, SCALE_BYTES:])[:] = _view_rows(packed)
+    return blocks.reshape(-1)
 
 
 def _read_scales(content: NDArray[np.uint8], encoding: Encoding) -> NDArray[np.float32]:
