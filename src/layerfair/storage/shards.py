@@ -177,15 +177,15 @@ class ShardStore:
 
 def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:
     """Write the chunks with one call and the parity with another."""
-    runs: dict[int, tuple[int, list[memoryview]]] = {}  # (start, records), by end offset.
-    for stripe_index, start in enumerate(
-        range(0, len(records), layout.record_size), write.first_stripe
-    ):
-        offset = layout.get_record_offset(write.shard_index, stripe_index)
-        run = runs[offset + layout.record_size] = runs.pop(offset, (offset, []))
-        run[1].append(records[start : start + layout.record_size])
-    for stop, (start, pieces) in runs.items():
-        if start + os.pwritev(descriptor, pieces, start) != stop:
+    shard_index, size = write.shard_index, layout.record_size
+    runs: dict[bool, tuple[int, list[memoryview]]] = {}  # (file offset, records)
+    for stripe_index, start in enumerate(range(0, len(records), size), write.first_stripe):
+        is_parity = layout.get_fragment_index(shard_index, stripe_index) >= layout.data_count
+        if is_parity not in runs:
+            runs[is_parity] = (layout.get_record_offset(shard_index, stripe_index), [])
+        runs[is_parity][1].append(records[start : start + size])
+    for offset, pieces in runs.values():
+        if os.pwritev(descriptor, pieces, offset) != len(pieces) * size:
             raise OSError(
                 errno.ENOSPC, f"a shard of {write.reference.object_id} was written only partially"
             )

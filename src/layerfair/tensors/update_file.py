@@ -2,6 +2,8 @@
 
 import json
 import os
+from dataclasses import replace
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -21,7 +23,7 @@ from layerfair.tensors.quantization import (
     get_encoded_size,
 )
 from layerfair.tensors.schema import ModelSchema
-from layerfair.tensors.tiles import Piece, get_tiling
+from layerfair.tensors.tiles import Piece, Tiling, get_tiling
 
 _CHECK_BYTES = 4 << 20
 _HEADER_BYTES_PER_TENSOR = 512
@@ -68,6 +70,22 @@ def _resolve_aliases(header: Header) -> dict[str, TensorLocation]:
     return aliases | header.locations
 
 
+@lru_cache(maxsize=1024)
+def _merge_pieces(tiling: Tiling, encoding: Encoding, tile_indexes: range) -> tuple[Piece, ...]:
+    """Return the tiles' pieces, joining those of one tensor that no padding separates."""
+    merged: list[Piece] = []
+    previous_stop = None
+    for piece in (piece for index in tile_indexes for piece in tiling.tiles[index]):
+        tile_start = piece.tile_index * tiling.tile_sizes[encoding]
+        byte_range = piece.get_byte_range(encoding)
+        if piece.start and tile_start + byte_range.start == previous_stop:
+            merged[-1] = replace(merged[-1], stop=piece.stop)
+        else:
+            merged.append(piece)
+        previous_stop = tile_start + byte_range.stop
+    return tuple(merged)
+
+
 class UpdateFile:
     """An upload whose header matches the model. Frozen tensors may be omitted."""
 
@@ -105,9 +123,10 @@ class UpdateFile:
 
         Quantized tensors keep their bytes, and all others become float32.
         """
-        tiles, parts = np.zeros((len(tile_indexes), self.tile_size), np.uint8), []
+        tiles, parts = np.zeros(len(tile_indexes) * self.tile_size, np.uint8), []
         for piece in self._list_pieces(tile_indexes):
-            part = tiles[piece.tile_index - tile_indexes.start, piece.get_byte_range(self.encoding)]
+            tile_start = (piece.tile_index - tile_indexes.start) * self.tile_size
+            part = tiles[tile_start:][piece.get_byte_range(self.encoding)]
             name, offset = piece.tensor.name, self._locate(piece).start
             if (encoding := piece.get_encoding(self.encoding)) != "float32":
                 self._read_into(part, offset)
@@ -118,7 +137,7 @@ class UpdateFile:
                 values = self._read_into(np.empty(piece.size, dtype), offset)
                 copy_delta_values(piece.tensor, values, part.view(np.float32))
             parts.append(part.data)
-        return tiles.reshape(-1).data, parts
+        return tiles.data, parts
 
     def check_frozen_tensors(self) -> None:
         """Raise InvalidUpdateError if the complete file changes a frozen tensor."""
@@ -129,8 +148,8 @@ class UpdateFile:
                 values = self._read_into(content, start).view(location.dtype)
                 check_delta_values(tensor.name, values, is_frozen=True)
 
-    def _list_pieces(self, tile_indexes: range) -> list[Piece]:
-        return [piece for index in tile_indexes for piece in self._tiling.tiles[index]]
+    def _list_pieces(self, tile_indexes: range) -> tuple[Piece, ...]:
+        return _merge_pieces(self._tiling, self.encoding, tile_indexes)
 
     def _locate(self, piece: Piece) -> range:
         """Return the piece's bytes in the file."""
