@@ -1,25 +1,19 @@
 import asyncio
 import os
-import time
-from types import SimpleNamespace
+from unittest.mock import Mock
+
+from aiohttp import StreamReader
 
 from layerfair.server.spool import Spool
 
-PIECES = [bytes([index]) * 1000 for index in range(6)]
 
-
-async def test_concurrent_waiters_append_buffered_bytes_in_order(tmp_path, monkeypatch):
-    """Several batches of one upload wait for a slot while its extra shards catch up."""
-    write_vector = os.pwritev
-
-    def write_slowly(*arguments):
-        time.sleep(0.02)
-        return write_vector(*arguments)
-
-    monkeypatch.setattr(os, "pwritev", write_slowly)
-    body, content = SimpleNamespace(read_nowait=iter(PIECES).__next__), b"".join(PIECES)
+async def test_queued_upload_is_read_in_order_and_256_kib_at_a_time(tmp_path):
+    content = os.urandom(1 << 20)
+    body = StreamReader(Mock(), len(content), loop=asyncio.get_running_loop())
+    body.feed_data(content)
     with (tmp_path / "upload").open("w+b") as file:
-        spool = Spool(file.fileno(), body, 0, len(content))
-        await asyncio.gather(*(spool.receive_buffered() for _ in PIECES))
-        assert spool.received_size == len(content)
+        spool = Spool(file.fileno(), body, 0, 2 * len(content))
+        for expected_kib in (256, 512, 768, 1024, 1024):
+            await spool.receive_buffered()
+            assert spool.received_size == expected_kib * 1024
         assert file.read() == content

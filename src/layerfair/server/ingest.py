@@ -2,10 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Callable
 from contextlib import nullcontext
 from dataclasses import replace
 
+from blake3 import blake3
 from xxhash import xxh3_64_intdigest
 
 from layerfair._support.concurrency import PrioritySemaphore
@@ -16,7 +16,7 @@ from layerfair.protocol.receipts import Receipt
 from layerfair.rounds.content_digest import finish_content_hash, start_content_hash
 from layerfair.server.admission import Submission, admit_update
 from layerfair.server.node import Node
-from layerfair.server.spool import Spool
+from layerfair.server.spool import Spool, evict_partial_uploads
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.writer import ObjectWriter
 from layerfair.tensors.header import (
@@ -33,6 +33,15 @@ _MAX_STREAMING_SECONDS = 200.0
 # A queued upload is read a little this often. A sender whose window stays closed backs off
 # exponentially, and would resume long after its turn has come.
 _QUEUED_READ_INTERVAL_SECONDS = 2.0
+
+
+async def ensure_disk_space(node: Node, size: int) -> None:
+    """Evict abandoned uploads if necessary, and raise unless `size` bytes then fit."""
+    await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
+    if node.network.local.get_free_bytes() < node.reserved_bytes + size:
+        raise RequestError(
+            "insufficient_storage", f"{node.config.address.name} is out of disk space"
+        )
 
 
 async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
@@ -66,47 +75,50 @@ class UpdateStream:
         self._checksums: dict[int, int] = {}
 
     async def process_batches(self, node: Node, writer: ObjectWriter | None = None) -> str:
-        """Append every batch to `writer`, if there is one, and return the content digest."""
+        """Pass every batch to `writer`, if there is one, and return the content digest."""
         layout = get_tile_layout(node.schema, node.table.server_count, self.file.encoding)
         spool, content_hash = self._spool, start_content_hash(self._base)
-        for start, stop in map(layout.get_byte_range, layout.list_batches()):
-            await spool.receive_until(self.file.get_required_size(self._list_tiles(start, stop)))
+        batches = [
+            range(start // self.file.tile_size, stop // self.file.tile_size)
+            for start, stop in map(layout.get_byte_range, layout.list_batches())
+        ]
+        for index, tiles in enumerate(batches):
+            await spool.receive_until(self.file.get_required_size(tiles))
             # A member that has sent its last byte waits for the receipt, so its upload goes on.
             async with (
                 nullcontext()
-                if start and spool.received_size == spool.total_size
+                if index and spool.received_size == spool.total_size
                 else self._slots.acquire(
-                    -stop, spool.receive_buffered, _QUEUED_READ_INTERVAL_SECONDS
+                    -tiles.stop * self.file.tile_size,
+                    spool.receive_buffered,
+                    _QUEUED_READ_INTERVAL_SECONDS,
                 )
             ):
-                content = await self.read_range(start, stop, content_hash.update)
-                if writer:
-                    await writer.append_batch(content)
+                content = await asyncio.to_thread(self._read_tiles, tiles, content_hash)
+                while writer and (next_index := writer.select_next_batch()) <= index:
+                    await writer.write_batch(
+                        next_index,
+                        content
+                        if next_index == index
+                        else await asyncio.to_thread(self._read_tiles, batches[next_index]),
+                    )
                 del content
         await spool.receive_until(spool.total_size)
         await asyncio.to_thread(self.file.check_frozen_tensors)
         return finish_content_hash(content_hash)
 
-    async def read_range(
-        self, start: int, stop: int, hash_values: Callable[[bytes], object] | None = None
-    ) -> memoryview:
+    def _read_tiles(self, tiles: range, content_hash: blake3 | None = None) -> memoryview:
         """Return validated bytes of the stored object, from the part that has been received."""
-
-        def read_tiles() -> memoryview:
-            content, parts = self.file.read_tiles(self._list_tiles(start, stop))
-            # Shards of two passes that encode different bytes would decode to garbage.
-            checksum = xxh3_64_intdigest(content)
-            if self._checksums.setdefault(start, checksum) != checksum:
-                # A RequestError also discards the file, so that no retry resumes from it.
-                raise RequestError("unavailable", f"the received file changed near byte {start}")
-            if hash_values:
-                hash_values(b"".join(parts))
-            return content
-
-        return await asyncio.to_thread(read_tiles)
-
-    def _list_tiles(self, start: int, stop: int) -> range:
-        return range(start // self.file.tile_size, stop // self.file.tile_size)
+        content, parts = self.file.read_tiles(tiles)
+        # Shards of two passes that encode different bytes would decode to garbage.
+        checksum = xxh3_64_intdigest(content)
+        if self._checksums.setdefault(tiles.start, checksum) != checksum:
+            # A RequestError also discards the file, so that no retry resumes from it.
+            raise RequestError("unavailable", f"the received file changed near tile {tiles.start}")
+        if content_hash:
+            for part in parts:
+                content_hash.update(part)
+        return content
 
 
 async def ingest_update(
@@ -122,7 +134,7 @@ async def ingest_update(
     async def store_and_admit() -> Receipt:
         reference = create_row_reference("update", node.schema, stream.file.encoding)
         async with declare_intent(node.metadata, reference) as intent:
-            writer = ObjectWriter(node.network, reference, stream.read_range, node.reserved_bytes)
+            writer = ObjectWriter(node.network, reference, node.reserved_bytes)
             digest = await stream.process_batches(node, writer)
             receipt = await admit_update(node.lookup, submission, snapshot, digest, intent)
         if receipt is None:

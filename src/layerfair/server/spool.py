@@ -15,7 +15,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
@@ -26,6 +26,9 @@ from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
 
 _WRITE_BYTES = 2 << 20
+# Enough to reopen the sender's window. With more, a queued upload would be received whole long
+# before it is stored, and its member would wait that long for the receipt.
+_QUEUED_READ_BYTES = 256 * 1024
 _MAX_WRITE_PIECES = 512
 _PARTIAL_UPLOADS_PER_MEMBER = 2
 _EXPIRY_SECONDS = 3600
@@ -39,7 +42,6 @@ class Spool:
     total_size: int
     reserved_bytes: int = 0
     """Stays 0 for a duplicate, which must get its receipt however full the disk is."""
-    _append_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""
@@ -57,9 +59,8 @@ class Spool:
         return os.pread(self.descriptor, size, 0)
 
     async def receive_buffered(self) -> None:
-        """Write what has already arrived, without waiting for more. Calls may be concurrent."""
-        async with self._append_lock:
-            await asyncio.to_thread(self._write_pieces, [self.body.read_nowait()])
+        """Write a little of what has already arrived, without waiting for more."""
+        await asyncio.to_thread(self._write_pieces, [self.body.read_nowait(_QUEUED_READ_BYTES)])
 
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
         while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:

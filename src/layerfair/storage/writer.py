@@ -19,9 +19,6 @@ from layerfair.storage.placement import is_durable, plan_placement
 from layerfair.storage.shards import ShardWrite
 
 logger = logging.getLogger(__name__)
-_CATCH_UP_BATCH_COUNT = 6
-
-_Targets = dict[int, list[int]]  # Shard indexes, by server index.
 
 # Returns the object's bytes from start to stop.
 ByteSource = Callable[[int, int], Awaitable[Buffer]]
@@ -42,24 +39,23 @@ async def write_object(
     network: ShardNetwork, reference: ObjectReference, source: ByteSource, reserved_bytes: int = 0
 ) -> None:
     """Return once the object survives the loss of any f servers, or raise UnavailableError."""
-    writer = ObjectWriter(network, reference, source, reserved_bytes)
-    for stripes in writer.batches:
-        await writer.append_batch(await source(*writer.layout.get_byte_range(stripes)))
+    writer = ObjectWriter(network, reference, reserved_bytes)
+    while (index := writer.select_next_batch()) < len(writer.batches):
+        content = await source(*writer.layout.get_byte_range(writer.batches[index]))
+        await writer.write_batch(index, content)
 
 
 @dataclass
 class ObjectWriter:
-    """Stores an object batch by batch. The object is durable once the last append has returned.
+    """Stores an object batch by batch, in the order that `select_next_batch` gives.
 
-    When a server fails, the others are assigned extra shards. Their earlier batches are read from
-    `appended`, which must return the bytes that were appended.
+    When a server fails, the others are assigned extra shards, so earlier batches are selected
+    again. Their content must be the same each time.
     """
 
     network: ShardNetwork
     reference: ObjectReference
-    appended: ByteSource
     reserved_bytes: int
-    _appended_count: int = 0
     placement: dict[int, frozenset[int]] = field(default_factory=dict)
     _batch_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
     """The batches that have been stored, by (server index, shard index)."""
@@ -74,31 +70,20 @@ class ObjectWriter:
     def batches(self) -> list[range]:
         return self.layout.list_batches()
 
-    async def append_batch(self, content: Buffer) -> None:
-        """Store the next batch in every shard of the placement, or raise UnavailableError."""
-        batches, new_index = self.batches, self._appended_count
-        self._update_placement()
-        while (index := self._get_next_batch()) <= new_index:
-            targets = self._list_targets(index)
-            if index == new_index:
-                await self._send_batch(batches[index], content, targets)
-            else:
-                # A shard's first batch must precede the others, and its last must follow them.
-                stop = min(index + _CATCH_UP_BATCH_COUNT, new_index) if index else 1
-                await gather_or_cancel(self._resend_batch(s, targets) for s in batches[index:stop])
-            if self._get_next_batch() <= new_index:
-                self._update_placement()
-        self._appended_count += 1
+    def select_next_batch(self) -> int:
+        """Return the index of the batch to write, or the batch count once the object is durable.
+
+        Raises UnavailableError if too few servers remain.
+        """
+        if self._count_stored_batches() < len(self.batches):
+            self._update_placement()
         if not is_durable(self.placement, self.network.table.server_count):
             raise UnavailableError(
                 f"placement {self.placement} of {self.reference.object_id} is not durable"
             )
+        return self._count_stored_batches()
 
-    async def _resend_batch(self, stripes: range, targets: _Targets) -> None:
-        content = await self.appended(*self.layout.get_byte_range(stripes))
-        await self._send_batch(stripes, content, targets)
-
-    def _get_next_batch(self) -> int:
+    def _count_stored_batches(self) -> int:
         targets = ((index, shard) for index, shards in self.placement.items() for shard in shards)
         return min((self._batch_counts[target] for target in targets), default=0)
 
@@ -118,14 +103,17 @@ class ObjectWriter:
             rotation = hash(self._writer_id)
             self.placement = plan_placement(servers, table.server_count, self.placement, rotation)
 
-    def _list_targets(self, batch_index: int) -> _Targets:
+    def _list_targets(self, batch_index: int) -> dict[int, list[int]]:
+        """Return the shards whose next batch is `batch_index`, by server index."""
         return {
             index: due
             for index, shards in self.placement.items()
             if (due := [s for s in shards if self._batch_counts[index, s] == batch_index])
         }
 
-    async def _send_batch(self, stripes: range, content: Buffer, targets: _Targets) -> None:
+    async def write_batch(self, batch_index: int, content: Buffer) -> None:
+        """Store the selected batch in the shards that lack it, and record the servers that fail."""
+        stripes, targets = self.batches[batch_index], self._list_targets(batch_index)
         reference, table = self.reference, self.network.table
         layout, shard_indexes = self.layout, set().union(*targets.values())
         records = encode_stripes(reference.object_id, layout, stripes, content, shard_indexes)

@@ -1,6 +1,5 @@
 """The routes that members write to: updates, their receipts, and evaluations."""
 
-import asyncio
 from dataclasses import replace
 
 from aiohttp import web
@@ -20,14 +19,9 @@ from layerfair.server.api.parsing import (
     parse_update_id,
     read_json_object,
 )
-from layerfair.server.ingest import UpdateStream, ingest_update, open_update_file
+from layerfair.server.ingest import UpdateStream, ensure_disk_space, ingest_update, open_update_file
 from layerfair.server.node import NODE
-from layerfair.server.spool import (
-    evict_partial_uploads,
-    get_upload_path,
-    get_upload_size,
-    open_spool,
-)
+from layerfair.server.spool import get_upload_path, get_upload_size, open_spool
 from layerfair.tensors.update_file import get_max_file_size
 
 INGEST_SLOTS = web.AppKey("ingest_slots", PrioritySemaphore)
@@ -77,11 +71,7 @@ async def put_update(request: web.Request) -> web.Response:
     if size > (limit := get_max_file_size(node.schema)):
         raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
     if outcome is None:
-        await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
-        if node.network.local.get_free_bytes() < node.reserved_bytes + size:
-            raise RequestError(
-                "insufficient_storage", f"{node.config.address.name} is out of disk space"
-            )
+        await ensure_disk_space(node, size)
 
     with open_spool(node.scratch.uploads, path, request.content, offset, size) as spool:
         file = await open_update_file(node, spool)
