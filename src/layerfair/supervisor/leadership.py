@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -9,6 +10,7 @@ from dataclasses import dataclass, field
 import psutil
 
 from layerfair.metadata.gateway import EtcdGateway
+from layerfair.supervisor.child_sockets import reset_accepted_connections
 
 logger = logging.getLogger(__name__)
 
@@ -53,10 +55,12 @@ class EtcdLeadership:
         """
         for child in psutil.Process().children():
             with suppress(psutil.NoSuchProcess):
-                if any(flag.startswith("--listen-peer-urls=") for flag in child.cmdline()):
+                if match := re.search(r" --listen-peer-urls=\S+:(\d+)", " ".join(child.cmdline())):
                     logger.warning("pausing etcd, because it could not transfer its leadership")
                     child.suspend()
                     try:
+                        # Its buffered messages would keep the followers from starting an election.
+                        await asyncio.to_thread(reset_accepted_connections, child, int(match[1]))
                         await asyncio.sleep(pause_seconds)
                     finally:
                         child.resume()
