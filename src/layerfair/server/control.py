@@ -31,8 +31,9 @@ from layerfair.server.listener import start_listener
 from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
-from layerfair.storage.catalog import SCANNED_OBJECTS_PER_SECOND
+from layerfair.storage.catalog import OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.maintenance import ShardMaintainer
+from layerfair.storage.reader import ObjectLostError
 from layerfair.tls.contexts import create_peer_server_context
 
 _MAINTENANCE_SECONDS = 1.0
@@ -194,7 +195,12 @@ class ControlPlane:
             object_ids = {file.reference.object_id for file in served_files}
             await asyncio.to_thread(node.scratch.models.evict_files, object_ids)
             for file in reversed(files[-2:]):
-                await node.scratch.models.ensure_cached(node.network, file)
+                try:
+                    await node.scratch.models.ensure_cached(node.network, file)
+                except ObjectLostError as error:
+                    key = OBJECT_PREFIX + error.object_id
+                    if (await node.metadata.read(key)).get(key):  # Else it was released meanwhile.
+                        raise
         await node.metadata.wait_for_change((keys.PUBLISHED, keys.RELEASES), snapshot.revision)
 
     async def _delete_partial_uploads(self) -> None:
