@@ -104,7 +104,7 @@ async def time_rounds(worker, model, pool, round_count):
         step = messages.StepDescription(payloads, (0.01,) * len(schema.layers), version)
         objects = messages.RoundObjects(
             create_reference("model", base.reference.size),
-            create_reference("step", assembly.plan_step_file(schema, step)[1]),
+            create_reference("step", assembly.get_step_file_size(schema, step)),
             create_row_reference("direction", schema, get_direction_encoding("int4")),
         )
         request = messages.AssembleRequest(job_id, base, step, objects, {0: frozenset([0])})

@@ -58,10 +58,11 @@ def has_exactly_home_shards(cluster):
 
 
 @contextmanager
-def run_checked_workload(directory, monkeypatch, server_count):
-    injector = Injector(directory, monkeypatch, constants=CONSTANTS)
+def run_checked_workload(directory, monkeypatch, server_count, weights=None, constants=CONSTANTS):
+    injector = Injector(directory, monkeypatch, constants=constants)
+    weights = weights or create_weights()
     settings = {"round_seconds": 0.2, "evaluation_timeout": 0.2, "retained_versions": 4}
-    with start_cluster(directory, create_weights(), server_count, 8, **settings) as cluster:
+    with start_cluster(directory, weights, server_count, 8, **settings) as cluster:
         with Workload(cluster.member_kits.values(), directory / "history", seed=1) as workload:
             workload.wait_for_rounds(2)
             yield cluster, injector, workload
@@ -91,6 +92,16 @@ def test_crash_at_every_step(tmp_path, monkeypatch, operation, server_count):
         while operation == "archive" and workload.latest_version < EVALUATION_WINDOW_ROUNDS:
             workload.wait_for_rounds(1)
         for point in POINTS_BY_OPERATION[operation]:
+            injector.arm(point, "crash")
+            recover_from_crash(cluster, injector, workload, point)
+
+
+@pytest.mark.parametrize("server_count", [3, 1])
+def test_crash_while_a_partly_built_model_is_stored(tmp_path, monkeypatch, server_count):
+    constants = {"compute.assembly._MAX_PART_TILE_COUNT": 2, "storage.layout._BATCH_BYTES": 131072}
+    arguments = (server_count, create_weights(100_000), CONSTANTS | constants)
+    with run_checked_workload(tmp_path, monkeypatch, *arguments) as (cluster, injector, workload):
+        for point in ("after_store_model", *list_points("sync_model")):
             injector.arm(point, "crash")
             recover_from_crash(cluster, injector, workload, point)
 

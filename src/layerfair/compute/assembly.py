@@ -17,13 +17,12 @@ from layerfair.compute.worker import Worker
 from layerfair.errors import UnavailableError
 from layerfair.rpc.hedging import gather_with_hedge, merge_errors
 from layerfair.rpc.timing import FETCH_HEDGE_SECONDS
-from layerfair.storage.codec import encode_stripes
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import BLOCK_BYTES
 from layerfair.storage.scratch import Scratch
-from layerfair.storage.shards import ShardWrite
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.dither import DITHERED_CODES, compute_dither
+from layerfair.tensors.header import TensorLocation
 from layerfair.tensors.model_file import get_model_header
 from layerfair.tensors.quantization import (
     Encoding,
@@ -44,7 +43,12 @@ from layerfair.tensors.tiles import Piece, get_tiling
 # A payload exceeds its piece's float32 size by less than this: one padded block and a frame header.
 _PAYLOAD_OVERHEAD_BYTES = 256
 # All workers fetch from all servers at once, and larger requests overflow the network's queues.
-_BATCH_TILE_COUNT = 64
+_MAX_PART_TILE_COUNT = 64
+# A part costs one request to every server.
+_MIN_PART_TILE_COUNT = 20
+# Hashing starts once the first part is written, so each worker has several.
+_PARTS_PER_WORKER = 3
+_COPY_BYTES = 16 * BLOCK_BYTES
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,44 @@ class PayloadSource:
     record: StepRecord
     digest: str
     server_index: int
+
+
+@dataclass(frozen=True)
+class ModelPart:
+    """What one task writes: pieces, or byte ranges of frozen tensors."""
+
+    piece_offsets: dict[int, int]
+    """The offset in the model file, by piece index."""
+    frozen_ranges: tuple[range, ...] = ()
+
+    @property
+    def model_start(self) -> int:
+        return min([*self.piece_offsets.values(), *(span.start for span in self.frozen_ranges)])
+
+
+def split_model(schema: ModelSchema, worker_count: int) -> list[ModelPart]:
+    """Return parts that cover the model file after its header, ordered by `model_start`."""
+    locations, tiling = get_model_header(schema).locations, get_tiling(schema)
+    tile_count = -(-len(tiling.tiles) // (_PARTS_PER_WORKER * worker_count))
+    tile_count = min(_MAX_PART_TILE_COUNT, max(_MIN_PART_TILE_COUNT, tile_count))
+    parts = [
+        ModelPart({piece.index: _get_model_offset(piece, locations) for piece in pieces})
+        for _, pieces in itertools.groupby(tiling.pieces, lambda p: p.tile_index // tile_count)
+    ]
+    frozen_names = {tensor.name for tensor in schema.tensors if tensor.is_frozen}
+    spans = (
+        range(start, min(location.stop, start + _COPY_BYTES))
+        for name, location in locations.items()
+        if name in frozen_names
+        for start in range(location.start, location.stop, _COPY_BYTES)
+    )
+    for _, group in itertools.groupby(spans, lambda span: span.start // _COPY_BYTES):
+        parts.append(ModelPart({}, tuple(group)))
+    return sorted(parts, key=lambda part: part.model_start)
+
+
+def _get_model_offset(piece: Piece, locations: Mapping[str, TensorLocation]) -> int:
+    return locations[piece.tensor.name].start + piece.start * piece.tensor.dtype.itemsize
 
 
 def get_job_path(
@@ -71,12 +113,22 @@ def read_payloads(scratch: Scratch, request: PayloadsRequest) -> bytes:
         return b"".join(os.pread(file.fileno(), size, offset) for offset, size in request.extents)
 
 
-def plan_step_file(schema: ModelSchema, step: StepDescription) -> tuple[dict[int, StepRecord], int]:
-    """Return the records by piece index, and the file's size. Equal payloads are stored once."""
+def _is_dithered(schema: ModelSchema, step: StepDescription) -> bool:
+    pieces = get_tiling(schema).pieces
+    return any(pieces[index].tensor.dtype_code in DITHERED_CODES for index in step.payloads)
+
+
+def get_step_file_size(schema: ModelSchema, step: StepDescription) -> int:
+    sizes = {payload.digest: payload.size for payload in step.payloads.values()}
+    return get_table_size(len(step.payloads), _is_dithered(schema, step)) + sum(sizes.values())
+
+
+def plan_step_file(schema: ModelSchema, step: StepDescription) -> dict[int, StepRecord]:
+    """Return the records by piece index. Equal payloads are stored once."""
     locations, pieces = get_model_header(schema).locations, get_tiling(schema).pieces
     records: dict[int, StepRecord] = {}
     offset_by_digest: dict[str, int] = {}
-    is_dithered = any(pieces[index].tensor.dtype_code in DITHERED_CODES for index in step.payloads)
+    is_dithered = _is_dithered(schema, step)
     file_size = get_table_size(len(step.payloads), is_dithered)
     for index, payload in sorted(step.payloads.items()):
         piece, tensor = pieces[index], pieces[index].tensor
@@ -84,7 +136,7 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> tuple[dict[int
             offset_by_digest[payload.digest] = file_size
             file_size += payload.size
         records[index] = StepRecord(
-            model_offset=locations[tensor.name].start + piece.start * tensor.dtype.itemsize,
+            model_offset=_get_model_offset(piece, locations),
             value_count=piece.size,
             dtype_code=tensor.dtype_code,
             is_variance=tensor.is_variance,
@@ -94,7 +146,7 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> tuple[dict[int
             payload_size=payload.size,
             dither=compute_dither(step.version, piece.start) if is_dithered else None,
         )
-    return records, file_size
+    return records
 
 
 def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
@@ -106,16 +158,17 @@ def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
     file.write(content)
 
 
-async def assemble_tiles(
+async def assemble_part(
     worker: Worker,
     job_id: str,
     base: ObjectReference,
     direction_encoding: Encoding,
-    tile_indexes: Sequence[int],
+    part: ModelPart,
     sources: Mapping[int, PayloadSource],
 ) -> None:
-    """Write these consecutive tiles of the three files. A piece without a source is unchanged."""
-    locations, scratch = get_model_header(worker.schema).locations, worker.scratch
+    """Write `part` of the three files. A piece without a source is unchanged."""
+    pieces, scratch = [worker.tiling.pieces[index] for index in part.piece_offsets], worker.scratch
+    payloads = await _fetch_payloads(worker, job_id, pieces, sources)
     tile_size = worker.tiling.tile_sizes[direction_encoding]
     with (
         scratch.models.open(base) as base_model,
@@ -145,18 +198,16 @@ async def assemble_tiles(
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
             _write_new_pages(model_file, content)
 
-        for first in range(0, len(tile_indexes), _BATCH_TILE_COUNT):
-            batch = tile_indexes[first : first + _BATCH_TILE_COUNT]
-            pieces = [piece for index in batch for piece in worker.tiling.tiles[index]]
-            payloads = await _fetch_payloads(worker, job_id, pieces, sources)
-            for tensor, group in itertools.groupby(pieces, lambda piece: piece.tensor):
-                run, item_size = list(group), tensor.dtype.itemsize
-                start = locations[tensor.name].start + run[0].start * item_size
-                content = base_model.read(start, start + (run[-1].stop - run[0].start) * item_size)
-                model_file.seek(start)
-                for piece in run:
-                    write_piece(piece, content[: piece.size * item_size], payloads.get(piece.index))
-                    content = content[piece.size * item_size :]
+        for tensor, group in itertools.groupby(pieces, lambda piece: piece.tensor):
+            run, item_size = list(group), tensor.dtype.itemsize
+            start = model_file.seek(part.piece_offsets[run[0].index])
+            content = base_model.read(start, start + (run[-1].stop - run[0].start) * item_size)
+            for piece in run:
+                write_piece(piece, content[: piece.size * item_size], payloads.get(piece.index))
+                content = content[piece.size * item_size :]
+        for span in part.frozen_ranges:
+            model_file.seek(span.start)
+            _write_new_pages(model_file, base_model.read(span.start, span.stop))
 
 
 async def _fetch_payloads(
@@ -191,38 +242,3 @@ async def _fetch_payloads(
     if errors:
         raise merge_errors(errors)
     return payloads
-
-
-async def copy_frozen_tensors(worker: Worker, job_id: str, base: ObjectReference) -> None:
-    locations = get_model_header(worker.schema).locations
-    with (
-        worker.scratch.models.open(base) as base_model,
-        get_job_path(worker.scratch, job_id, "model").open("r+b") as model_file,
-    ):
-        for location in (locations[t.name] for t in worker.schema.tensors if t.is_frozen):
-            model_file.seek(location.start)
-            for start in range(location.start, location.stop, 8 * BLOCK_BYTES):
-                stop = min(location.stop, start + 8 * BLOCK_BYTES)
-                model_file.write(base_model.read(start, stop))
-
-
-async def store_local_shards(
-    worker: Worker,
-    path: Path,
-    reference: ObjectReference,
-    shard_indexes: frozenset[int],
-    writer_id: str,
-    batches: Sequence[range],
-) -> None:
-    """Encode these batches of this server's shards, from an object whose content is in `path`."""
-    layout, object_id = worker.network.get_layout(reference), reference.object_id
-    with path.open("rb", buffering=0) as file:
-        for stripes in batches:
-            start, stop = layout.get_byte_range(stripes)
-            content = os.pread(file.fileno(), stop - start, start)
-            if len(content) != stop - start:
-                raise OSError(f"{path} ends before byte {stop}")
-            shards = encode_stripes(object_id, layout, stripes, content, shard_indexes)
-            for shard_index, records in shards.items():
-                write = ShardWrite(reference, shard_index, writer_id, stripes.start)
-                worker.network.local.append(write, records)

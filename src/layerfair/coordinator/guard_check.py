@@ -7,7 +7,7 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from layerfair.coordinator.publication import plan_closed_round
+from layerfair.coordinator.closed_round import plan_closed_round
 from layerfair.coordinator.term import Term
 from layerfair.metadata import Snapshot
 from layerfair.rounds import transitions

@@ -1,16 +1,21 @@
 """Decide when to compute Gram entries while the round is open, so that few remain at its close."""
 
 import asyncio
+import heapq
 import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from layerfair._support.text import format_count
+from layerfair.aggregation import RoundInputs, plan_round
 from layerfair.compute.driver import RoundJob
-from layerfair.coordinator.publication import precompute_open_round
+from layerfair.coordinator.closed_round import build_settings, list_row_ids, summarize_updates
 from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
+from layerfair.protocol.encodings import STEP_BIT_COUNTS
+from layerfair.rounds import keys
+from layerfair.rounds.records import Update, list_records
 from layerfair.rounds.schedule import RoundState
 
 logger = logging.getLogger(__name__)
@@ -22,6 +27,29 @@ _IDLE_SECONDS = 10.0
 _EARLY_BATCH_ROWS = 96
 _NEAR_CLOSE_SECONDS = 30.0
 _MIN_PRODUCTS = 2e10
+
+
+async def _precompute_open_round(term: Term, job: RoundJob, state: RoundState) -> None:
+    """Have the servers cache the Gram entries that the open round would need if it closed now."""
+    admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number)
+    snapshot = await term.metadata.read(admissions)
+    updates = list_records(snapshot, admissions.key, Update)
+    checkpoint = await term.load_checkpoint(state.published)
+    settings = build_settings(state.settings.strategy, state.settings.get_policy_settings())
+    plan = plan_round(settings, checkpoint.state, RoundInputs(summarize_updates(updates)))
+    # The updates that the round still awaits probably replace the most recent stored rows.
+    absent_ids = [row.member_id for row in plan.rows if row.kind == "stored" and row.member_id]
+    returning_ids = heapq.nlargest(
+        state.settings.min_updates - len(updates),
+        absent_ids,
+        key=lambda member_id: checkpoint.state.history[member_id].base_version,
+    )
+    deferred_ids = {checkpoint.history[member_id].object_id for member_id in returning_ids}
+    row_ids = list_row_ids(plan, updates, checkpoint, state.published)
+    if row_ids := [row_id for row_id in row_ids if row_id not in deferred_ids]:
+        bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[state.settings.step_encoding])
+        row_count = max(len(plan.rows), state.settings.min_updates)
+        await job.update_grams(row_ids, bit_counts, row_count)
 
 
 @dataclass
@@ -78,7 +106,7 @@ class Precomputer:
     async def _run_pass(self, state: RoundState) -> None:
         started_at = time.monotonic()
         try:
-            await precompute_open_round(self.term, self.create_job(), state)
+            await _precompute_open_round(self.term, self.create_job(), state)
             logger.info(
                 "precomputed the Gram entries of %s", format_count(state.update_count, "update")
             )

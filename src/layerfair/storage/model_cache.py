@@ -57,6 +57,26 @@ class CachedModel:
         return content[start - offset : stop - offset]
 
 
+class FileHasher:
+    """The SHA-256 state and the block checksums of a file's first `offset` bytes."""
+
+    def __init__(self) -> None:
+        self.offset = 0
+        self.sha256 = hashlib.sha256()
+        self.checksums = bytearray()
+
+    def read_blocks(self, path: Path, stop: int) -> None:
+        """Advance to `stop`, which is a multiple of BLOCK_BYTES or the file's size."""
+        with path.open("rb") as file:
+            file.seek(self.offset)
+            while self.offset < stop:
+                if not (block := file.read(BLOCK_BYTES)):
+                    raise OSError(f"{path} ends before byte {stop}")
+                self.sha256.update(block)
+                self.checksums += xxh3_64_digest(block)
+                self.offset += len(block)
+
+
 def _delete_unless_open(path: Path) -> None:
     with suppress(BlockingIOError), path.open("r+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -70,20 +90,28 @@ class ModelCache:
     def get_temporary_path(self) -> Path:
         return self.directory / f"partial-{uuid.uuid4().hex}"
 
-    def insert(self, path: Path, object_id: str, expected_digest: str | None = None) -> str:
-        """Move the model file at `path` into the cache, and return its SHA-256 digest."""
-        digest, checksums = hashlib.sha256(), []
-        with path.open("r+b") as file:
-            while block := file.read(BLOCK_BYTES):
-                digest.update(block)
-                checksums.append(xxh3_64_digest(block))
-            file.write(b"".join(checksums))
-        if expected_digest not in (None, digest.hexdigest()):
+    def insert(
+        self,
+        path: Path,
+        object_id: str,
+        expected_digest: str | None = None,
+        hasher: FileHasher | None = None,
+    ) -> str:
+        """Move the file at `path` into the cache, and return its SHA-256 digest.
+
+        `hasher` may already have read a part of the file.
+        """
+        hasher = hasher or FileHasher()
+        hasher.read_blocks(path, path.stat().st_size)
+        if expected_digest not in (None, digest := hasher.sha256.hexdigest()):
             raise UnavailableError(
-                f"model {object_id} has digest {digest.hexdigest()}, expected {expected_digest}"
+                f"model {object_id} has digest {digest}, expected {expected_digest}"
             )
+        with path.open("r+b") as file:
+            file.seek(hasher.offset)
+            file.write(hasher.checksums)
         path.rename(self.directory / object_id)
-        return digest.hexdigest()
+        return digest
 
     def contains(self, reference: ObjectReference) -> bool:
         return (self.directory / reference.object_id).exists()

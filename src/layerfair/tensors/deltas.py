@@ -121,7 +121,7 @@ def apply_step(
     tensor: TensorSpec,
     base: NDArray[Any],
     direction: NDArray[np.float32],
-    step: float,
+    step: float | NDArray[np.float64],
     dither: int | None = None,
 ) -> NDArray[Any]:
     """Return `base + step * direction` in the tensor's dtype, for vectors of equal length.
@@ -134,10 +134,14 @@ def apply_step(
         return base
     if tensor.dtype_code in FLOAT_CODES:
         working_dtype = np.float64 if tensor.dtype_code == "F64" else np.float32
-        limit = float(ml_dtypes.finfo(tensor.dtype).max)
         with np.errstate(over="ignore"):
-            change = np.multiply(direction, step, dtype=working_dtype)
-            values = base.astype(working_dtype, copy=False) + change
+            # The negated change. Its zeros are positive, and subtracting those preserves -0.0.
+            change = np.multiply(direction, -step, dtype=working_dtype)
+            change += 0.0
+            values: NDArray[Any] = base.astype(working_dtype, copy=False) - change
+        if values.dtype == tensor.dtype and not tensor.is_variance and np.isfinite(values).all():
+            return values  # Nothing needs to be clipped, rounded or restored.
+        limit = float(ml_dtypes.finfo(tensor.dtype).max)
         np.clip(values, -limit, limit, out=values)
         if dither is not None and tensor.dtype_code in DITHERED_CODES:
             values = round_with_dither(values, tensor.dtype, dither)

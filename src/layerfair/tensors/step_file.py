@@ -5,6 +5,7 @@ It is a prefix, a table of records, and the records' payloads. See docs/encoding
 
 import struct
 import threading
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -13,6 +14,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from layerfair.tensors.deltas import apply_step
+from layerfair.tensors.dither import DITHERED_CODES
 from layerfair.tensors.quantization import (
     BIT_COUNTS,
     BLOCK_SIZE,
@@ -32,6 +34,8 @@ _RECORD_BY_MAGIC = {
 # Codes have no repetitions but runs of zeros, so short matches would only cost time and bytes.
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
 _EXACT_BIT_COUNT = BIT_COUNTS["float32"]
+# The temporary arrays of a run stay in the processor's cache.
+_MAX_RUN_BYTES = 128 * 1024
 
 
 class _ZstandardContexts(threading.local):
@@ -66,6 +70,9 @@ class StepRecord(NamedTuple):
     @property
     def model_stop(self) -> int:
         return self.model_offset + self.value_count * DTYPE_BY_CODE[self.dtype_code].itemsize
+
+
+_Entry = tuple[StepRecord, memoryview]  # A record and its payload.
 
 
 class PayloadEncoder:
@@ -114,13 +121,42 @@ def decode_payload(record: StepRecord, payload: bytes | memoryview) -> NDArray[n
     return dequantize_values(*read_blocks(record, payload), record.value_count)
 
 
+def _decode_payloads(entries: Sequence[_Entry]) -> NDArray[np.float32]:
+    """Return the concatenated directions, with one dequantization for each width of codes."""
+    directions, blocks_by_dtype = {}, defaultdict(list)
+    for index, (record, payload) in enumerate(entries):
+        if record.bit_count == _EXACT_BIT_COUNT:
+            directions[index] = decode_payload(record, payload)
+        else:
+            codes, scales = read_blocks(record, payload)
+            blocks_by_dtype[codes.dtype].append((index, codes, scales))
+    for blocks in blocks_by_dtype.values():
+        indexes, code_arrays, scale_arrays = zip(*blocks, strict=True)
+        codes, start = _join_arrays(code_arrays), 0
+        values = dequantize_values(codes, _join_arrays(scale_arrays), len(codes))
+        for index, record_codes in zip(indexes, code_arrays, strict=True):
+            directions[index] = values[start : start + entries[index][0].value_count]
+            start += record_codes.size
+    return _join_arrays([directions[index] for index in range(len(entries))])
+
+
+def _join_arrays(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
+    """Unlike np.concatenate, this does not release the GIL for each array."""
+    return np.frombuffer(b"".join(array.data for array in arrays), arrays[0].dtype)
+
+
 def apply_record(
-    record: StepRecord, direction: NDArray[np.float32], base: NDArray[np.uint8]
+    record: StepRecord,
+    direction: NDArray[np.float32],
+    base: NDArray[np.uint8],
+    step_sizes: NDArray[np.float64] | None = None,
 ) -> NDArray[np.uint8]:
-    """Return the next version's bytes of the record's range, given the previous version's."""
-    tensor = TensorSpec("", record.dtype_code, (record.value_count,), 0, 0, record.is_variance)
-    values = apply_step(tensor, base.view(tensor.dtype), direction, record.step_size, record.dither)
-    return values.view(np.uint8)
+    """Return the next version of the bytes `base`. `step_sizes` gives each value its own step."""
+    tensor = TensorSpec("", record.dtype_code, direction.shape, 0, 0, record.is_variance)
+    step = record.step_size if step_sizes is None else step_sizes
+    return apply_step(tensor, base.view(tensor.dtype), direction, step, record.dither).view(
+        np.uint8
+    )
 
 
 def get_table_size(record_count: int, is_dithered: bool = False) -> int:
@@ -139,6 +175,11 @@ def encode_table(records: Sequence[StepRecord], file_size: int) -> bytes:
 
 def iterate_records(content: memoryview) -> Iterator[tuple[StepRecord, NDArray[np.float32]]]:
     """Yield the records of concatenated step files in order, each with its direction."""
+    for record, payload in _iterate_entries(content):
+        yield record, decode_payload(record, payload)
+
+
+def _iterate_entries(content: memoryview) -> Iterator[_Entry]:
     while len(content):
         magic, record_count, file_size = _PREFIX.unpack_from(content)
         table_size = get_table_size(record_count, magic == _DITHERED_MAGIC)
@@ -147,17 +188,43 @@ def iterate_records(content: memoryview) -> Iterator[tuple[StepRecord, NDArray[n
             raise StepFileError(f"expected one of {list(_RECORD_BY_MAGIC)}, received {received!r}")
         for row in _RECORD_BY_MAGIC[magic].iter_unpack(content[_PREFIX.size : table_size]):
             record = StepRecord(row[0], row[1], row[2].decode().rstrip(), *row[3:])
-            payload = content[record.payload_offset :][: record.payload_size]
-            yield record, decode_payload(record, payload)
+            yield record, content[record.payload_offset :][: record.payload_size]
         content = content[file_size:]
+
+
+def _iterate_runs(content: memoryview) -> Iterator[list[_Entry]]:
+    """Group adjacent records that can be applied as one. A small record's cost is all overhead."""
+    run: list[_Entry] = []
+    for record, payload in _iterate_entries(content):
+        if run and not _can_extend_run(run[0][0], run[-1][0], record):
+            yield run
+            run = []
+        run.append((record, payload))
+    if run:
+        yield run
+
+
+def _can_extend_run(first: StepRecord, last: StepRecord, record: StepRecord) -> bool:
+    return (
+        record.model_offset == last.model_stop
+        and record.model_stop - first.model_offset <= _MAX_RUN_BYTES
+        and (record.dtype_code, record.is_variance) == (first.dtype_code, first.is_variance)
+        and record.dtype_code not in DITHERED_CODES
+    )
 
 
 @np.errstate(invalid="ignore")  # A corrupt `model` can hold signalling NaNs.
 def apply_step_files(content: memoryview, model: NDArray[np.uint8]) -> None:
     """Apply concatenated step files to a model file's bytes in place, or raise StepFileError."""
     try:
-        for record, direction in iterate_records(content):
-            target = model[record.model_offset : record.model_stop]
-            target[:] = apply_record(record, direction, target)
+        for run in _iterate_runs(content):
+            records = [record for record, _ in run]
+            target = model[records[0].model_offset : records[-1].model_stop]
+            if len(run) == 1:
+                direction, step_sizes = decode_payload(*run[0]), None
+            else:
+                direction, counts = _decode_payloads(run), [r.value_count for r in records]
+                step_sizes = np.repeat([record.step_size for record in records], counts)
+            target[:] = apply_record(records[0], direction, target, step_sizes)
     except (ValueError, KeyError, struct.error, zstandard.ZstdError) as error:
         raise StepFileError(f"cannot apply the step file: {error!r}") from error

@@ -8,7 +8,7 @@ from fault_points import name_transaction, wrap_attribute
 from layerfair.aggregation.passes import rounding, verification
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import RoundJob
-from layerfair.coordinator import publication
+from layerfair.coordinator import closed_round
 from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
@@ -46,7 +46,7 @@ def plant_requeued_round():
     """After a publication that got no reply, the next round includes its updates again."""
     unanswered, previous_updates = record_unanswered_publications(), []
 
-    @wrap_attribute(publication, "list_records")
+    @wrap_attribute(closed_round, "list_records")
     def list_with_requeued(list_records, *arguments):
         updates = list_records(*arguments)
         if unanswered:

@@ -1,0 +1,100 @@
+"""Hash and erasure-code the beginning of a file while worker tasks still write the rest."""
+
+import asyncio
+import os
+import uuid
+from collections.abc import Iterable
+from pathlib import Path
+
+from layerfair._support.concurrency import gather_or_cancel
+from layerfair.compute.worker import Worker, WorkerPool
+from layerfair.storage.codec import encode_stripes
+from layerfair.storage.layout import Layout, ObjectReference, StoredModel
+from layerfair.storage.model_cache import BLOCK_BYTES, FileHasher, ModelCache
+from layerfair.storage.shards import ShardWrite
+
+
+class PartialFile:
+    """`writes` pairs each task that writes to `path` with the lowest offset that it writes."""
+
+    def __init__(
+        self,
+        path: Path,
+        reference: ObjectReference,
+        writes: Iterable[tuple[int, asyncio.Task[None]]],
+    ) -> None:
+        self.reference = reference
+        self._path = path
+        self._writes = sorted(writes, key=lambda write: write[0])
+        self._finished_count = 0
+        self._hasher = FileHasher()
+
+    async def hash_content(self) -> None:
+        while (offset := self._hasher.offset) < self.reference.size:
+            stop = await self._wait_for_prefix(offset + BLOCK_BYTES)
+            if stop < self.reference.size:
+                stop -= stop % BLOCK_BYTES
+            await asyncio.to_thread(self._hasher.read_blocks, self._path, stop)
+
+    async def store_shards(
+        self, pool: WorkerPool, layout: Layout, shard_indexes: frozenset[int]
+    ) -> None:
+        """The first batch creates a shard and the last seals it. The others run in parallel."""
+        batches, writer_id = layout.list_batches(), uuid.uuid4().hex
+
+        async def store_batches(sequence: Iterable[range]) -> None:
+            for stripes in sequence:
+                await self._wait_for_prefix(layout.get_byte_range(stripes)[1])
+                await pool.run(
+                    store_local_shards,
+                    self._path,
+                    self.reference,
+                    shard_indexes,
+                    writer_id,
+                    stripes,
+                )
+
+        stride = max(1, pool.worker_count // 2)
+        for phase in (batches[:1], batches[1:-1], batches[1:][-1:]):
+            await gather_or_cancel(
+                store_batches(phase[i::stride]) for i in range(len(phase[:stride]))
+            )
+
+    def move_to_cache(self, cache: ModelCache) -> StoredModel:
+        """Call after `store_shards`, since another job may recycle and overwrite a cached file."""
+        digest = cache.insert(self._path, self.reference.object_id, hasher=self._hasher)
+        return StoredModel(self.reference, digest)
+
+    async def _wait_for_prefix(self, min_size: int) -> int:
+        """Return how many leading bytes are final, once those are `min_size` or the whole file."""
+        while self._finished_count < len(self._writes):
+            start, task = self._writes[self._finished_count]
+            if task.done():
+                task.result()
+                self._finished_count += 1
+            elif start < min(min_size, self.reference.size):
+                await task
+            else:
+                return start
+        return self.reference.size
+
+
+async def store_local_shards(
+    worker: Worker,
+    path: Path,
+    reference: ObjectReference,
+    shard_indexes: frozenset[int],
+    writer_id: str,
+    stripes: range,
+) -> None:
+    """Encode `stripes` of this server's shards, from an object whose content is in `path`."""
+    layout = worker.network.get_layout(reference)
+    start, stop = layout.get_byte_range(stripes)
+    with path.open("rb", buffering=0) as file:
+        content = os.pread(file.fileno(), stop - start, start)
+    if len(content) != stop - start:
+        raise OSError(f"{path} ends before byte {stop}")
+    shards = encode_stripes(reference.object_id, layout, stripes, content, shard_indexes)
+    for shard_index, records in shards.items():
+        write = ShardWrite(reference, shard_index, writer_id, stripes.start)
+        worker.network.local.append(write, records)

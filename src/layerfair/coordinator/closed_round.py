@@ -1,0 +1,130 @@
+"""A closed round's inputs, without its lost rows and rejected updates, and their plan."""
+
+from collections.abc import Sequence, Set
+from dataclasses import dataclass, replace
+from typing import Any
+
+from layerfair.aggregation import (
+    AggregationSettings,
+    RoundInputs,
+    RoundPlan,
+    UpdateSummary,
+    plan_round,
+)
+from layerfair.aggregation.settings import Strategy
+from layerfair.coordinator.term import Term
+from layerfair.rounds import keys
+from layerfair.rounds.receipts import REJECTED_ROUND_REASON
+from layerfair.rounds.records import (
+    Checkpoint,
+    Published,
+    RoundRecord,
+    Update,
+    find_record,
+    get_record,
+    get_revision,
+    list_records,
+)
+from layerfair.rounds.schedule import RoundState
+from layerfair.storage.layout import ObjectReference
+
+# One report of a loss may come from a read that raced a repair.
+_LOSS_CONFIRMATION_COUNT = 3
+_LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
+
+
+@dataclass(frozen=True)
+class ClosedRound:
+    record: RoundRecord
+    updates: Sequence[Update]
+    checkpoint: Checkpoint
+    removal_reasons: dict[str, str]
+    """By member ID, why the round omits that member's rows."""
+    rejections_revision: int
+
+
+async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
+    previous, number = state.published, state.published.version + 1
+    round_key = keys.build_key(keys.ROUNDS, number)
+    admissions = keys.build_range(keys.ADMISSIONS, number)
+    rejections_key = keys.build_key(keys.REJECTIONS, number)
+    snapshot = await term.metadata.read(round_key, admissions, rejections_key)
+    record = get_record(snapshot, round_key, RoundRecord)
+    updates = list_records(snapshot, admissions.key, Update)
+    checkpoint = await term.load_checkpoint(previous)
+    # Training continues without lost rows. Removing their members keeps the round replayable.
+    lost_member_ids = _list_members_with_lost_rows(term, updates, checkpoint)
+    removal_reasons = dict.fromkeys(lost_member_ids, _LOSS_REASON)
+    if (rejections := find_record(snapshot, rejections_key, dict[str, str])) is not None:
+        removal_reasons |= rejections  # An administrator rejected the round.
+        if await _was_round_rejected(term, previous.version):
+            # Consecutive failures have only the stored updates in common.
+            removal_reasons = dict.fromkeys(checkpoint.history, "") | removal_reasons
+        record = replace(record, evaluations={}, restore_version=None, restore_release=None)
+    if state.releases.restore_round != number:  # An administrator may have cancelled it.
+        record = replace(record, restore_release=None)
+    if previous.direction and _is_lost(term, previous.direction):
+        checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
+    record = _remove_members(record, removal_reasons.keys())
+    revision = get_revision(snapshot, rejections_key)
+    return ClosedRound(record, updates, checkpoint, removal_reasons, revision)
+
+
+def _remove_members(record: RoundRecord, member_ids: Set[str]) -> RoundRecord:
+    removed_ids = tuple(sorted({*record.removed_member_ids, *member_ids}))
+    dropped_ids = tuple(sorted(member_ids - set(record.removed_member_ids)))
+    return replace(record, removed_member_ids=removed_ids, dropped_member_ids=dropped_ids)
+
+
+def _is_lost(term: Term, reference: ObjectReference) -> bool:
+    return term.loss_counts[reference.object_id] >= _LOSS_CONFIRMATION_COUNT
+
+
+def _list_members_with_lost_rows(
+    term: Term, updates: Sequence[Update], checkpoint: Checkpoint
+) -> set[str]:
+    rows = [*((u.member_id, u.reference) for u in updates), *checkpoint.history.items()]
+    return {member_id for member_id, reference in rows if _is_lost(term, reference)}
+
+
+async def _was_round_rejected(term: Term, number: int) -> bool:
+    key = keys.build_key(keys.REJECTIONS, number)
+    rejections = find_record(await term.metadata.read(key), key, dict[str, str]) or {}
+    return REJECTED_ROUND_REASON in rejections.values()
+
+
+def summarize_updates(updates: Sequence[Update]) -> tuple[UpdateSummary, ...]:
+    return tuple(
+        UpdateSummary(u.member_id, u.loss, u.sample_count, u.base_version) for u in updates
+    )
+
+
+def list_row_ids(
+    plan: RoundPlan, updates: Sequence[Update], checkpoint: Checkpoint, published: Published
+) -> list[str]:
+    references: dict[tuple[str, str | None], ObjectReference] = {}
+    references.update((("live", update.member_id), update.reference) for update in updates)
+    references.update((("stored", key), stored) for key, stored in checkpoint.history.items())
+    if published.direction:
+        references["direction", None] = published.direction
+    return [references[row.kind, row.member_id].object_id for row in plan.rows]
+
+
+def build_settings(strategy: Strategy, policy_settings: dict[str, Any]) -> AggregationSettings:
+    return AggregationSettings(strategy=strategy, **policy_settings)
+
+
+def plan_closed_round(
+    record: RoundRecord, checkpoint: Checkpoint, updates: Sequence[Update]
+) -> RoundPlan:
+    inputs = RoundInputs(
+        summarize_updates(updates),
+        record.evaluations,
+        record.restore_version,
+        record.removed_member_ids,
+        record.restore_release,
+        record.has_paired_evaluations,
+        record.dropped_member_ids,
+    )
+    settings = build_settings(record.strategy, record.policy_settings)
+    return plan_round(settings, checkpoint.state, inputs)
