@@ -10,8 +10,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair.aggregation.records import BoolArray, FloatArray
+from layerfair.aggregation.solvers.subsystems import SubsystemSolver, extract_submatrix
 
 _GRADIENT_TOLERANCE = 1e-8
+# Copying more of the Hessian's rows takes longer than reading all of them.
+_MAX_GATHERED_FRACTION = 0.15
 _MAX_PIVOT_ITERATIONS = 30
 # Pivoting stops after this many iterations without a new minimum of the violation count.
 _MAX_STALLED_ITERATIONS = 4
@@ -39,13 +42,17 @@ class BoxProblem:
     # An objective below this proves that the caller's constraints are infeasible, or as good as.
     objective_floor: float = -np.inf
 
+    def multiply_hessian(self, values: FloatArray) -> FloatArray:
+        rows = np.flatnonzero(values)
+        if len(rows) > _MAX_GATHERED_FRACTION * len(values):
+            return self.hessian @ values
+        return values[rows] @ self.hessian[rows]
+
     def compute_gradient(self, values: FloatArray) -> FloatArray:
-        return self.hessian @ values + self.ridge * values + self.linear
+        return self.multiply_hessian(values) + self.ridge * values + self.linear
 
     def extract_hessian(self, mask: BoolArray) -> FloatArray:
-        submatrix = self.hessian[mask].compress(mask, axis=1)
-        submatrix.flat[:: len(submatrix) + 1] += self.ridge
-        return submatrix
+        return extract_submatrix(self.hessian, mask, self.ridge)
 
 
 @dataclass(frozen=True)
@@ -70,15 +77,16 @@ def solve_by_pivoting(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
     is_at_upper = is_variable & (initial >= _NEAR_BOUND_FRACTION * upper_bounds)
     is_free = is_variable & (initial > 0) & ~is_at_upper
     fewest_violations, stalled_count = len(initial) + 1, 0
+    solver = SubsystemSolver(problem.hessian, problem.ridge)
     for _ in range(_MAX_PIVOT_ITERATIONS):
         values = np.where(is_at_upper, upper_bounds, 0.0)
-        gradient = problem.linear + upper_bounds[is_at_upper] @ problem.hessian[is_at_upper]
+        gradient = problem.linear + problem.multiply_hessian(values)
         try:
-            values[is_free] = np.linalg.solve(problem.extract_hessian(is_free), -gradient[is_free])
+            values[is_free] = solver.solve_subsystem(is_free, -gradient)
         except np.linalg.LinAlgError:
             break
         # Exact for the variables at a bound, the only ones for which it is read.
-        gradient += values[is_free] @ problem.hessian[is_free] + problem.ridge * values
+        gradient += problem.multiply_hessian(values * is_free) + problem.ridge * values
         descent = np.where(is_at_upper, gradient, -gradient)
         is_released = is_variable & ~is_free & (descent > _GRADIENT_TOLERANCE)
         is_below, is_above = ~(values >= 0), values > upper_bounds

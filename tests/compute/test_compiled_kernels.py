@@ -1,0 +1,104 @@
+"""The Numba kernels and the NumPy ones against float64, and how workers load them."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from layerfair.compute.piece_rows import CompiledRowGroup, RowGroup, multiply_rows, sum_rows
+from layerfair.tensors.quantization import decode_values, encode_values
+
+compiled_kernels = pytest.importorskip("layerfair.compute.compiled_kernels")
+OFFSET = 12
+PRINT_SUM = """
+import hashlib, pathlib, sys
+import numpy as np
+from layerfair.compute.kernel_loading import load_kernels
+from layerfair.compute.piece_rows import CompiledRowGroup, sum_rows
+from layerfair.tensors import build_schema
+from layerfair.tensors.quantization import encode_values
+kernels = load_kernels(build_schema({"w": np.zeros(1 << 20, "f4")}), pathlib.Path(sys.argv[1]))
+rows = np.random.default_rng(0).standard_normal((11, 5000), np.float32)
+records = np.array([encode_values(row, "int4") for row in rows])
+group = CompiledRowGroup(np.arange(11), records, 0, "int4", kernels)
+print(hashlib.sha256(sum_rows([group], rows[:2, :11], 5000)).hexdigest())
+print(sum(kernels.add_weighted_rows.stats.cache_hits.values()))
+"""
+
+
+def create_groups(values, is_compiled):
+    """Encode the rows in turn as int4, int8 and float32. Codes past the last value are not zero."""
+    groups, decoded, count = [], np.empty(values.shape), values.shape[1]
+    for index, encoding in enumerate(("int4", "int8", "float32")):
+        rows = np.arange(index, len(values), 3)
+        content = np.array(
+            [encode_values(np.resize(v, count + 64), encoding) for v in values[rows]]
+        )
+        decoded[rows] = decode_values(content, encoding, count + 64)[:, :count]
+        arguments = (rows, np.pad(content, ((0, 0), (OFFSET, 0))), OFFSET, encoding)
+        if is_compiled and encoding != "float32":
+            groups.append(CompiledRowGroup(*arguments, compiled_kernels))
+        else:
+            groups.append(RowGroup(*arguments))
+    return groups, decoded
+
+
+@pytest.mark.parametrize("is_compiled", [True, False])
+@pytest.mark.parametrize("row_count", [3, 12, 31])
+@pytest.mark.parametrize("count", [1, 63, 1024, 2049, 32768])
+def test_kernels_match_float64(is_compiled, row_count, count):
+    generator = np.random.default_rng(0)
+    values = generator.standard_normal((row_count, count), np.float32)
+    groups, decoded = create_groups(values, is_compiled)
+    coefficients = generator.standard_normal((3, row_count), np.float32)
+    sums = sum_rows(groups, coefficients, count)
+    np.testing.assert_allclose(sums, coefficients @ decoded, atol=1e-5)
+    expected = np.column_stack([sums @ decoded.T, (sums.astype(np.float64) ** 2).sum(axis=1)])
+    np.testing.assert_allclose(multiply_rows(groups, sums), expected, atol=3e-6 * count)
+
+    block, start = np.full((row_count, count + 2), 7, np.float32), count // 128 * 64
+    for group in groups:
+        group.decode_columns(start, count, block, start + 1)
+    assert np.array_equal(block[:, start + 1 : -1], decoded[:, start:])
+    assert (block[:, [start, -1]] == 7).all()
+
+    signs, width = generator.choice(np.float32([-1, 1]), count), min(count, 333)
+    squared_norms, expected = np.zeros(row_count), np.zeros((width, row_count))
+    np.add.at(expected, np.arange(count) % width, (decoded * signs).T)
+    for group in groups:
+        group.write_sketches(signs, width, squared_norms, block, 1)
+    np.testing.assert_allclose(block[:, 1 : width + 1], expected.T, atol=1e-4)
+    np.testing.assert_allclose(squared_norms, (decoded**2).sum(axis=1), rtol=1e-6)
+
+
+@pytest.mark.parametrize("is_compiled", [True, False])
+def test_sum_of_a_block_does_not_depend_on_its_position(is_compiled):
+    values = np.random.default_rng(0).standard_normal((31, 64), np.float32)
+    groups, _ = create_groups(np.tile(values, 40), is_compiled)
+    (sums,) = sum_rows(groups, values[:1, :31], 39 * 64 + 5)
+    assert np.array_equal(sums, np.resize(sums[:64], len(sums)))
+
+
+def run_sum(data_directory, prelude="", **variables):
+    """Return the digest of a weighted sum in a new process, and whether its kernel was cached."""
+    command = [sys.executable, "-c", prelude + PRINT_SUM, data_directory]
+    digest, hit_count = subprocess.check_output(command, env=os.environ | variables).split()
+    return digest, int(hit_count) > 0
+
+
+def test_sum_has_the_same_bits_on_a_processor_without_vector_extensions(tmp_path):
+    generic_digest, _ = run_sum(tmp_path, NUMBA_CPU_NAME="generic", NUMBA_CACHE_DIR=str(tmp_path))
+    assert generic_digest == run_sum(tmp_path)[0]
+
+
+def test_read_only_installation_has_a_cache_that_survives_a_power_loss(tmp_path):
+    # Permissions do not restrict root, so the check is replaced.
+    prelude = "import os; os.access = lambda *_: False"
+    assert not run_sum(tmp_path, prelude)[1]
+    paths = list((tmp_path / "compiled-kernels").rglob("*.nb?"))
+    assert paths
+    for path in paths:
+        path.write_bytes(b"")
+    assert [run_sum(tmp_path, prelude)[1] for _ in range(2)] == [False, True]
