@@ -1,11 +1,14 @@
 """A few members cannot block training, and a compatible minority keeps its constraint."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from scipy.special import expit
 from support.aggregation import RoundRunner, compute_cosines
 
 from layerfair import FairAggregator, MemberUpdate
+from layerfair.aggregation.policies import blocking
 
 MEMBER_COUNT, ROW_COUNT = 40, 400
 
@@ -89,3 +92,20 @@ def test_member_whose_loss_rises_along_its_own_updates_loses_its_priority(rate, 
     for index in range(-10, 1):
         record = runner.run_round(np.eye(5), [2 * rate**index] + [0.5] * 4)
     assert record.assessment.priorities[0] == pytest.approx(expected, rel=0.2)
+
+
+@pytest.mark.parametrize("colluder_count", [0, 1, 12])
+def test_few_of_a_thousand_rows_are_flagged_only_if_they_block(monkeypatch, colluder_count):
+    generator = np.random.default_rng(0)
+    rows = generator.standard_normal((1000, 900))
+    rows[:colluder_count] -= 15 / np.sqrt(max(1, colluder_count))
+    rows[colluder_count:] += 1
+    if not colluder_count:  # A large minority restricts the progress as much.
+        rows[:300] *= -1
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    monkeypatch.setattr(blocking, "solve_box_qp", solve := Mock(wraps=blocking.solve_box_qp))
+    is_blocking, progress = blocking.detect_blocking_rows(rows @ rows.T, np.ones(1000, bool), 50)
+    assert blocking.CANCELLED_PROGRESS < progress < blocking.BLOCKED_PROGRESS
+    assert is_blocking.any() == bool(colluder_count)
+    assert not is_blocking[colluder_count:].any()
+    assert solve.call_count <= 2 + colluder_count

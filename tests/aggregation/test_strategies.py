@@ -5,6 +5,7 @@ import pytest
 from scipy.optimize import nnls
 from support.aggregation import RoundRunner, compute_cosines, generate_matrix
 
+from layerfair.aggregation.solvers import subsystems
 from layerfair.aggregation.solvers.box_qp import (
     BoxProblem,
     solve_box_qp,
@@ -56,6 +57,23 @@ def test_each_solver_meets_the_kkt_conditions(solve, is_warm):
 def test_solver_meets_the_kkt_conditions_at_any_rank(row_count, rank, seed):
     problem = create_box_problem(row_count, rank, seed)
     check_kkt_conditions(problem, solve_box_qp(problem, np.zeros(row_count)))
+
+
+def test_pivoting_reuses_the_factor_of_a_large_system(monkeypatch):
+    sizes, extract_submatrix = [], subsystems.extract_submatrix
+
+    def record_size(matrix, mask, ridge):
+        sizes.append(mask.sum())
+        return extract_submatrix(matrix, mask, ridge)
+
+    monkeypatch.setattr(subsystems, "extract_submatrix", record_size)
+    problem = create_box_problem(1500, 3000, seed=0)
+    problem.linear[:] = np.random.default_rng(0).normal(-1, 0.03, 1500)
+    check_kkt_conditions(problem, solution := solve_by_pivoting(problem, np.zeros(1500)))
+    sizes.clear()
+    initial = np.concatenate([1e-3 * (solution.values[:5] == 0), solution.values[5:]])
+    check_kkt_conditions(problem, solve_by_pivoting(problem, initial))
+    assert sizes[0] >= subsystems._MIN_FACTORED_SIZE > max(sizes[1:]) > 0
 
 
 def test_working_set_needs_room_only_for_the_free_variables(monkeypatch):

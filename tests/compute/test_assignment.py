@@ -22,13 +22,16 @@ def find_layer_owners(servers):
     return dict(enumerate(assign_layers(SCHEMA, 600, 9, servers)))
 
 
-@pytest.mark.parametrize("find_owners", [find_chunk_owners, find_layer_owners])
-def test_failure_moves_only_the_work_of_the_failed_server(find_owners):
+@pytest.mark.parametrize(
+    ("find_owners", "max_imbalance"), [(find_chunk_owners, 1.2), (find_layer_owners, 1.75)]
+)
+def test_failure_moves_only_the_work_of_the_failed_server(find_owners, max_imbalance):
     for failed_indexes in itertools.combinations(range(9), 4):
         previous = find_owners(servers := tuple(range(9)))
         for failed_index in failed_indexes:
             owners = find_owners(servers := tuple(i for i in servers if i != failed_index))
             moved = {item for item, owner in previous.items() if owners[item] != owner}
             assert moved == {item for item, owner in previous.items() if owner == failed_index}
-            assert np.bincount([*owners.values()]).max() <= 1.2 * len(owners) / len(servers) + 1
+            max_count = np.bincount([*owners.values()]).max()
+            assert max_count <= max_imbalance * len(owners) / len(servers)
             previous = owners

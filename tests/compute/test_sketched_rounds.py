@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 from support.aggregation import compute_cosines, generate_matrix
 from support.cluster import start_cluster
-from support.injection import Injector
 from support.members import EVALUATION
-from support.sketches import FORCED_SKETCHES
+from support.sketches import force_sketches
 
 from layerfair import Client, Encodings, FairAggregator, MemberUpdate
 from layerfair.protocol.encodings import BIT_COUNTS
@@ -20,10 +19,8 @@ LIVE_COUNT = 8
 @pytest.mark.parametrize(("server_count", "max_pass_count"), [(1, 12), (3, 12), (3, 1)])
 def test_steps_match_a_replay(tmp_path, monkeypatch, server_count, max_pass_count):
     """The second round has history, and one of three servers is down."""
-    constants = FORCED_SKETCHES | {"aggregation.passes.planning._MAX_PASS_COUNT": max_pass_count}
-    Injector(tmp_path, monkeypatch, constants=constants)
-    for name, value in constants.items():
-        monkeypatch.setattr(f"layerfair.{name}", value)
+    constants = {"aggregation.passes.planning._MAX_PASS_COUNT": max_pass_count}
+    force_sketches(tmp_path, monkeypatch, constants)
     weights = {name: np.zeros(size, np.float32) for name, size in SIZES.items()}
     generator, aggregator = np.random.default_rng(0), FairAggregator(weights, encodings=Encodings())
     settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": LIVE_COUNT}

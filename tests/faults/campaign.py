@@ -16,12 +16,14 @@ import traceback
 from dataclasses import asdict
 from pathlib import Path
 
+import pytest
 from faults import namespaces
 from faults.scenarios import PROGRESS_TIMEOUT_SECONDS, Trial, list_scenarios
 from faults.summary import RESULT_FILE_NAME, format_summary
 from faults.testbed import assert_compact_rounds, get_name, start_testbed
 from faults.topology_scenarios import MAX_WAIT_SECONDS, TOPOLOGY_SCENARIOS
 from faults.training_members import TrainingWorkload
+from support.sketches import force_sketches
 
 from layerfair.verification import Fault, check_history, load_history
 
@@ -36,6 +38,7 @@ def parse_arguments():
     parser.add_argument("--parameters", type=int, default=20_000, help="the size of the model")
     parser.add_argument("--seconds", type=float, help="start no fault after this time")
     parser.add_argument("--hold-seconds", type=float, default=30, help="for each topology")
+    parser.add_argument("--sketched", action="store_true", help="as with hundreds of members")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -100,6 +103,8 @@ def inject_schedule(arguments, testbed, workload):
 def run_campaign(arguments):
     directory = arguments.directory.absolute()
     directory.mkdir(parents=True)
+    if arguments.sketched:
+        force_sketches(directory, pytest.MonkeyPatch())
     has_topologies = TOPOLOGY_SCENARIOS.keys() & (arguments.kinds or TOPOLOGY_SCENARIOS)
     training_count = arguments.servers if has_topologies else 0
     with start_testbed(

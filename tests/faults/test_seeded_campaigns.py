@@ -35,6 +35,11 @@ def test_promises_hold_during_faults(tmp_path, server_count, seed, kinds):
     run_campaign(tmp_path, server_count, seed, kinds)
 
 
+def test_promises_hold_with_sketches_and_compiled_kernels(tmp_path):
+    kinds = ["paused_coordinator", "corrupt_fragments"]
+    run_campaign(tmp_path, 3, 11, kinds, "--sketched", "--parameters", 600_000)
+
+
 @pytest.mark.parametrize(
     ("seed", "kinds"),
     [

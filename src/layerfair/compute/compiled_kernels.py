@@ -23,6 +23,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 BATCH_ROWS = 4
 BATCH_COLUMNS = 1024
+_CACHE_LINE_BYTES = 64
 _RECORDS = "uint8[:, ::1], int64, int64"
 _MATRIX = "float32[:, ::1]"
 
@@ -49,7 +50,7 @@ def _compile_kernel(parameters: str, is_reordered: bool = False) -> Callable[[F]
     return compile_function
 
 
-@numba.njit(fastmath=False)
+@numba.njit(fastmath=False, forceinline=True)
 def _decode_run(
     records: Records, offset: int, bit_count: int, row: int, start: int, count: int, out: Matrix
 ) -> None:
@@ -71,6 +72,18 @@ def _decode_run(
                 code = np.int8(record[uint64(codes + index)])
                 out[uint64(first + index)] = scale * np.float32(code)
         offset += stride
+
+
+@numba.njit()
+def _prefetch_rows(
+    records: Records, offset: int, bit_count: int, value_count: int, batch: Matrix
+) -> None:
+    """Read one byte of each cache line. Decoding keeps too few reads from memory in flight."""
+    stop, parity = offset + value_count // BLOCK_SIZE * (SCALE_BYTES + 8 * bit_count), 0
+    for row in range(len(records)):
+        for index in range(offset, stop, _CACHE_LINE_BYTES):
+            parity ^= records[row, uint64(index)]
+    batch[0, 0] = parity  # Otherwise the compiler would remove the reads.
 
 
 @_compile_kernel(f"{_RECORDS}, int64, int64, int64[::1], {_MATRIX}, int64, {_MATRIX}")
@@ -138,6 +151,7 @@ def add_weighted_rows(
     row_count, value_count = len(records), sums.shape[1]
     for row in range(0, row_count, BATCH_ROWS):
         batch_length = min(BATCH_ROWS, row_count - row)
+        _prefetch_rows(records[row : row + BATCH_ROWS], offset, bit_count, value_count, batch)
         for first in range(0, value_count, BATCH_COLUMNS):
             count = min(BATCH_COLUMNS, value_count - first)
             for index in range(batch_length):
@@ -170,6 +184,7 @@ def multiply_rows(
     row_count, value_count = len(records), vectors.shape[1]
     for row in range(0, row_count, BATCH_ROWS):
         batch_length = min(BATCH_ROWS, row_count - row)
+        _prefetch_rows(records[row : row + BATCH_ROWS], offset, bit_count, value_count, batch)
         for first in range(0, value_count, BATCH_COLUMNS):
             count = min(BATCH_COLUMNS, value_count - first)
             for index in range(batch_length):

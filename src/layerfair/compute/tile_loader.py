@@ -4,7 +4,7 @@ import itertools
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import AsyncIterator, Container, Sequence
+from collections.abc import AsyncIterator, Container, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -48,7 +48,8 @@ class TileLoader:
             records = np.empty((len(rows), record_size), np.uint8)
             self._records.update(zip(rows, (record.data for record in records), strict=True))
             self._tiles[encoding] = np.array(rows, np.int64), records
-        self._descriptors: dict[tuple[int, int | Path], int | None] = {}
+        # By source and row. A source is a shard index, or the directory of fetched tiles.
+        self._descriptors: dict[int | Path, dict[int, int | None]] = defaultdict(dict)
         self._directory = worker.scratch.tiles
         self._reader: ObjectReader | None = None
 
@@ -59,16 +60,19 @@ class TileLoader:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        for descriptor in self._descriptors.values():
-            if descriptor is not None:
-                os.close(descriptor)
+        for descriptors in self._descriptors.values():
+            for descriptor in descriptors.values():
+                if descriptor is not None:
+                    os.close(descriptor)
 
     async def iterate_pieces(
         self, layer_indexes: Container[int]
     ) -> AsyncIterator[tuple[Piece, list[RowGroup]]]:
         """Yield each piece of these layers with its verified rows, valid until the next tile."""
         for index in self._tile_indexes:
-            if absent_rows := [r for r in self._records if not self._try_read_local(index, r)]:
+            shard_index, _, record_index = self._worker.layout.locate_chunk(index)
+            absent_rows = self._read_records(index, shard_index, record_index, self._records)
+            if absent_rows := self._read_records(index, self._directory, index, absent_rows):
                 await self._fetch_rows(index, absent_rows)
             for piece in self._worker.tiling.tiles[index]:
                 if piece.tensor.layer_index in layer_indexes:
@@ -83,7 +87,7 @@ class TileLoader:
 
     def _get_descriptor(self, row: int, source: int | Path) -> int | None:
         """Open the row's shard with this index, or its fetched tiles in this directory."""
-        if (row, source) not in self._descriptors:
+        if row not in self._descriptors[source]:
             object_id, descriptor = self._row_ids[row], None
             with suppress(OSError):
                 if isinstance(source, Path):
@@ -92,8 +96,8 @@ class TileLoader:
                     path = self._worker.network.local.get_path(object_id, source)
                     descriptor = os.open(path, os.O_RDONLY)
                     self._prefetch_records(descriptor, source, len(self._records[row]))
-            self._descriptors[row, source] = descriptor
-        return self._descriptors[row, source]
+            self._descriptors[source][row] = descriptor
+        return self._descriptors[source][row]
 
     def _prefetch_records(self, descriptor: int, shard_index: int, record_size: int) -> None:
         """Start reading the required range. The kernel's readahead would cache parity too."""
@@ -101,24 +105,26 @@ class TileLoader:
         start, stop = indexes[0] * record_size, (indexes[-1] + 1) * record_size
         os.posix_fadvise(descriptor, start, stop - start, os.POSIX_FADV_WILLNEED)
 
-    def _try_read_local(self, tile_index: int, row: int) -> bool:
-        """Return whether the row's record was read and verified. Mark a corrupt shard."""
-        record, object_id = self._records[row], self._row_ids[row]
-        shard_index, stripe_index, record_index = self._worker.layout.locate_chunk(tile_index)
-        sources: tuple[int | Path, ...] = (shard_index, self._directory)
-        for source in sources:
-            if (descriptor := self._get_descriptor(row, source)) is None:
-                continue
-            is_shard = source is shard_index
-            with suppress(OSError):
-                os.preadv(
-                    descriptor, [record], (record_index if is_shard else tile_index) * len(record)
-                )
-                if unwrap_record(object_id, shard_index, stripe_index, record):
-                    return True
-            if is_shard:
-                self._worker.network.local.mark_damaged(object_id, shard_index)
-        return False
+    def _read_records(
+        self, tile_index: int, source: int | Path, record_index: int, rows: Iterable[int]
+    ) -> list[int]:
+        """Return the rows whose record is absent from `source`, or corrupt. Mark such a shard."""
+        shard_index, stripe_index, _ = self._worker.layout.locate_chunk(tile_index)
+        descriptors, absent_rows = self._descriptors[source], []
+        for row in rows:
+            record, object_id = self._records[row], self._row_ids[row]
+            descriptor = descriptors.get(row) or self._get_descriptor(row, source)
+            if descriptor is not None:
+                try:  # `suppress` would take a tenth of this loop's time.
+                    os.preadv(descriptor, (record,), record_index * len(record))
+                    if unwrap_record(object_id, shard_index, stripe_index, record):
+                        continue
+                except OSError:
+                    pass
+                if source == shard_index:
+                    self._worker.network.local.mark_damaged(object_id, shard_index)
+            absent_rows.append(row)
+        return absent_rows
 
     async def _fetch_rows(self, tile_index: int, rows: Sequence[int]) -> None:
         """Fetch the tile and, to save round trips, the later ones that these rows will lack."""

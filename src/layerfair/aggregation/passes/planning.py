@@ -28,8 +28,6 @@ from layerfair.aggregation.records import Assessment, LayerSolution, RoundPlan
 from layerfair.aggregation.solvers.secant import apply_secants
 
 _MAX_PASS_COUNT = 12
-# The part of the rounding margin that a candidate keeps for rounding. The sketch may use the rest.
-ROUNDING_MARGIN_SHARE = 0.6
 # Bounds the expected error of a candidate's cosines, and so its distance from the exact solution.
 _MAX_COSINE_ERROR = 5e-4
 
@@ -107,7 +105,8 @@ def _plan_refinement(
         max_error = _MAX_COSINE_ERROR
         if rounding.margin:
             min_cosine = expected_products[rounding.inverse_norms > 0].min() / solution.length
-            max_error = min(max_error, min_cosine - ROUNDING_MARGIN_SHARE * rounding.margin)
+            max_error = min(max_error, min_cosine)
+        # A candidate that fails costs little more than the pass that it replaced.
         is_candidate = bool(expected_error <= max_error)
     refinement = Refinement(pass_number, is_candidate, coefficients, expected_products, change)
     return replace(step, refinement=refinement)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from layerfair.aggregation.passes.planning import ROUNDING_MARGIN_SHARE, group_layers
+from layerfair.aggregation.passes.planning import group_layers
 from layerfair.aggregation.passes.records import LayerStep, LayerSum, MeasuredStep, Rounding
 from layerfair.aggregation.passes.rounding import has_guarantee
 from layerfair.aggregation.records import FloatArray, LayerReport, LayerSolution
@@ -14,6 +14,8 @@ from layerfair.aggregation.solvers.conflict_check import MIN_COSINE
 
 # The other half of the tolerance covers the float32 error of the measurement.
 _MIN_MEASURED_COSINE = MIN_COSINE / 2
+# If rounding took less of the margin, a more accurate solution removes the conflict.
+_MAX_ROUNDING_SHARE = 0.8
 # After a failure, the margin is this multiple of the measured error.
 _RETRY_MARGIN_FACTOR = 1.5
 
@@ -99,7 +101,7 @@ def _raise_precision(rounding: Rounding, products: FloatArray) -> Rounding:
     """Require more bits and a larger margin, unless the conflict was the sketch's error."""
     unrounded = rounding.compute_cosines(products[-2]) if len(products) > 1 else rounding.margin
     error = float((unrounded - rounding.compute_cosines(products[-1])).max())
-    if len(products) > 1 and error <= ROUNDING_MARGIN_SHARE * rounding.margin:
+    if len(products) > 1 and error <= _MAX_ROUNDING_SHARE * rounding.margin:
         return rounding
     # The errors were not independent, or blocks were too large for the capped level.
     return replace(

@@ -98,21 +98,28 @@ def detect_blocking_rows(
     is_blocking, is_kept = np.zeros_like(is_constraint), is_constraint.copy()
     if not max_count or not is_constraint.any():
         return is_blocking, 1.0
-    first_progress, multipliers = _measure_progress(cosines, is_kept)
+    first_progress, multipliers = _measure_progress(cosines, is_kept, np.zeros(len(cosines)))
     if (progress := first_progress) >= BLOCKED_PROGRESS:
         return is_blocking, progress
     is_duplicate = cosines > DUPLICATE_COSINE
     # Each iteration solves a quadratic program, so their number grows slowly with the rows.
-    for _ in range(2 * len(cosines).bit_length()):
+    iteration_count = 2 * len(cosines).bit_length()
+    for iteration in range(iteration_count):
         # Copies of one update share its multiplier.
-        scores = (is_duplicate @ multipliers) * is_kept
+        scores = np.einsum("rc,c->r", is_duplicate, multipliers) * is_kept
         is_preferred = is_suspect & (scores > BLOCKED_PROGRESS * scores.max())
         if progress >= CANCELLED_PROGRESS or not 0 < is_preferred.sum() <= max_count:
             is_preferred = cosines @ is_kept < 0
+        if not iteration and progress >= CANCELLED_PROGRESS and iteration_count <= max_count:
+            # One solve shows that not even twice the rows that this loop can flag would suffice.
+            is_candidate = is_duplicate[np.argsort(scores * is_preferred)[-2 * iteration_count :]]
+            is_remaining = is_kept & ~is_candidate.any(axis=0)
+            if _measure_progress(cosines, is_remaining, multipliers)[0] < 2 * BLOCKED_PROGRESS:
+                break
         is_kept &= ~is_duplicate[(scores * is_preferred).argmax()]
         if not scores[is_preferred].any() or (is_constraint & ~is_kept).sum() > max_count:
             break
-        progress, multipliers = _measure_progress(cosines, is_kept)
+        progress, multipliers = _measure_progress(cosines, is_kept, multipliers)
         # A smaller gain would flag rows by chance, where many restrict each other alike.
         if progress >= 2 * BLOCKED_PROGRESS:
             return is_constraint & ~is_kept, first_progress
@@ -121,15 +128,17 @@ def detect_blocking_rows(
     return is_blocking, first_progress
 
 
-def _measure_progress(cosines: FloatArray, is_kept: BoolArray) -> tuple[float, FloatArray]:
+def _measure_progress(
+    cosines: FloatArray, is_kept: BoolArray, initial: FloatArray
+) -> tuple[float, FloatArray]:
     """Return the share of the mean unit update that constraints leave, and their multipliers."""
     target = is_kept / max(1, is_kept.sum())
     bounds = np.where(is_kept, np.inf, 0.0)
     ridge = EIGENVALUE_TOLERANCE * CANCELLED_PROGRESS
     problem = BoxProblem(cosines, cosines @ target, bounds, ridge)
-    multipliers = solve_box_qp(problem, np.zeros_like(target)).values
+    multipliers = solve_box_qp(problem, initial).values
     # Exactly opposite updates leave no rounding margin, so the solver may verify no direction.
-    is_paired = is_kept & (cosines.min(axis=1, where=is_kept, initial=1) < EIGENVALUE_TOLERANCE - 1)
+    is_paired = is_kept & ((cosines < EIGENVALUE_TOLERANCE - 1) & is_kept).any(axis=1)
     if len(cosines) >= MEMBERS_PER_OUTLIER and is_paired.any():
         return 0.0, multipliers * is_paired
     length = compute_length(cosines, target)

@@ -59,7 +59,8 @@ class SubsystemSolver:
                     self._factor = None if status else (mask, lower)
                 if self._factor:
                     return self._solve_bordered(lapack, *self._factor, mask, right_side)
-        return np.linalg.solve(extract_submatrix(self.matrix, mask, self.ridge), right_side[mask])
+        submatrix = extract_submatrix(self.matrix, mask, self.ridge)
+        return np.asarray(np.linalg.solve(submatrix, right_side[mask]))
 
     def _solve_bordered(
         self,
