@@ -77,7 +77,7 @@ async def release_objects(term: Term) -> NextWork:
 
     An object that one snapshot shows to be unreachable never becomes reachable again.
     """
-    await release_replaced_values(term.metadata)
+    value_prefixes, revision = await release_replaced_values(term.metadata)
     snapshot = await term.metadata.read(
         *_ROOT_KEYS,
         keys.build_range(keys.VERSIONS),
@@ -100,15 +100,17 @@ async def release_objects(term: Term) -> NextWork:
     if deletes := expired_holds + unreachable[:_MAX_DELETES]:
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
     await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
-    return _wait_for_unreachable_objects(term, snapshot)
+    roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, *value_prefixes]
+    return _wait_for_unreachable_objects(term, snapshot, roots, revision)
 
 
-async def _wait_for_unreachable_objects(term: Term, scanned: Snapshot) -> None:
-    """Return once an object may have become unreachable since `scanned`.
+async def _wait_for_unreachable_objects(
+    term: Term, scanned: Snapshot, roots: list[str], revision: int
+) -> None:
+    """Return once `roots` changed after `revision`, or an update was superseded since `scanned`.
 
     A member's first update in a round adds an object and an admission, and needs no scan.
     """
-    roots = (*_ROOT_KEYS, keys.COMMITTED, keys.VERSIONS, keys.HOLDS, OWNER_PREFIX)
     ranges = [keys.build_range(p, count_only=True) for p in (OBJECT_PREFIX, keys.ADMISSIONS)]
     metadata, latest, deadline = term.metadata, scanned, time.monotonic() + RECHECK_SECONDS
 
@@ -117,9 +119,7 @@ async def _wait_for_unreachable_objects(term: Term, scanned: Snapshot) -> None:
 
     while count_other_objects(latest) == count_other_objects(scanned):
         timeout = get_seconds_until_tick(_COUNT_INTERVAL_SECONDS)
-        if time.monotonic() > deadline or await metadata.wait_for_change(
-            roots, scanned.revision, timeout
-        ):
+        if time.monotonic() > deadline or await metadata.wait_for_change(roots, revision, timeout):
             return
         if await metadata.wait_for_change(OBJECT_PREFIX, latest.revision, 0):
             latest = await metadata.read(*ranges)

@@ -43,13 +43,19 @@ _MAX_WAIT_SECONDS = 0.5
 # The state is read again at this age, in case a watch has stalled.
 _MAX_STATE_AGE_SECONDS = 10.0
 _STATE_KEYS = (*transitions.STATE_KEYS, keys.SEAL)
-_COUNTED_PREFIXES = (keys.ADMISSIONS, keys.EVALUATIONS)
 _RETRY_SECONDS = 0.1
 # After a failed stage, the reports that show its cause precede the next attempt.
 _FAILURE_DETECTION_SECONDS = 1.2 * HEARTBEAT_SECONDS
 # Any faulty minority is found in fewer attempts, so further ones can be less frequent.
 _MAX_FAST_ATTEMPT_COUNT = 30
 _SLOW_RETRY_SECONDS = 3.0
+
+
+def _get_counted_prefixes(state: RoundState) -> tuple[str, str]:
+    return (
+        keys.build_prefix(keys.ADMISSIONS, state.open_round.number),
+        keys.build_prefix(keys.EVALUATIONS, state.published.version),
+    )
 
 
 @dataclass
@@ -150,7 +156,7 @@ class Coordinator:
             await self._precomputer.start_pass_if_due(state, open_seconds)
             if await self._wait_for_trigger(
                 state, revision, open_seconds, published_seconds
-            ) or await metadata.wait_for_change(_COUNTED_PREFIXES, revision, 0):
+            ) or await metadata.wait_for_change(_get_counted_prefixes(state), revision, 0):
                 break
         await asyncio.sleep(read_at + _MIN_WAIT_SECONDS - time.monotonic())
 
@@ -160,14 +166,15 @@ class Coordinator:
         """Wait briefly, and return whether the changes after `revision` may allow a transition."""
         wait_for_change, settings = self.term.metadata.wait_for_change, state.settings
         timers = [get_seconds_until_tick(_MAX_WAIT_SECONDS), settings.round_seconds - open_seconds]
+        admissions, evaluations = _get_counted_prefixes(state)
         # Every read is a Raft entry, so none is made before the awaited count can be complete.
         awaited_counts: dict[str | tuple[str, ...], int] = {_STATE_KEYS: 1}
         if open_seconds >= settings.round_seconds and state.update_count < settings.min_updates:
-            awaited_counts[keys.ADMISSIONS] = settings.min_updates - state.update_count
+            awaited_counts[admissions] = settings.min_updates - state.update_count
         if state.committed_version < state.published.version:
             timers.append(remaining_seconds := settings.evaluation_timeout - published_seconds)
             missing_count = state.published.participant_count - state.evaluation_count
-            awaited_counts[keys.EVALUATIONS] = max(1, missing_count) if remaining_seconds > 0 else 1
+            awaited_counts[evaluations] = max(1, missing_count) if remaining_seconds > 0 else 1
         timeout = min(seconds for seconds in timers if seconds > 0)
         return await get_first_result(
             wait_for_change(prefixes, revision, timeout, count)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from layerfair.errors import UnavailableError
 
 IDLE_TIMEOUT_SECONDS = 30.0
-"""A stream that has had no waiter for this long ends at its next change."""
+"""A stream that has had no waiter for this long ends at the next change or new stream."""
 RECONNECT_DELAY_SECONDS = 0.25
 
 _HISTORY_LENGTH = 1024
@@ -40,6 +40,9 @@ class _Subscription:
     def has_changed(self, after_revision: int, key_count: int) -> bool:
         changes = takewhile(lambda item: item.revision > after_revision, reversed(self.history))
         return sum(change.key_count for change in changes) >= key_count
+
+    def is_idle(self) -> bool:
+        return not self.waiters and time.monotonic() - self.used_at > IDLE_TIMEOUT_SECONDS
 
     def record_change(self, change: Change) -> None:
         if change.revision > self.history[-1].revision:
@@ -88,10 +91,15 @@ class ChangeNotifier:
 
     def _subscribe(self, prefix: str, revision: int) -> _Subscription:
         if prefix not in self._subscriptions:
+            self._unsubscribe_idle()
             self._subscriptions[prefix] = _Subscription(deque([Change(revision)], _HISTORY_LENGTH))
             self._tasks[prefix] = asyncio.create_task(self._follow_changes(prefix))
         self._subscriptions[prefix].used_at = time.monotonic()
         return self._subscriptions[prefix]
+
+    def _unsubscribe_idle(self) -> None:
+        for prefix in [prefix for prefix, item in self._subscriptions.items() if item.is_idle()]:
+            self._unsubscribe(prefix)
 
     def _unsubscribe(self, prefix: str) -> None:
         if self._subscriptions.pop(prefix, None) is not None:
@@ -105,7 +113,5 @@ class ChangeNotifier:
                 async with aclosing(self._stream_changes(prefix, revision)) as stream:
                     async for change in stream:
                         subscription.record_change(change)
-                        idle_seconds = time.monotonic() - subscription.used_at
-                        if not subscription.waiters and idle_seconds > IDLE_TIMEOUT_SECONDS:
-                            self._unsubscribe(prefix)
+                        self._unsubscribe_idle()
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)

@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 
-from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick, repeat_forever
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
@@ -72,7 +72,8 @@ class MetadataMonitor:
         if time.monotonic() - started_at < max(HEARTBEAT_SECONDS, self._estimate_load_delay()):
             self._slow_since = None
         if self.has_contact and not self._slow_since:
-            await asyncio.sleep(HEARTBEAT_SECONDS)
+            # The next probe then shares its status request with the supervisor.
+            await asyncio.sleep(get_seconds_until_tick(2 * HEARTBEAT_SECONDS) - HEARTBEAT_SECONDS)
 
     def _estimate_load_delay(self) -> float:
         """Return the duration of a read that busy CPUs or disks explain."""

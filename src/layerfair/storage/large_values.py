@@ -98,15 +98,20 @@ class LargeValueStore:
             del self._value_by_pointer[next(iter(self._value_by_pointer))]
 
 
-async def release_replaced_values(metadata: MetadataStore) -> None:
-    """Delete the owner records whose key has since been rewritten or deleted."""
-    owners = (await metadata.read(Range(OWNER_PREFIX, is_prefix=True))).list(OWNER_PREFIX)
-    if not owners:
-        return
+async def release_replaced_values(metadata: MetadataStore) -> tuple[list[str], int]:
+    """Delete the owner records whose key has since been rewritten or deleted.
+
+    Return the prefixes under which a change can replace a value, and the revision checked.
+    """
+    owner_snapshot = await metadata.read(Range(OWNER_PREFIX, is_prefix=True))
+    if not (owners := owner_snapshot.list(OWNER_PREFIX)):
+        return [OWNER_PREFIX], owner_snapshot.revision
     snapshot = await metadata.read(*(Range(o.value.decode(), keys_only=True) for o in owners))
     current = {(entry.key, entry.revision) for entry in snapshot.list("")}
     if replaced := [o.key for o in owners if (o.value.decode(), o.revision) not in current]:
         await metadata.commit(Transaction(deletes=replaced[:_MAX_RELEASE_COUNT]))
+    prefixes = {owner.value.decode().partition("/")[0] for owner in owners}
+    return [OWNER_PREFIX, *prefixes], owner_snapshot.revision
 
 
 def list_owned_object_ids(snapshot: Snapshot) -> list[str]:
