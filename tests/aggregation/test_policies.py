@@ -153,12 +153,22 @@ def test_late_updates_do_not_change_the_step_size():
     assert runner.run_round(generate_aligned_deltas(10, 1), staleness=1).outcome.step_size == 1
 
 
-def test_step_is_shorter_while_a_group_is_overdue():
+def test_step_size_recovers_after_opposed_groups_have_alternated():
+    runner = RoundRunner([SIZE], max_history_age=0)
+    for index in range(100):
+        runner.run_round((-1) ** index * generate_aligned_deltas(4))
+    sizes = [runner.run_round(generate_aligned_deltas(4)).outcome.step_size for _ in range(7)]
+    assert sizes[0] < 0.1 < 1 < sizes[-1]
+
+
+@pytest.mark.parametrize(("group_loss", "expected"), [(1.0, 1.0), (1.2, 0.5)])
+def test_step_is_shorter_while_a_worse_off_group_is_overdue(group_loss, expected):
     runner = RoundRunner([SIZE], max_step_ratio=1000)
-    runner.run_round(generate_aligned_deltas(40))
+    runner.run_round(generate_aligned_deltas(40), [1.0] * 20 + [group_loss] * 20)
     for seed in range(1, 20):
         runner.run_round(generate_aligned_deltas(20, seed))
-    assert runner.state.step.applied_size < 0.75 * runner.state.step.base_size
+    step = runner.state.step
+    assert step.applied_size == pytest.approx(expected * step.base_size, rel=0.03)
     runner.run_round(generate_aligned_deltas(40, seed=20))
     assert runner.state.step.applied_size == runner.state.step.base_size
 
@@ -180,8 +190,7 @@ def test_member_whose_loss_stays_above_its_first_value_loses_priority_once_progr
     records = run_rounds_with_losses([first] + [later] * 120)[1]
     early, late = (records[index].assessment.priorities for index in (20, -1))
     assert early[4] > early[0] > 5 * early[8]
-    # 0.9 counts as 0.7 * 0.7 / 0.9, and a priority is the squared ratio to the median loss.
-    assert late[::4][:3] == pytest.approx([(0.49 / 0.9 / 0.3) ** 2, 9, 1], rel=0.02)
+    assert late[8] <= late[0] < late[4] / 3
 
 
 def test_few_members_cannot_dominate_with_scaled_updates_and_inflated_losses():

@@ -60,7 +60,9 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
                 loss_ratios[index] = min(1.0, loss_ratios[index])
     priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
     live_priority = priorities[is_live].sum()
-    overdue_priority = (priorities * decay_weights)[rows.ages > RECENT_ROUND_COUNT].sum()
+    # The live members stand in for an absent one, except as far as it is worse off than they are.
+    excess_priorities = np.maximum(priorities - 1, 0) * decay_weights
+    overdue_priority = excess_priorities[rows.ages > RECENT_ROUND_COUNT].sum()
     # A stored update counts in the mean like a late one. The freshest live update has weight 1.
     half_lives = np.maximum(rows.ages - rows.ages[is_live].min(), 0) / settings.staleness_half_life
     priorities *= 0.5**half_lives

@@ -11,6 +11,9 @@ from layerfair.aggregation.records import BoolArray, FloatArray
 from layerfair.aggregation.row_summary import RowSummary
 from layerfair.aggregation.settings import AggregationSettings
 
+# A loss 1.5 times its ceiling counts as a fifth of itself, which takes members with wrong labels
+# back to the median priority.
+_EXCESS_LOSS_EXPONENT = 4.0
 # At 2, one member of 40 with a negated update and a false loss costs the others over 2 points.
 _MAX_INFLUENCE_RATIO = 1.5
 
@@ -36,8 +39,7 @@ def compute_loss_ratios(rows: RowSummary, is_live: BoolArray) -> FloatArray:
     # While losses fall fast, a member above its ceiling may just not be fitted yet.
     progress = 1 - np.median([loss.latest / loss.smoothed for loss in rows.losses])
     confidence *= np.clip(1 - 2 * progress / SIGNIFICANT_CHANGE, 0, 1)
-    # A loss counts as far below its ceiling as it is above it.
-    reducible = latest * np.minimum(ceilings / latest, 1) ** (2 * confidence)
+    reducible = latest * np.minimum(ceilings / latest, 1) ** (_EXCESS_LOSS_EXPONENT * confidence)
     return np.asarray(np.minimum(latest, np.maximum(reducible, median)) / median)
 
 

@@ -13,10 +13,6 @@ from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
 
-# A positive alignment counts this much of a negative one. At 1, the size doubles twice in a row
-# while a model recovers from an overshoot, and overshoots again.
-_GROWTH_RATE = 0.5
-
 
 def start_step_state(settings: AggregationSettings) -> StepState:
     size = settings.initial_step_size or 1.0
@@ -30,7 +26,7 @@ def adapt_momentum(settings: AggregationSettings, state: StepState | None) -> Ag
     keep their own momentum between rounds, would only be delayed, and the model would oscillate.
     """
     noise_share = 1 - state.mean_square_alignment if state else 0.0
-    return replace(settings, momentum=settings.momentum * noise_share)
+    return replace(settings, momentum=settings.momentum * math.sqrt(noise_share))
 
 
 def shrink_step(state: StepState) -> StepState:
@@ -49,13 +45,16 @@ def choose_step(
         return state
     size, mean_square = state.base_size, state.mean_square_alignment
     if (alignment := assessment.alignment) is not None:
-        size *= math.exp(min(alignment, _GROWTH_RATE * alignment) if size > 1 else alignment)
+        # Opposed groups that attend alternate rounds make the alignment negative at any size.
+        min_size = min(size, settings.max_norm_ratio**-2)
+        size = max(min_size, size * math.exp(alignment))
         mean_square += (min(1.0, max(0.0, alignment)) ** 2 - mean_square) / RECENT_ROUND_COUNT
     # Going farther than the members did is safe only as far as averaging reduces their noise.
     max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
     max_size = max_ratio * assessment.typical_norm / length
     # The model forgets overdue members in proportion to the distance that it moves without them.
     reduction = assessment.coverage**2
+    # While updates stay aligned, the size can make up for a reduction by half.
     size = min(size, max_size / max(reduction, 1 / 2))
     recent = state.recent_length or length
     if length > 2 * recent:
@@ -64,12 +63,12 @@ def choose_step(
 
     def clamp_size(value: float) -> float:
         bounded = max(value, settings.min_step_size or 0.0)
-        return min(bounded, settings.max_step_size or math.inf, max_size)
+        return min(bounded, settings.max_step_size or math.inf)
 
     return replace(
         state,
         base_size=clamp_size(size),
-        applied_size=clamp_size(max(size * reduction, min(size, 1.0))),
+        applied_size=min(max_size, clamp_size(max(size * reduction, min(size, 1.0)))),
         mean_square_alignment=mean_square,
         recent_length=math.sqrt(recent**2 + (length**2 - recent**2) / RECENT_ROUND_COUNT),
     )
