@@ -46,6 +46,7 @@ class Server:
         self.worker = Worker(None, schema, get_tile_layout(schema, 1), self.network, self.scratch)
         pool = SimpleNamespace(run=self.run_task, worker_count=32)
         self.service = ModelService(schema, self.network, self.scratch, pool)
+        self.parts = assembly.split_model(schema, self.worker.layout, pool.worker_count)
         self.before_task = lambda *_: asyncio.sleep(0)
         self.directions = {}
 
@@ -98,9 +99,8 @@ def server(tmp_path, monkeypatch):
 
 
 def test_no_part_is_hashed_or_stored_before_it_is_written(server):
-    parts = assembly.split_model(server.schema, 32)
-    assert len(parts) > 6
-    for version, late_part in enumerate(parts, 1):
+    assert len(server.parts) > 6
+    for version, late_part in enumerate(server.parts, 1):
 
         async def delay_part(task, arguments, late_part=late_part):
             await asyncio.sleep(0.3 if late_part in arguments else 0)
@@ -111,7 +111,7 @@ def test_no_part_is_hashed_or_stored_before_it_is_written(server):
 
 def test_a_part_that_fails_after_shards_were_begun_leaves_no_model(server):
     request, is_storing = server.create_request(1), asyncio.Event()
-    last_part = assembly.split_model(server.schema, 32)[-1]
+    last_part = server.parts[-1]
 
     async def fail_last_part(task, arguments):
         if task is partial_file.store_local_shards and request.objects.model in arguments:

@@ -1,4 +1,4 @@
-"""Worker tasks that gather the step's payloads, and build the step, model and direction files."""
+"""Worker tasks that gather the step's payloads, and build the step, model and direction."""
 
 import itertools
 import os
@@ -8,18 +8,22 @@ from pathlib import Path
 from typing import BinaryIO, Literal
 
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
 from layerfair._support.quorum import get_minority_count
 from layerfair._support.serialization import encode_json
 from layerfair.compute.messages import PAYLOADS_PATH, PayloadsRequest, StepDescription
+from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import Worker
 from layerfair.errors import UnavailableError
 from layerfair.rpc.hedging import gather_with_hedge, merge_errors
 from layerfair.rpc.timing import FETCH_HEDGE_SECONDS
-from layerfair.storage.layout import ObjectReference
+from layerfair.storage.codec import encode_stripes
+from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.model_cache import BLOCK_BYTES
 from layerfair.storage.scratch import Scratch
+from layerfair.storage.shards import ShardStore, ShardWrite
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.dither import DITHERED_CODES, compute_dither
 from layerfair.tensors.header import TensorLocation
@@ -60,26 +64,40 @@ class PayloadSource:
 
 @dataclass(frozen=True)
 class ModelPart:
-    """What one task writes: pieces, or byte ranges of frozen tensors."""
+    """What one task writes: the pieces of some stripes of tiles, or ranges of frozen tensors."""
 
+    stripes: range
     piece_offsets: dict[int, int]
     """The offset in the model file, by piece index."""
     frozen_ranges: tuple[range, ...] = ()
 
     @property
     def model_start(self) -> int:
-        return min([*self.piece_offsets.values(), *(span.start for span in self.frozen_ranges)])
+        starts = [*self.piece_offsets.values(), *(span.start for span in self.frozen_ranges)]
+        return min(starts, default=0)
 
 
-def split_model(schema: ModelSchema, worker_count: int) -> list[ModelPart]:
+@dataclass(frozen=True)
+class PartTarget:
+    """The arguments that all parts of a job share."""
+
+    job_id: str
+    base: ObjectReference
+    direction: ObjectReference
+    shard_indexes: frozenset[int]
+
+
+def split_model(schema: ModelSchema, layout: Layout, worker_count: int) -> list[ModelPart]:
     """Return parts that cover the model file after its header, ordered by `model_start`."""
-    locations, tiling = get_model_header(schema).locations, get_tiling(schema)
-    tile_count = -(-len(tiling.tiles) // (_PARTS_PER_WORKER * worker_count))
+    locations, tiles = get_model_header(schema).locations, get_tiling(schema).tiles
+    tile_count = -(-len(tiles) // (_PARTS_PER_WORKER * worker_count))
     tile_count = min(_MAX_PART_TILE_COUNT, max(_MIN_PART_TILE_COUNT, tile_count))
-    parts = [
-        ModelPart({piece.index: _get_model_offset(piece, locations) for piece in pieces})
-        for _, pieces in itertools.groupby(tiling.pieces, lambda p: p.tile_index // tile_count)
-    ]
+    parts, stripe_count = [], -(-tile_count // layout.data_count)
+    for first in range(0, layout.stripe_count, stripe_count):
+        stripes = range(first, min(first + stripe_count, layout.stripe_count))
+        run = tiles[first * layout.data_count : stripes.stop * layout.data_count]
+        offsets = {p.index: _get_model_offset(p, locations) for tile in run for p in tile}
+        parts.append(ModelPart(stripes, offsets))
     frozen_names = {tensor.name for tensor in schema.tensors if tensor.is_frozen}
     spans = (
         range(start, min(location.stop, start + _COPY_BYTES))
@@ -88,7 +106,7 @@ def split_model(schema: ModelSchema, worker_count: int) -> list[ModelPart]:
         for start in range(location.start, location.stop, _COPY_BYTES)
     )
     for _, group in itertools.groupby(spans, lambda span: span.start // _COPY_BYTES):
-        parts.append(ModelPart({}, tuple(group)))
+        parts.append(ModelPart(range(0), {}, tuple(group)))
     return sorted(parts, key=lambda part: part.model_start)
 
 
@@ -96,9 +114,7 @@ def _get_model_offset(piece: Piece, locations: Mapping[str, TensorLocation]) -> 
     return locations[piece.tensor.name].start + piece.start * piece.tensor.dtype.itemsize
 
 
-def get_job_path(
-    scratch: Scratch, job_id: str, kind: Literal["payloads", "step", "model", "direction"]
-) -> Path:
+def get_job_path(scratch: Scratch, job_id: str, kind: Literal["payloads", "step", "model"]) -> Path:
     return scratch.jobs / f"{job_id}.{kind}"
 
 
@@ -159,22 +175,23 @@ def _write_new_pages(file: BinaryIO, content: memoryview) -> None:
 
 
 async def assemble_part(
-    worker: Worker,
-    job_id: str,
-    base: ObjectReference,
-    direction_encoding: Encoding,
-    part: ModelPart,
-    sources: Mapping[int, PayloadSource],
-) -> None:
-    """Write `part` of the three files. A piece without a source is unchanged."""
+    worker: Worker, target: PartTarget, part: ModelPart, sources: Mapping[int, PayloadSource]
+) -> dict[int, bytes]:
+    """Write `part` of the model, the step and the direction's shards.
+
+    A piece without a source is unchanged. The records of the direction's last stripe would seal
+    its shards, so they are returned instead, by shard index.
+    """
     pieces, scratch = [worker.tiling.pieces[index] for index in part.piece_offsets], worker.scratch
-    payloads = await _fetch_payloads(worker, job_id, pieces, sources)
-    tile_size = worker.tiling.tile_sizes[direction_encoding]
+    payloads = await _fetch_payloads(worker, target.job_id, pieces, sources)
+    layout = worker.network.get_layout(target.direction)
+    encoding = get_row_encoding(target.direction.object_id) or "float32"
+    first_tile = part.stripes.start * layout.data_count
+    tiles = np.zeros((len(part.stripes) * layout.data_count, layout.chunk_size), np.uint8)
     with (
-        scratch.models.open(base) as base_model,
-        get_job_path(scratch, job_id, "step").open("r+b") as step_file,
-        get_job_path(scratch, job_id, "model").open("r+b") as model_file,
-        get_job_path(scratch, job_id, "direction").open("r+b") as direction_file,
+        scratch.models.open(target.base) as base_model,
+        get_job_path(scratch, target.job_id, "step").open("r+b") as step_file,
+        get_job_path(scratch, target.job_id, "model").open("r+b") as model_file,
     ):
 
         def write_piece(piece: Piece, content: memoryview, payload: memoryview | None) -> None:
@@ -182,19 +199,8 @@ async def assemble_part(
                 record = sources[piece.index].record
                 step_file.seek(record.payload_offset)
                 _write_new_pages(step_file, payload)
-                if record.bit_count <= 8:  # These codes fit in the int8 encoding unchanged.
-                    codes, scales = read_blocks(record, payload)
-                    direction = dequantize_values(codes, scales, piece.size)
-                    encoded = pack_blocks(codes, scales, direction_encoding)
-                else:
-                    direction = decode_payload(record, payload)
-                    encoded = encode_values(
-                        direction, piece.get_encoding(direction_encoding), "nearest"
-                    )
-                direction_file.seek(
-                    piece.tile_index * tile_size + piece.offsets[direction_encoding]
-                )
-                _write_new_pages(direction_file, encoded.data)
+                direction, encoded = _convert_payload(record, payload, piece.get_encoding(encoding))
+                tiles[piece.tile_index - first_tile, piece.get_byte_range(encoding)] = encoded
                 content = apply_record(record, direction, np.frombuffer(content, np.uint8)).data
             _write_new_pages(model_file, content)
 
@@ -208,6 +214,40 @@ async def assemble_part(
         for span in part.frozen_ranges:
             model_file.seek(span.start)
             _write_new_pages(model_file, base_model.read(span.start, span.stop))
+    return _store_direction(worker, target, part.stripes, tiles) if part.stripes else {}
+
+
+def _convert_payload(
+    record: StepRecord, payload: memoryview, encoding: Encoding
+) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
+    """Return the payload's direction, and its bytes in a row of `encoding`."""
+    if record.bit_count <= 8:  # These codes fit in the int8 encoding unchanged.
+        codes, scales = read_blocks(record, payload)
+        direction = dequantize_values(codes, scales, record.value_count)
+        return direction, pack_blocks(codes, scales, encoding)
+    direction = decode_payload(record, payload)
+    return direction, encode_values(direction, encoding, "nearest")
+
+
+def _store_direction(
+    worker: Worker, target: PartTarget, stripes: range, tiles: NDArray[np.uint8]
+) -> dict[int, bytes]:
+    layout, content = worker.network.get_layout(target.direction), tiles.reshape(-1).data
+    object_id = target.direction.object_id
+    shards = encode_stripes(object_id, layout, stripes, content, target.shard_indexes)
+    size = (layout.stripe_count - 1 - stripes.start) * layout.record_size
+    leading = {index: records[:size] for index, records in shards.items()}
+    append_direction(worker.network.local, target, stripes.start, leading)
+    return {index: records[size:] for index, records in shards.items() if len(records) > size}
+
+
+def append_direction(
+    store: ShardStore, target: PartTarget, first_stripe: int, shards: Mapping[int, bytes]
+) -> None:
+    for index in target.shard_indexes:
+        store.append(
+            ShardWrite(target.direction, index, target.job_id, first_stripe), shards[index]
+        )
 
 
 async def _fetch_payloads(

@@ -8,7 +8,7 @@ from layerfair.tensors import ModelSchema
 def get_reserved_bytes(config: ServerConfig, schema: ModelSchema) -> int:
     """Return the free disk space that uploads must leave, so that a round can always finish.
 
-    A round writes a model, a step and a direction, each as a scratch file and as up to k shards.
+    A round writes a model, a step and a direction as up to k shards, and the first two as files.
     It also writes the step's payloads, and may have to rebuild its base model.
     """
     model_size = sum(tensor.size * tensor.dtype.itemsize for tensor in schema.tensors)

@@ -1,36 +1,36 @@
 """One server's part in turning a round's coefficients into a durable model."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from pathlib import Path
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import encode_json
 from layerfair.compute import assembly, tasks
-from layerfair.compute.assembly import ModelPart, PayloadSource, get_job_path, plan_step_file
+from layerfair.compute.assembly import (
+    ModelPart,
+    PartTarget,
+    PayloadSource,
+    append_direction,
+    get_job_path,
+    plan_step_file,
+)
 from layerfair.compute.assignment import split_share
 from layerfair.compute.messages import (
     AssembleRequest,
     AssembleResult,
     CombineRequest,
     JobRequest,
-    RoundObjects,
 )
 from layerfair.compute.partial_file import PartialFile
-from layerfair.compute.row_objects import get_row_encoding, get_tile_layout
+from layerfair.compute.row_objects import get_tile_layout
 from layerfair.compute.worker import WorkerPool
-from layerfair.protocol.encodings import Encoding
-from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.scratch import Scratch
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.model_file import get_model_header
 from layerfair.tensors.step_file import StepRecord, encode_table
 from layerfair.tensors.tiles import get_tiling
-
-
-def _get_direction_encoding(objects: RoundObjects) -> Encoding:
-    return get_row_encoding(objects.direction.object_id) or "float32"
 
 
 class ModelService:
@@ -40,9 +40,8 @@ class ModelService:
         self._header = get_model_header(schema).encoded
         self._schema = schema
         self._tiles = get_tiling(schema).tiles
-        self._pieces = get_tiling(schema).pieces
-        self._parts = assembly.split_model(schema, pool.worker_count)
         self._layout = get_tile_layout(schema, network.table.server_count)
+        self._parts = assembly.split_model(schema, self._layout, pool.worker_count)
         self._network = network
         self._scratch = scratch
         self._pool = pool
@@ -72,25 +71,39 @@ class ModelService:
         """
         models, network = self._scratch.models, self._network
         await models.ensure_cached(network, request.base)
+        shards, direction = request.placement[network.server_index], request.objects.direction
+        target = PartTarget(request.job_id, request.base.reference, direction, shards)
         records = plan_step_file(self._schema, request.step)
-        paths = self._create_files(request, records)
+        model_path, step_path = await asyncio.to_thread(
+            self._create_files, request, target, records
+        )
         # The pool's queue is FIFO, so this limit lets shards be encoded between the parts.
         slots = asyncio.Semaphore(self._pool.worker_count)
-        writes = [
-            asyncio.create_task(self._write_part(request, records, part, slots))
-            for part in self._parts
-        ]
-        model, step, direction = (
-            PartialFile(paths[reference], reference, zip(offsets, writes, strict=True))
-            for reference, offsets in self._list_first_offsets(request.objects, records).items()
+
+        async def write_part(part: ModelPart) -> dict[int, bytes]:
+            async with slots:
+                sources = {
+                    index: PayloadSource(records[index], payload.digest, payload.server_index)
+                    for index in part.piece_offsets
+                    if (payload := request.step.payloads.get(index))
+                }
+                return await self._pool.run(assembly.assemble_part, target, part, sources)
+
+        writes = {asyncio.create_task(write_part(part)): part for part in self._parts}
+        model_starts = {write: part.model_start for write, part in writes.items()}
+        step_starts = {
+            write: min(records[index].payload_offset for index in indexes)
+            for write, part in writes.items()
+            if (indexes := part.piece_offsets.keys() & records.keys())
+        }
+        files = (
+            PartialFile(model_path, request.objects.model, model_starts),
+            PartialFile(step_path, request.objects.step, step_starts),
         )
-        shards = request.placement[network.server_index]
-        stores = (
-            file.store_shards(self._pool, network.get_layout(file.reference), shards)
-            for file in (model, step, direction)
-        )
-        await gather_or_cancel([*writes, model.hash_content(), step.hash_content(), *stores])
-        stored = [await asyncio.to_thread(file.move_to_cache, models) for file in (model, step)]
+        hashes = (file.hash_content() for file in files)
+        stores = (file.store_shards(self._pool, network, shards) for file in files)
+        await gather_or_cancel([*writes, *hashes, *stores, self._seal_direction(target, writes)])
+        stored = [await asyncio.to_thread(file.move_to_cache, models) for file in files]
         return encode_json(AssembleResult(*stored))
 
     async def release_job(self, request: JobRequest) -> bytes:
@@ -98,61 +111,32 @@ class ModelService:
         return b""
 
     def _create_files(
-        self, request: AssembleRequest, records: Mapping[int, StepRecord]
-    ) -> dict[ObjectReference, Path]:
-        """Create the job's files with their final sizes and their headers."""
-        job_id, objects = request.job_id, request.objects
-        paths = {
-            objects.model: get_job_path(self._scratch, job_id, "model"),
-            objects.step: get_job_path(self._scratch, job_id, "step"),
-            objects.direction: get_job_path(self._scratch, job_id, "direction"),
-        }
-        prefixes = (self._header, encode_table(list(records.values()), objects.step.size), b"")
-        self._scratch.models.recycle_file(paths[objects.model], request.base.reference.object_id)
-        for (reference, path), prefix in zip(paths.items(), prefixes, strict=True):
-            path.touch(exist_ok=reference is objects.model)
+        self, request: AssembleRequest, target: PartTarget, records: Mapping[int, StepRecord]
+    ) -> tuple[Path, Path]:
+        """Create the direction's shards, and the model and step files with their headers."""
+        model, step = request.objects.model, request.objects.step
+        model_path = get_job_path(self._scratch, request.job_id, "model")
+        step_path = get_job_path(self._scratch, request.job_id, "step")
+        step_path.touch(exist_ok=False)
+        self._scratch.models.recycle_file(model_path, target.base.object_id)
+        model_path.touch()
+        table = encode_table(list(records.values()), step.size)
+        for path, prefix, reference in (
+            (model_path, self._header, model),
+            (step_path, table, step),
+        ):
             with path.open("r+b") as file:
                 file.write(prefix)
                 file.truncate(reference.size)
-        return paths
+        append_direction(self._network.local, target, 0, dict.fromkeys(target.shard_indexes, b""))
+        return model_path, step_path
 
-    async def _write_part(
-        self,
-        request: AssembleRequest,
-        records: Mapping[int, StepRecord],
-        part: ModelPart,
-        slots: asyncio.Semaphore,
+    async def _seal_direction(
+        self, target: PartTarget, writes: Iterable[Awaitable[dict[int, bytes]]]
     ) -> None:
-        base, encoding = request.base.reference, _get_direction_encoding(request.objects)
-        async with slots:
-            sources = {
-                index: PayloadSource(records[index], payload.digest, payload.server_index)
-                for index in part.piece_offsets
-                if (payload := request.step.payloads.get(index))
-            }
-            await self._pool.run(
-                assembly.assemble_part, request.job_id, base, encoding, part, sources
-            )
-
-    def _list_first_offsets(
-        self, objects: RoundObjects, records: Mapping[int, StepRecord]
-    ) -> dict[ObjectReference, list[int]]:
-        """Return, by file, the lowest offset that each part writes, or else the file's size."""
-        tile_size = get_tiling(self._schema).tile_sizes[_get_direction_encoding(objects)]
-        changed = [part.piece_offsets.keys() & records.keys() for part in self._parts]
-        return {
-            objects.model: [part.model_start for part in self._parts],
-            objects.step: [
-                min([objects.step.size, *(records[i].payload_offset for i in indexes)])
-                for indexes in changed
-            ],
-            objects.direction: [
-                self._pieces[min(indexes)].tile_index * tile_size
-                if indexes
-                else objects.direction.size
-                for indexes in changed
-            ],
-        }
+        (shards,) = filter(None, await gather_or_cancel(writes))
+        last_stripe = self._network.get_layout(target.direction).stripe_count - 1
+        await asyncio.to_thread(append_direction, self._network.local, target, last_stripe, shards)
 
     async def _delete_files(self, is_deleted: Callable[[str], bool]) -> None:
         """Delete the files whose job ID satisfies `is_deleted`."""

@@ -3,29 +3,28 @@
 import asyncio
 import os
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Any
 
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.worker import Worker, WorkerPool
 from layerfair.storage.codec import encode_stripes
-from layerfair.storage.layout import Layout, ObjectReference, StoredModel
+from layerfair.storage.layout import ObjectReference, StoredModel
 from layerfair.storage.model_cache import BLOCK_BYTES, FileHasher, ModelCache
+from layerfair.storage.network import ShardNetwork
 from layerfair.storage.shards import ShardWrite
 
 
 class PartialFile:
-    """`writes` pairs each task that writes to `path` with the lowest offset that it writes."""
+    """`starts` has, for each task that writes to `path`, the lowest offset that it writes."""
 
     def __init__(
-        self,
-        path: Path,
-        reference: ObjectReference,
-        writes: Iterable[tuple[int, asyncio.Task[None]]],
+        self, path: Path, reference: ObjectReference, starts: Mapping[asyncio.Task[Any], int]
     ) -> None:
         self.reference = reference
         self._path = path
-        self._writes = sorted(writes, key=lambda write: write[0])
+        self._writes = sorted(starts.items(), key=lambda item: item[1])
         self._finished_count = 0
         self._hasher = FileHasher()
 
@@ -37,9 +36,10 @@ class PartialFile:
             await asyncio.to_thread(self._hasher.read_blocks, self._path, stop)
 
     async def store_shards(
-        self, pool: WorkerPool, layout: Layout, shard_indexes: frozenset[int]
+        self, pool: WorkerPool, network: ShardNetwork, shard_indexes: frozenset[int]
     ) -> None:
         """The first batch creates a shard and the last seals it. The others run in parallel."""
+        layout = network.get_layout(self.reference)
         batches, writer_id = layout.list_batches(), uuid.uuid4().hex
 
         async def store_batches(sequence: Iterable[range]) -> None:
@@ -68,7 +68,7 @@ class PartialFile:
     async def _wait_for_prefix(self, min_size: int) -> int:
         """Return how many leading bytes are final, once those are `min_size` or the whole file."""
         while self._finished_count < len(self._writes):
-            start, task = self._writes[self._finished_count]
+            task, start = self._writes[self._finished_count]
             if task.done():
                 task.result()
                 self._finished_count += 1
