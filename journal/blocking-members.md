@@ -47,3 +47,5 @@ concavity and of exact cancellation stayed, although neither changed any accurac
   unblocks it, so the last round's outlier is now tried first.
 - Letting a member with a high loss reach 10 peak norms of influence, not 2, gained late members nothing
   and cost one attacked network 11 points.
+- That member's true loss could also lie in the protected range, and it then blocked 89% of the rounds. An
+  update that negates the plain mean far more exactly than the mean unit update is now never protected.
