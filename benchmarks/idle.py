@@ -9,6 +9,7 @@ transfer cost nothing. Two thirds of the members take part in each round, in rot
 import argparse
 import asyncio
 import json
+import multiprocessing
 import ssl
 import statistics
 import sys
@@ -17,6 +18,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import aiohttp
@@ -104,7 +106,7 @@ class Member:
     async def poll_status(self) -> None:
         version = 0
         while True:
-            started_at, min_version = time.monotonic(), max(version, self.version)
+            started_at, min_version = time.monotonic(), version
             _, body = await self.send_request("GET", "/v1/status")
             if (version := json.loads(body)["published_version"]) < min_version:
                 raise RuntimeError(f"the status shows version {version} after {min_version}")
@@ -131,6 +133,36 @@ async def run_in_background(
         yield
         for task in tasks:
             task.cancel()
+
+
+@asynccontextmanager
+async def connect_members(kit_directories: list[Path]) -> AsyncIterator[list[Member]]:
+    context = ssl.create_default_context(cafile=load_kit(kit_directories[0]).ca_path)
+
+    def create_session() -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=100)
+        return aiohttp.ClientSession(connector=connector)
+
+    async with create_session() as first, create_session() as second:
+        yield [Member([first, second], kit, index) for index, kit in enumerate(kit_directories)]
+
+
+def run_pollers(kit_directories: list[Path], parent: Connection) -> None:
+    """Send None once all members poll, and answer `parent`'s next message with the latencies."""
+
+    async def poll_until_stopped() -> None:
+        async with (
+            connect_members(kit_directories) as members,
+            run_in_background(members, Member.poll_status, 1),
+        ):
+            await asyncio.sleep(SETTLING_SECONDS / 2)
+            for member in members:
+                member.status_seconds.clear()
+            parent.send(None)
+            await asyncio.to_thread(parent.recv)
+        parent.send([seconds for member in members for seconds in member.status_seconds])
+
+    uvloop.run(poll_until_stopped())
 
 
 def read_cpu_seconds(cluster: LocalCluster) -> Counter[tuple[int, str]]:
@@ -217,13 +249,17 @@ async def run_phase(cluster: LocalCluster, federation: Federation, name: str, se
         case "slow-round":
             await measure_phase(cluster, name, federation.run_round(seconds))
         case "polling" | "polled-round":
-            async with run_in_background(members, Member.poll_status, 1):
-                await asyncio.sleep(SETTLING_SECONDS / 2)
-                for member in members:
-                    member.status_seconds.clear()
-                work = asyncio.sleep(seconds) if name == "polling" else federation.run_round()
-                await measure_phase(cluster, name, work)
-            durations = [1000 * value for member in members for value in member.status_seconds]
+            # Pollers in this process would slow the round's members instead of the servers.
+            connection, child_connection = multiprocessing.Pipe()
+            arguments = list(cluster.member_kits.values()), child_connection
+            context = multiprocessing.get_context("spawn")
+            context.Process(target=run_pollers, args=arguments, daemon=True).start()
+            child_connection.close()
+            connection.recv()
+            work = asyncio.sleep(seconds) if name == "polling" else federation.run_round()
+            await measure_phase(cluster, name, work)
+            connection.send(None)
+            durations = [1000 * duration for duration in connection.recv()]
             percentiles = statistics.quantiles(durations, n=100)
             print(
                 f"  {len(durations)} status requests: median {percentiles[49]:.0f} ms, "
@@ -232,14 +268,8 @@ async def run_phase(cluster: LocalCluster, federation: Federation, name: str, se
 
 
 async def run_phases(cluster: LocalCluster, live_count: int, arguments: argparse.Namespace) -> None:
-    context = ssl.create_default_context(cafile=cluster.servers[0].config.ca_path)
-    connectors = [
-        aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=100) for _ in range(2)
-    ]
-    sessions = [aiohttp.ClientSession(connector=connector) for connector in connectors]
-    async with sessions[0], sessions[1]:
-        kits = enumerate(cluster.member_kits.values())
-        federation = Federation([Member(sessions, kit, index) for index, kit in kits], live_count)
+    async with connect_members(list(cluster.member_kits.values())) as members:
+        federation = Federation(members, live_count)
         await federation.fill_round(SETTLING_SECONDS / 4)
         for _ in range(HISTORY_ROUND_COUNT):
             await federation.run_round()
