@@ -6,12 +6,12 @@ When a further server fails, only its own work moves, so the others keep what th
 from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import zip_longest
 
 from layerfair.aggregation import LayerShape, partition_layers
 from layerfair.storage.layout import Layout
 from layerfair.tensors import ModelSchema
 from layerfair.tensors.sketches import round_row_count
+from layerfair.tensors.tiles import get_tiling
 
 
 def _select_owner(
@@ -64,19 +64,27 @@ def assign_chunks(layout: Layout, owner_indexes: tuple[int, ...]) -> dict[int, C
         else:
             owner = _select_owner(stripe_index, layout.stripe_count, layout.server_count, home)
             substitute[owner].append(chunk_index)
-    return {index: ChunkShare(tuple(home[index]), tuple(substitute[index])) for index in home}
+    return {
+        index: ChunkShare(tuple(home.get(index, ())), tuple(substitute.get(index, ())))
+        for index in range(layout.server_count)
+    }
 
 
 def split_share(
-    layout: Layout, owner_indexes: tuple[int, ...], server_index: int, task_count: int
+    schema: ModelSchema,
+    layout: Layout,
+    share: ChunkShare,
+    layer_indexes: Container[int],
+    task_count: int,
 ) -> list[list[int]]:
-    """Return one server's chunks by task. Tasks that wait for the network alternate with others."""
-    share = assign_chunks(layout, owner_indexes).get(server_index, ChunkShare((), ()))
-    pairs = zip_longest(
-        split_chunks(layout, share.substitute, task_count),
-        split_chunks(layout, share.home, task_count),
-    )
-    return [run for pair in pairs for run in pair if run]
+    """Return by task the chunks of `share` that hold a part of these layers."""
+    tiles = get_tiling(schema).tiles
+    chunks = [
+        index
+        for index in sorted(share.home + share.substitute)
+        if any(piece.tensor.layer_index in layer_indexes for piece in tiles[index])
+    ]
+    return split_chunks(layout, chunks, task_count)
 
 
 def split_chunks(layout: Layout, chunks: Sequence[int], task_count: int) -> list[list[int]]:

@@ -17,16 +17,16 @@ from layerfair._support.serialization import encode_json
 from layerfair.aggregation import partition_layers
 from layerfair.aggregation.passes.records import LayerStep, MeasuredStep
 from layerfair.compute import messages, tasks
-from layerfair.compute.assignment import list_layer_shapes, split_share
+from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_share
 from layerfair.compute.gram_task import compute_gram_rows
 from layerfair.compute.messages import GramSession
 from layerfair.compute.row_objects import get_tile_layout
+from layerfair.compute.tile_loader import fetch_absent_tiles
 from layerfair.compute.triangles import GrowingTriangle, Triangle, sum_triangles
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
 from layerfair.tensors import ModelSchema
-from layerfair.tensors.tiles import get_tiling
 
 # A solve holds the cosines in float64, the free variables' rows of them, and the packed triangle.
 _SOLVE_BYTES_PER_ENTRY = 14
@@ -54,9 +54,11 @@ class GramService:
         self._control = control
         self._pool = pool
         self._layout = get_tile_layout(schema, control.table.server_count)
-        self._tiles = get_tiling(schema).tiles
+        self._schema = schema
         self._layers = list_layer_shapes(schema)
         self._state: _SessionState | None = None
+        # The tile indexes and rows of the latest fetch. A pass fetches whatever is absent anyway.
+        self._fetched: tuple[Sequence[int], set[str]] = ((), set())
 
     async def resume_session(self, session: GramSession) -> bytes:
         """Keep the matrices that `session` can use. Earlier sessions' requests fail from now on."""
@@ -80,12 +82,14 @@ class GramService:
         state, kept_count = self._get_state(request.session), len(request.kept_indexes)
         state.request, state.partials = request, {}
         widths = {index: request.session.sketch_widths[index] for index in request.layer_indexes}
-        owners, pool, calls = request.owner_indexes, self._pool, []
-        for run in split_share(self._layout, owners, self._server_index, pool.task_count):
-            run = [i for i in run if any(p.tensor.layer_index in widths for p in self._tiles[i])]
-            if run and kept_count < len(request.row_ids):
-                calls.append(pool.run(compute_gram_rows, request.row_ids, kept_count, widths, run))
-        for part in await gather_or_cancel(calls):
+        if kept_count == len(request.row_ids):
+            return b""
+        share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
+        await self._fetch_substitutes(request.row_ids, share.substitute)
+        for part in await gather_or_cancel(
+            self._pool.run(compute_gram_rows, request.row_ids, kept_count, widths, run)
+            for run in split_share(self._schema, self._layout, share, widths, self._pool.task_count)
+        ):
             for index, triangle in part.items():
                 previous = state.partials.get(index)
                 state.partials[index] = triangle if previous is None else previous + triangle
@@ -144,6 +148,18 @@ class GramService:
     async def replan_steps(self, request: messages.ReplanRequest) -> bytes:
         state = self._get_state(request.session)
         return await self._run_solves(state, [(s.layer_indexes, s) for s in request.steps])
+
+    async def _fetch_substitutes(self, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
+        """Fetch the tiles of absent servers, for the rows that no earlier pass has fetched."""
+        fetched_ids = self._fetched[1] if self._fetched[0] == tile_indexes else set()
+        new_ids = [row_id for row_id in row_ids if tile_indexes and row_id not in fetched_ids]
+        # Short tasks, since those of a job that has failed delay the next job.
+        task_count = min(2 * self._pool.task_count, len(new_ids))
+        await gather_or_cancel(
+            self._pool.run(fetch_absent_tiles, new_ids[start::task_count], tile_indexes)
+            for start in range(task_count)
+        )
+        self._fetched = tile_indexes, set(row_ids)
 
     async def _run_solves(
         self, state: _SessionState, solves: Iterable[tuple[Sequence[int], MeasuredStep | None]]

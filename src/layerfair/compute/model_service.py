@@ -15,7 +15,7 @@ from layerfair.compute.assembly import (
     get_job_path,
     plan_step_file,
 )
-from layerfair.compute.assignment import split_share
+from layerfair.compute.assignment import assign_chunks, split_share
 from layerfair.compute.messages import (
     AssembleRequest,
     AssembleResult,
@@ -50,17 +50,12 @@ class ModelService:
         """Compute this server's pieces of the requested layers. Any other job is abandoned."""
         await self._delete_files(lambda job_id: job_id != request.job_id)
         get_job_path(self._scratch, request.job_id, "payloads").touch()
-        calls, pool = [], self._pool
-        for tile_indexes in split_share(
-            self._layout, request.owner_indexes, self._network.server_index, pool.task_count
-        ):
-            pieces = [piece for index in tile_indexes for piece in self._tiles[index]]
-            if pieces := [piece for piece in pieces if piece.tensor.layer_index in request.steps]:
-                steps = {i: request.steps[i] for i in {p.tensor.layer_index for p in pieces}}
-                indexes = sorted({piece.tile_index for piece in pieces})
-                calls.append(
-                    pool.run(tasks.combine_tiles, request.job_id, request.row_ids, steps, indexes)
-                )
+        calls, pool, layout = [], self._pool, self._layout
+        share = assign_chunks(layout, request.owner_indexes)[self._network.server_index]
+        for run in split_share(self._schema, layout, share, request.steps, pool.worker_count):
+            layer_indexes = {piece.tensor.layer_index for i in run for piece in self._tiles[i]}
+            steps = {index: request.steps[index] for index in layer_indexes & request.steps.keys()}
+            calls.append(pool.run(tasks.combine_tiles, request.job_id, request.row_ids, steps, run))
         return encode_json(tasks.merge_results(await gather_or_cancel(calls)))
 
     async def assemble_model(self, request: AssembleRequest) -> bytes:

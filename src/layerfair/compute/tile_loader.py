@@ -3,8 +3,8 @@
 import itertools
 import os
 import shutil
-from collections import defaultdict
-from collections.abc import AsyncIterator, Container, Iterable, Sequence
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -70,13 +70,28 @@ class TileLoader:
     ) -> AsyncIterator[tuple[Piece, list[RowGroup]]]:
         """Yield each piece of these layers with its verified rows, valid until the next tile."""
         for index in self._tile_indexes:
-            shard_index, _, record_index = self._worker.layout.locate_chunk(index)
-            absent_rows = self._read_records(index, shard_index, record_index, self._records)
-            if absent_rows := self._read_records(index, self._directory, index, absent_rows):
+            if absent_rows := self._read_tile(index):
                 await self._fetch_rows(index, absent_rows)
             for piece in self._worker.tiling.tiles[index]:
                 if piece.tensor.layer_index in layer_indexes:
                     yield piece, [self._create_group(piece, encoding) for encoding in self._tiles]
+
+    async def fetch_absent_tiles(self) -> None:
+        """Keep every tile that this server lacks on its disk, if there is room."""
+        if self._has_room(self._records, len(self._tile_indexes)):
+            tiles_by_row = defaultdict(list)
+            for index in self._tile_indexes:
+                for row in self._read_tile(index):
+                    tiles_by_row[row].append(index)
+            await self._fetch_tiles(tiles_by_row, is_saved=True)
+
+    def _read_tile(self, index: int) -> list[int]:
+        """Return the rows whose tile is not on this server."""
+        shard_index, _, record_index = self._worker.layout.locate_chunk(index)
+        absent_rows = self._read_records(index, shard_index, record_index, self._records)
+        return self._read_records(
+            index, self._directory, self._locate_saved_tile(index), absent_rows
+        )
 
     def _create_group(self, piece: Piece, row_encoding: Encoding) -> RowGroup:
         rows, records = self._tiles[row_encoding]
@@ -92,6 +107,8 @@ class TileLoader:
             with suppress(OSError):
                 if isinstance(source, Path):
                     descriptor = os.open(source / object_id, os.O_RDWR | os.O_CREAT, 0o600)
+                    # Readahead would fill the page cache with the zeros of the holes.
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
                 elif self._encodings[row]:  # Shards of format 1 hold no tiles.
                     path = self._worker.network.local.get_path(object_id, source)
                     descriptor = os.open(path, os.O_RDONLY)
@@ -126,37 +143,53 @@ class TileLoader:
             absent_rows.append(row)
         return absent_rows
 
-    async def _fetch_rows(self, tile_index: int, rows: Sequence[int]) -> None:
-        """Fetch the tile and, to save round trips, the later ones that these rows will lack."""
-        worker, network = self._worker, self._worker.network
-        reader = self._reader = self._reader or await open_reader(network, self._row_ids)
-        later_tiles = [index for index in self._tile_indexes if index > tile_index]
-        tile_bytes = sum(len(self._records[row]) for row in rows)
-        required_bytes = (len(later_tiles) + 1) * tile_bytes
+    def _has_room(self, rows: Iterable[int], tile_count: int) -> bool:
+        required_bytes = tile_count * sum(len(self._records[row]) for row in rows)
         free_bytes = shutil.disk_usage(self._directory).free
-        has_room = free_bytes > 2 * worker.reserved_bytes + required_bytes
-        stripes = itertools.groupby(
-            [tile_index, *(later_tiles if has_room else ())],
-            lambda index: index // worker.layout.data_count,
-        )
-        pending = list(itertools.product(rows, [list(indexes) for _, indexes in stripes]))
-        batch_length = max(1, _FETCH_BATCH_BYTES * len(rows) // tile_bytes)
+        return free_bytes > 2 * self._worker.reserved_bytes + required_bytes
+
+    async def _fetch_rows(self, tile_index: int, rows: Sequence[int]) -> None:
+        """Load the tile and, to save round trips, fetch the later ones that these rows may lack."""
+        indexes = [index for index in self._tile_indexes if index >= tile_index]
+        has_room = self._has_room(rows, len(indexes))
+        tiles_by_row = dict.fromkeys(rows, indexes if has_room else indexes[:1])
+        await self._fetch_tiles(tiles_by_row, has_room, tile_index)
+
+    async def _fetch_tiles(
+        self, tiles_by_row: Mapping[int, list[int]], is_saved: bool, loaded_index: int | None = None
+    ) -> None:
+        worker, pending = self._worker, deque[tuple[int, list[int]]]()
+        for row, indexes in tiles_by_row.items():
+            stripes = itertools.groupby(indexes, lambda index: index // worker.layout.data_count)
+            pending.extend((row, list(stripe)) for _, stripe in stripes)
+        if not pending:
+            return
+        reader = self._reader = self._reader or await open_reader(worker.network, self._row_ids)
 
         async def fetch_pending() -> None:
-            while batch := pending[-batch_length:]:
-                del pending[-batch_length:]
+            while pending:
+                batch, byte_count = [], 0
+                while pending and byte_count < _FETCH_BATCH_BYTES:
+                    batch.append(pending.popleft())
+                    byte_count += len(self._records[batch[-1][0]])
                 results = await fetch_tiles(
                     worker, reader, [(self._row_ids[row], indexes) for row, indexes in batch]
                 )
                 for (row, indexes), tiles in zip(batch, results, strict=True):
-                    if indexes[0] == tile_index:
+                    if indexes[0] == loaded_index:
                         self._records[row][RECORD_PREFIX_BYTES:] = tiles[0]
-                    if has_room:
+                    if is_saved:
                         with suppress(OSError):
                             self._save_tiles(row, indexes, tiles)
 
         # Two batches at a time, so that one is transferred while the other is decoded.
         await gather_or_cancel(fetch_pending() for _ in range(2))
+
+    def _locate_saved_tile(self, tile_index: int) -> int:
+        """Return the index of its record. Each shard's tiles are adjacent, and so share pages."""
+        layout = self._worker.layout
+        shard_index, _, record_index = layout.locate_chunk(tile_index)
+        return shard_index * layout.stripe_count + record_index
 
     def _save_tiles(self, row: int, indexes: Sequence[int], tiles: Sequence[Buffer]) -> None:
         """Write records into a sparse file. A hole fails its checksum, and so reads as absent."""
@@ -167,4 +200,13 @@ class TileLoader:
             shard_index, stripe_index, _ = self._worker.layout.locate_chunk(index)
             parts = [_EMPTY_CODEC_HEADER, tile]
             checksum = compute_checksum(object_id, shard_index, stripe_index, *parts)
-            os.pwritev(descriptor, [checksum, *parts], index * len(self._records[row]))
+            offset = self._locate_saved_tile(index) * len(self._records[row])
+            os.pwritev(descriptor, [checksum, *parts], offset)
+
+
+async def fetch_absent_tiles(
+    worker: Worker, row_ids: Sequence[str], tile_indexes: Sequence[int]
+) -> None:
+    """A worker task. With few rows and many tiles, the sources read long ranges of each shard."""
+    with TileLoader(worker, row_ids, tile_indexes) as loader:
+        await loader.fetch_absent_tiles()

@@ -15,6 +15,8 @@ from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.shards import RecordAddress
 
 _PREFETCH_BATCH_COUNT = 4
+# This many consecutive stripes prefer the same servers, which then read ranges of their parity.
+_RUN_STRIPE_COUNT = 64
 
 _Reads = list[tuple[int, RecordAddress]]  # (Request index, address) pairs for one server.
 
@@ -120,7 +122,7 @@ class ObjectReader:
     ) -> list[tuple[int, int]]:
         """Prefer eligible servers, then local shards, then chunks, which are in the page cache."""
         table, layout = self.network.table, self.network.get_layout(request.reference)
-        rotation = hash((request.reference.object_id, request.stripe_index))
+        rotation = hash((request.reference.object_id, request.stripe_index // _RUN_STRIPE_COUNT))
         return sorted(
             (h for h in self.holders.get(request.reference.object_id, ()) if h[0] in reachable),
             key=lambda holder: (

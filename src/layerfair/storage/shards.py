@@ -1,13 +1,14 @@
 """One server's shard files. Every method blocks, and is safe across threads and processes."""
 
 import errno
+import itertools
 import logging
 import os
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -109,25 +110,58 @@ class ShardStore:
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
         """Concatenate the records. One that is missing or corrupt fails its checksum."""
-        layouts = [a.reference.get_layout(self._server_count) for a in addresses]
-        records = bytearray(sum(layout.record_size for layout in layouts))
-        remaining = memoryview(records)
-        for address, layout in zip(addresses, layouts, strict=True):
-            record, remaining = remaining[: layout.record_size], remaining[layout.record_size :]
-            object_id = address.reference.object_id
-            offset = layout.get_record_offset(address.shard_index, address.stripe_index)
-            try:
-                with open(self.get_path(object_id, address.shard_index), "rb", buffering=0) as file:
-                    os.preadv(file.fileno(), [record], offset)
-            except FileNotFoundError:
-                continue
-            except OSError as error:
-                if error.errno not in _DAMAGE_ERRORS:
-                    raise
-                logger.warning("cannot read shard %s.%d: %s", object_id, address.shard_index, error)
-            if unwrap_record(object_id, address.shard_index, address.stripe_index, record) is None:
-                self.mark_damaged(object_id, address.shard_index)
+        shards = [
+            (reference, shard_index, [address.stripe_index for address in group])
+            for (reference, shard_index), group in itertools.groupby(
+                addresses, lambda address: (address.reference, address.shard_index)
+            )
+        ]
+        sizes = [
+            reference.get_layout(self._server_count).record_size * len(stripe_indexes)
+            for reference, _, stripe_indexes in shards
+        ]
+        remaining = memoryview(records := bytearray(sum(sizes)))
+        for shard, size in zip(shards, sizes, strict=True):
+            with suppress(FileNotFoundError):
+                self._read_shard(*shard, remaining[:size])
+            remaining = remaining[size:]
         return records
+
+    def _read_shard(
+        self,
+        reference: ObjectReference,
+        shard_index: int,
+        stripe_indexes: Sequence[int],
+        records: memoryview,
+    ) -> None:
+        layout, object_id = reference.get_layout(self._server_count), reference.object_id
+        offsets = [layout.get_record_offset(shard_index, index) for index in stripe_indexes]
+        parity_offset, size = layout.get_parity_offset(shard_index), layout.record_size
+        with (
+            self._record_damage(object_id, shard_index),
+            open(self.get_path(object_id, shard_index), "rb", buffering=0) as file,
+        ):
+            # Parity is not in the page cache. This reads all of it with one request to the disk.
+            if parity := [offset for offset in offsets if offset >= parity_offset]:
+                length = max(parity) + size - min(parity)
+                os.posix_fadvise(file.fileno(), min(parity), length, os.POSIX_FADV_WILLNEED)
+            for stripe_index, offset in zip(stripe_indexes, offsets, strict=True):
+                record, records = records[:size], records[size:]
+                with self._record_damage(object_id, shard_index):
+                    os.preadv(file.fileno(), [record], offset)
+                if unwrap_record(object_id, shard_index, stripe_index, record) is None:
+                    self.mark_damaged(object_id, shard_index)
+
+    @contextmanager
+    def _record_damage(self, object_id: str, shard_index: int) -> Iterator[None]:
+        """Suppress an error that shows damage, and mark the shard."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno not in _DAMAGE_ERRORS:
+                raise
+            logger.warning("cannot read shard %s.%d: %s", object_id, shard_index, error)
+            self.mark_damaged(object_id, shard_index)
 
     def mark_damaged(self, object_id: str, shard_index: int) -> None:
         """Schedule a repair. The shard stays readable, since its other records may be needed."""
