@@ -10,10 +10,12 @@ from support.sketches import FORCED_SKETCHES
 
 from layerfair import Encodings, FairAggregator
 from layerfair.aggregation import UpdateSummary
+from layerfair.aggregation.passes import planning
 from layerfair.aggregation.solvers.secant import apply_secants
 from layerfair.in_process.row_matrix import RowMatrix
 from layerfair.tensors.sketches import get_signs
 from layerfair.tensors.tiles import get_tiling
+from layerfair.verification.steps import measure_step_error
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 SIZE = 20_000
@@ -164,3 +166,13 @@ def test_secants_give_a_positive_semidefinite_matrix_the_exact_products():
     assert apply_secants(gram, vectors, products)
     np.testing.assert_allclose(vectors @ gram, products, atol=1e-9)
     assert np.linalg.eigvalsh(gram).min() > -1e-9
+
+
+def test_one_more_pass_stays_within_the_tolerance_of_a_replay(sketch_widths, monkeypatch):
+    """Float32 errors can decide whether a candidate is accepted, on the servers or in a replay."""
+    deltas, directions = generate_matrix("clustered", 60, 400_000, np.random.default_rng(0)), []
+    for max_error in (planning._MAX_COSINE_ERROR, 1e-5):
+        monkeypatch.setattr(planning, "_MAX_COSINE_ERROR", max_error)
+        (report,), _, direction = run_round(create_aggregator(deltas.shape[1]), deltas)
+        directions.append(direction)
+    assert 0 < measure_step_error(*directions, np.zeros(1), report.step_bit_count, deltas) < 1

@@ -127,6 +127,7 @@ def sketch_rows(
     """Write `tensors.sketches.sketch_rows` as `decode_rows` would, and add to `squared_norms`."""
     values = batch[0]
     for row in range(len(records)):
+        _prefetch_rows(records[row : row + 1], offset, bit_count, len(signs), batch)
         sketch, column = out[out_rows[row], out_column:], 0
         for index in range(width):
             sketch[index] = 0

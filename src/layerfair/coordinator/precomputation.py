@@ -21,10 +21,10 @@ from layerfair.rounds.schedule import RoundState
 logger = logging.getLogger(__name__)
 
 # A pass reads every row, so it waits for a batch of new ones or for a pause in arrivals.
-_BATCH_ROWS = 32
+_BATCH_ROWS = 96
 _IDLE_SECONDS = 10.0
-# Decoding the rows costs as much as 50 new ones, so passes are larger until the close is near.
-_EARLY_BATCH_ROWS = 96
+# Reading the rows costs as much as 200 new ones, so passes are larger until the close is near.
+_EARLY_BATCH_ROWS = 192
 _NEAR_CLOSE_SECONDS = 30.0
 _MIN_PRODUCTS = 2e10
 

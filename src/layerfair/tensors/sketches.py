@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.tensors.quantization import BIT_COUNTS
-from layerfair.tensors.schema import ModelSchema
+from layerfair.tensors.schema import Layer, ModelSchema
 from layerfair.tensors.tiles import Piece, get_tiling
 
 # With fewer rows, or a smaller ratio of size to width, the exact matrix costs less than the passes.
@@ -22,6 +22,10 @@ _MIN_COMPRESSION = 4
 # A layer's sketch has at least this many columns per row, and in total.
 _COLUMNS_PER_ROW = 32
 _MIN_LAYER_WIDTH = 32768
+# This width usually saves the third pass, and with up to this many rows costs less than that pass.
+_TWO_PASS_WIDTH = 110_000
+_MAX_TWO_PASS_ROW_COUNT = 1024
+_MIN_TWO_PASS_SIZE = 3 * _TWO_PASS_WIDTH
 # For layers whose updates are concentrated in a few pieces.
 _MIN_PIECE_WIDTH = 1024
 _SIGN_COUNT = 1 << 17
@@ -42,15 +46,18 @@ def plan_sketch_widths(
     """
     if row_count < _MIN_ROW_COUNT:
         return (0,) * len(schema.layers)
-    layer_width = max(_MIN_LAYER_WIDTH, _COLUMNS_PER_ROW * round_row_count(row_count))
+    min_width = max(_MIN_LAYER_WIDTH, _COLUMNS_PER_ROW * round_row_count(row_count))
     piece_size = max((piece.size for piece in get_tiling(schema).pieces), default=0)
-    return tuple(
+
+    def plan_width(layer: Layer, bit_count: int) -> int:
+        if layer.size < _MIN_COMPRESSION * min_width or bit_count == BIT_COUNTS["float32"]:
+            return 0
+        has_two_passes = row_count <= _MAX_TWO_PASS_ROW_COUNT and layer.size >= _MIN_TWO_PASS_SIZE
+        layer_width = _TWO_PASS_WIDTH if has_two_passes else min_width
         # An odd width spreads each column of a weight matrix over all columns of the sketch.
-        max(_MIN_PIECE_WIDTH, layer_width * piece_size // layer.size) | 1
-        if layer.size >= _MIN_COMPRESSION * layer_width and bit_count < BIT_COUNTS["float32"]
-        else 0
-        for layer, bit_count in zip(schema.layers, bit_counts, strict=True)
-    )
+        return max(_MIN_PIECE_WIDTH, layer_width * piece_size // layer.size) | 1
+
+    return tuple(map(plan_width, schema.layers, bit_counts))
 
 
 def remove_sketches(
