@@ -17,7 +17,7 @@ from layerfair.tensors.schema import Layer, ModelSchema
 from layerfair.tensors.tiles import Piece, get_tiling
 
 # With fewer rows, or a smaller ratio of size to width, the exact matrix costs less than the passes.
-_MIN_ROW_COUNT = 192
+_MIN_ROW_COUNT = 64
 _MIN_COMPRESSION = 4
 # A layer's sketch has at least this many columns per row, and in total.
 _COLUMNS_PER_ROW = 32
