@@ -126,7 +126,10 @@ def _compute_grams(workload: Workload, rows: list[_Row]) -> list[Vector]:
 def _combine_rows(
     workload: Workload, rows: list[_Row], coefficients: Vector, step: list[Vector], live_count: int
 ) -> tuple[list[Vector], Vector]:
-    """Return the weighted sum, and `step`'s cosines as [layer, decoded or unrounded, live row]."""
+    """Return the weighted sum, and the live rows' products with `step` and with themselves.
+
+    The products are indexed by [layer, decoded or unrounded, with `step` or itself, live row].
+    """
     shared_vector = np.frombuffer(mmap.mmap(-1, 8 * workload.parameter_count), np.float64)
     combined = list(workload.split_layers(shared_vector).values())
 
@@ -142,8 +145,7 @@ def _combine_rows(
     totals = np.zeros((len(step), 2, 2, live_count))
     for layer_index, products in _map_blocks(workload, combine_block):
         totals[layer_index] += products
-    step_norms = np.array([np.linalg.norm(values) or 1 for values in step])[:, None, None]
-    return combined, totals[:, :, 0] / np.sqrt(totals[:, :, 1]) / step_norms
+    return combined, totals
 
 
 def _get_layer_entry(report: Record, tensor_name: str) -> Record:
@@ -176,16 +178,18 @@ class Replay:
         grams = _compute_grams(workload, rows)
         outcome, coefficients, active_fraction = self._solve_round(report, plan, grams)
         step = [published[name].astype(np.float64) - base[name] for name in workload.tensor_names]
-        expected, cosines = _combine_rows(workload, rows, coefficients, step, len(live))
+        expected, products = _combine_rows(workload, rows, coefficients, step, len(live))
         errors = [
             self._compare_layer(report, name, actual, reference, published[name])
             for name, actual, reference in zip(workload.tensor_names, step, expected, strict=True)
         ]
-        cosines = cosines[
-            ..., [u.member_id not in outcome.outlier_member_ids for u in plan.updates]
-        ]
-        for name, values, layer_cosines in zip(workload.tensor_names, step, cosines, strict=True):
-            check_conflicts(name, values, published[name], layer_cosines[0].min())
+        is_inlier = [u.member_id not in outcome.outlier_member_ids for u in plan.updates]
+        cosines = np.array(
+            [
+                self._check_layer_conflicts(layer, step, products[..., is_inlier], published)
+                for layer in report["layers"]
+            ]
+        )
         direction = [values / (size or 1) for values, size in zip(step, outcome.steps, strict=True)]
         encoding = "float32" if report["step_encoding"] == "float32" else "int8"
         self._state, self._stored = outcome.state, self._stored | live
@@ -200,6 +204,18 @@ class Replay:
             "min_cosine": cosines[:, 0].min(),
             "min_unrounded_cosine": cosines[:, 1].min(),
         }
+
+    def _check_layer_conflicts(
+        self, layer: Record, step: list[Vector], products: Vector, published: Weights
+    ) -> Vector:
+        """Return the cosines of a reported layer, which may merge several small tensors."""
+        names = layer["tensor_names"]
+        indexes = list(map(self.workload.tensor_names.index, names))
+        values, totals = np.concatenate([step[i] for i in indexes]), products[indexes].sum(axis=0)
+        cosines = totals[:, 0] / np.sqrt(totals[:, 1]) / (np.linalg.norm(values) or 1)
+        weights = np.concatenate([published[name] for name in names])
+        check_conflicts(", ".join(names), values, weights, cosines[0].min())
+        return cosines
 
     def _solve_round(
         self, report: Record, plan: aggregation.RoundPlan, grams: list[Vector]
