@@ -38,8 +38,8 @@ _process = SimpleNamespace(worker=None)
 
 def run_task(task, arguments):
     started_at, cpu_started_at = time.monotonic(), time.process_time()
-    asyncio.run(task(_process.worker, *arguments))
-    return time.monotonic() - started_at, time.process_time() - cpu_started_at
+    result = asyncio.run(task(_process.worker, *arguments))
+    return result, time.monotonic() - started_at, time.process_time() - cpu_started_at
 
 
 class TimedPool:
@@ -52,8 +52,9 @@ class TimedPool:
 
     async def run(self, task, *arguments):
         future = self.executor.submit(run_task, task, arguments)
-        wall_seconds, cpu_seconds = await asyncio.wrap_future(future)
+        result, wall_seconds, cpu_seconds = await asyncio.wrap_future(future)
         self.seconds.update({task.__name__: wall_seconds, f"{task.__name__} CPU": cpu_seconds})
+        return result
 
 
 def create_worker(directory, parameter_count, server_count):
