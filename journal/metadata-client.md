@@ -17,7 +17,7 @@ cores, etcd 3.4.23):
 
 A larger gain on etcd was expected. The remainder is probably the gateway's JSON conversion, which
 is paid per key; it was not profiled. Commits reach 1,600 to 2,100 a second unbatched. Nesting them
-in one etcd transaction was not built: all comparisons are evaluated before any write, so only
+in one etcd transaction came [later](idle-cost.md): all comparisons are evaluated before any write, so only
 disjoint transactions could share one.
 
 Waiters share one watch per prefix, because closing a watch closes its TLS connection.

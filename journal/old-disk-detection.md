@@ -16,6 +16,8 @@ shows that it is old, and there is no quorum to ask.
 | A counter that advances twice a second, sent to every peer directly | Not built. 420 requests a second on 15 servers. |
 | The same counter published through etcd and copied to every disk | Chosen. 30 small writes a second on 15 servers. It stops without a quorum, when there is nothing new to lose. |
 
+It now advances at that rate only after writes ([idle cost](idle-cost.md)).
+
 The counter leaves a window of about a second. A write committed through the peers before etcd
 starts closes it whenever they have a quorum of their own, which covers every case with at most f
 failed servers.
