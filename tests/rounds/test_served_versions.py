@@ -21,5 +21,5 @@ async def test_server_with_the_previous_schema_offers_no_replaced_model(store):
     caller = Caller("a", keys.build_key(keys.CREDENTIALS, "hash"))
     with pytest.raises(UnavailableError, match="not yet loaded the schema"):
         await select_version(store, caller, lambda _: True, schema_version=0)
-    offer = await select_version(store, caller, lambda _: True, schema_version=5)
-    assert offer.version == 5
+    selection = await select_version(store, caller, lambda _: True, schema_version=5)
+    assert selection.version == 5

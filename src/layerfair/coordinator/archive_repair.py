@@ -110,7 +110,7 @@ async def _replace_segment(
     puts = {key: encode_json(repaired)}
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))
-        transaction = term.fence(Transaction(get_revisions(snapshot, key), puts))
+        transaction = term.fence_transaction(Transaction(get_revisions(snapshot, key), puts))
         if await intent.commit(term.metadata, transaction):
             logger.error(
                 "the archive of %s %s was damaged on more than a minority of servers, and has been "

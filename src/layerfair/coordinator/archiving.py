@@ -92,7 +92,9 @@ async def append_segment(
         await write_object(term.network, reference, create_memory_source(content))
         archive = replace(archive, segments=(*segments, ArchiveSegment(last_number, reference)))
         transaction = Transaction(get_revisions(snapshot, key), {key: encode_json(archive)})
-        return await intent.commit(term.metadata, term.fence(transaction.merge(deletion)))
+        return await intent.commit(
+            term.metadata, term.fence_transaction(transaction.merge(deletion))
+        )
 
 
 def encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]:

@@ -69,4 +69,6 @@ async def bootstrap_deployment(term: Term) -> None:
         }
         for member_id, credential_hash in bootstrap.members.items():
             puts |= list_member_records(Member(member_id, credential_hash, now))
-        await intent.commit(term.metadata, term.fence(Transaction({keys.PUBLISHED: 0}, puts)))
+        await intent.commit(
+            term.metadata, term.fence_transaction(Transaction({keys.PUBLISHED: 0}, puts))
+        )

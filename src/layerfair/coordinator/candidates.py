@@ -110,7 +110,7 @@ async def _open_candidate(
             published_version=latest.published.version,
             now=time.time(),
         )
-        await intent.commit(term.metadata, term.fence(transaction))
+        await intent.commit(term.metadata, term.fence_transaction(transaction))
 
 
 async def _store_file(average: VersionAverage, file: StoredModel) -> None:

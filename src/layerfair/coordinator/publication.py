@@ -80,7 +80,7 @@ async def publish_closed_round(
         transaction = publish_round(
             guard_snapshot, closed.record, publication, published, closed.rejections_revision
         ).merge(await plan_first_candidate(term, state, guard_snapshot, published))
-        if await intent.commit(term.metadata, term.fence(transaction)):
+        if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             term.cache_checkpoint(checkpoint_reference, checkpoint)
             logger.info(
                 "published version %d from %s on %s: %s",

@@ -74,5 +74,5 @@ async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
             puts={**transaction.puts, **puts},
             deletes=[*transaction.deletes, keys.REPLACEMENT],
         )
-        if await intent.commit(term.metadata, term.fence(transaction)):
+        if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             logger.info("published version %d, which replaces the model", version)

@@ -35,13 +35,13 @@ class Term:
     """By object ID, the attempts to publish the closed round that found the object lost."""
     _checkpoints: dict[ObjectReference | None, Checkpoint] = field(default_factory=dict)
 
-    def fence(self, transaction: Transaction) -> Transaction:
+    def fence_transaction(self, transaction: Transaction) -> Transaction:
         """Make the transaction fail once another server has taken over."""
         expected_revisions = {**transaction.expected_revisions, keys.TERM: self.revision}
         return replace(transaction, expected_revisions=expected_revisions)
 
     async def commit(self, transaction: Transaction) -> bool:
-        return await self.metadata.commit(self.fence(transaction)) is not None
+        return await self.metadata.commit(self.fence_transaction(transaction)) is not None
 
     async def load_checkpoint(self, published: Published) -> Checkpoint:
         if (checkpoint := self._checkpoints.get(published.checkpoint)) is None:

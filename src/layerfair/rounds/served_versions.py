@@ -23,7 +23,7 @@ from layerfair.storage.layout import StoredModel
 
 
 @dataclass(frozen=True)
-class Offer:
+class ModelSelection:
     """Weights that may be sent once `transaction`, if there is one, has been committed."""
 
     version: int
@@ -46,10 +46,10 @@ class Offer:
 async def select_version(
     metadata: MetadataStore,
     caller: Caller,
-    is_requested: Callable[[Offer], bool],
+    is_requested: Callable[[ModelSelection], bool],
     schema_version: int,
-) -> Offer:
-    """Offer the latest version or, to resume its download, the last one that the member got."""
+) -> ModelSelection:
+    """Select the latest version or, to resume its download, the last one that the member got."""
     served_key = keys.build_key(keys.SERVED_VERSIONS, caller.member_id or "")
     snapshot = await metadata.read(
         keys.OPEN_ROUND,
@@ -72,16 +72,20 @@ async def select_version(
         puts = {served_key: encode_json(published.version)}
         transaction = Transaction(get_revisions(snapshot, served_key), puts)
     if is_requested(
-        latest := Offer(published.version, published.model, published.steps, transaction, headers)
+        latest := ModelSelection(
+            published.version, published.model, published.steps, transaction, headers
+        )
     ):
         return latest
     if served_version is not None:
         key = keys.build_key(keys.VERSIONS, served_version)
         retained = find_record(await metadata.read(key), key, RetainedVersion)
         if retained and is_requested(
-            offer := Offer(served_version, retained.model, published.steps, None, headers)
+            selection := ModelSelection(
+                served_version, retained.model, published.steps, None, headers
+            )
         ):
-            return offer
+            return selection
     raise RequestError(
         "model_superseded", f"the latest version is {published.version}; download that"
     )

@@ -12,7 +12,7 @@ from layerfair.coordinator import closed_round
 from layerfair.coordinator.term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
-from layerfair.rounds.served_versions import Offer
+from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api import access, downloads
 from layerfair.storage import writer
 
@@ -73,7 +73,7 @@ def plant_repeated_step():
 def plant_unfenced_coordinator():
     """A publication compares neither the term nor the version that it follows."""
 
-    @wrap_attribute(Term, "fence")
+    @wrap_attribute(Term, "fence_transaction")
     def skip_fence(fence, term, transaction):
         if name_transaction(transaction) == "publish":
             return replace(transaction, expected_revisions={})
@@ -90,7 +90,7 @@ def plant_stale_read():
         except UnavailableError:
             if (result := last_results.get(key)) is None:
                 raise
-            if isinstance(result, Offer):
+            if isinstance(result, ModelSelection):
                 result = replace(result, transaction=None)
         return result
 
@@ -126,9 +126,9 @@ def plant_unguarded_rounding():
 def plant_incomplete_step_chain():
     """A member that is several versions behind receives only the last step."""
 
-    @wrap_attribute(Offer, "find_steps")
-    def find_last_step(find_steps, offer, held_digest):
-        files = find_steps(offer, held_digest)
+    @wrap_attribute(ModelSelection, "find_steps")
+    def find_last_step(find_steps, selection, held_digest):
+        files = find_steps(selection, held_digest)
         return files and files[-1:]
 
 

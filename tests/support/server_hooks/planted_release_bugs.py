@@ -54,7 +54,7 @@ def plant_release_of_other_weights():
 def plant_candidate_without_step():
     """A member that holds the release is told that it already holds the candidate."""
 
-    @wrap_attribute(releases.Offer, "find_steps")
+    @wrap_attribute(releases.ModelSelection, "find_steps")
     def find_version_steps(find_steps, *arguments):
         files = find_steps(*arguments)
         return files and tuple(f for f in files if "candidate" not in f.reference.object_id)

@@ -40,7 +40,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.releases.records import Release, get_releases
-from layerfair.rounds.served_versions import Offer
+from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.downloads import send_model
@@ -273,8 +273,8 @@ async def _export_weights(
         raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
     change = Change(Transaction(), details)
     await _apply_action(request, Action("model.export", details, [], lambda _: change))
-    offer = Offer(source.version, source.model)
-    return await send_model(request, offer, range(offset, size) if offset else None)
+    selection = ModelSelection(source.version, source.model)
+    return await send_model(request, selection, range(offset, size) if offset else None)
 
 
 @routes.post("/v1/admin/releases")

@@ -15,7 +15,7 @@ from layerfair.protocol.encodings import (
     STEP_MEDIA_TYPE,
     encode_flags,
 )
-from layerfair.rounds.served_versions import Offer, select_version
+from layerfair.rounds.served_versions import ModelSelection, select_version
 from layerfair.server.api.access import CALLER, confirm_caller
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
@@ -51,13 +51,15 @@ class _Representation:
         return sum(file.reference.size for file in self.files)
 
 
-def _select_representation(offer: Offer, held_digests: Sequence[str]) -> _Representation:
+def _select_representation(
+    selection: ModelSelection, held_digests: Sequence[str]
+) -> _Representation:
     """Choose the smallest of the whole model and the steps since each model that is held."""
-    choices = [_Representation((offer.model,), offer.model.digest)]
+    choices = [_Representation((selection.model,), selection.model.digest)]
     for held_digest in held_digests:
-        if (files := offer.find_steps(held_digest)) is not None:
+        if (files := selection.find_steps(held_digest)) is not None:
             chain_hash = hashlib.sha256("".join(file.digest for file in files).encode()).hexdigest()
-            entity_tag = f"{offer.model.digest}-{chain_hash[:32]}"
+            entity_tag = f"{selection.model.digest}-{chain_hash[:32]}"
             choices.append(_Representation(files, entity_tag, held_digest))
     return min(choices, key=lambda choice: choice.size)
 
@@ -70,67 +72,69 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     if wait_seconds and request.app[WATCHER].version <= after_version:
         await confirm_caller(request)
         await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
-    select_offer = partial(
+    select_model = partial(
         select_version, node.metadata, request[CALLER], schema_version=node.schema_version
     )
-    return await send_offer(request, select_offer, after_version)
+    return await send_offer(request, select_model, after_version)
 
 
 async def send_offer(
     request: web.Request,
-    select_offer: Callable[[Callable[[Offer], bool]], Awaitable[Offer]],
+    select_model: Callable[[Callable[[ModelSelection], bool]], Awaitable[ModelSelection]],
     after_version: int = -1,
 ) -> web.StreamResponse:
-    """Send the result of `select_offer`, whose argument tells whether an offer passes If-Match."""
+    """Send the result of `select_model`, whose argument tells whether a model passes If-Match."""
     node = request.app[NODE]
     held_digests = request.query.get("held_digest", "").split(",")[:MAX_HELD_DIGEST_COUNT]
 
-    def is_requested(offer: Offer) -> bool:
-        return satisfies_if_match(request, _select_representation(offer, held_digests).entity_tag)
+    def is_requested(selection: ModelSelection) -> bool:
+        return satisfies_if_match(
+            request, _select_representation(selection, held_digests).entity_tag
+        )
 
     while True:
-        offer = await select_offer(is_requested)
-        if offer.version <= after_version:
-            return web.Response(status=204, headers=offer.headers)
-        body, cache = _select_representation(offer, held_digests), node.scratch.models
+        selection = await select_model(is_requested)
+        if selection.version <= after_version:
+            return web.Response(status=204, headers=selection.headers)
+        body, cache = _select_representation(selection, held_digests), node.scratch.models
         if missing := [file for file in body.files if not cache.contains(file.reference)]:
             # Rebuilding takes a while, so the choice is made again afterwards.
             try:
                 await cache.ensure_cached(node.network, missing[0])
             except UnavailableError:
-                if missing[0] == offer.model:
+                if missing[0] == selection.model:
                     raise
                 held_digests = []  # The whole model makes an unreadable step unnecessary.
         elif (
             request.method == "HEAD"
-            or offer.transaction is None
-            or await node.metadata.commit(offer.transaction)
+            or selection.transaction is None
+            or await node.metadata.commit(selection.transaction)
         ):
             break
     if is_not_modified(request, body.entity_tag):
-        return web.Response(status=304, headers=_build_headers(offer, body))
+        return web.Response(status=304, headers=_build_headers(selection, body))
     byte_range = get_byte_range(request, body.entity_tag, body.size)
     if byte_range is not None and not byte_range:
         problem = create_problem("invalid_range", f"the range is outside the {body.size} bytes")
         problem.headers["Content-Range"] = f"bytes */{body.size}"
         return problem
-    return await _send_representation(request, offer, body, byte_range)
+    return await _send_representation(request, selection, body, byte_range)
 
 
 async def send_model(
-    request: web.Request, offer: Offer, byte_range: range | None = None
+    request: web.Request, selection: ModelSelection, byte_range: range | None = None
 ) -> web.StreamResponse:
     """Send a whole model to the administrator, to whom P2 does not apply."""
-    body = _Representation((offer.model,), offer.model.digest)
-    return await _send_representation(request, offer, body, byte_range)
+    body = _Representation((selection.model,), selection.model.digest)
+    return await _send_representation(request, selection, body, byte_range)
 
 
-def _build_headers(offer: Offer, body: _Representation) -> dict[str, str]:
+def _build_headers(selection: ModelSelection, body: _Representation) -> dict[str, str]:
     headers = {
-        **offer.headers,
+        **selection.headers,
         "Content-Type": STEP_MEDIA_TYPE if body.base_digest else "application/octet-stream",
-        "Layerfair-Version": str(offer.version),
-        "Layerfair-Digest": offer.model.digest,
+        "Layerfair-Version": str(selection.version),
+        "Layerfair-Digest": selection.model.digest,
         "Layerfair-Size": str(body.size),  # A proxy may drop Content-Length.
         "ETag": f'"{body.entity_tag}"',
         "Accept-Ranges": "bytes",
@@ -140,11 +144,11 @@ def _build_headers(offer: Offer, body: _Representation) -> dict[str, str]:
 
 
 async def _send_representation(
-    request: web.Request, offer: Offer, body: _Representation, byte_range: range | None
+    request: web.Request, selection: ModelSelection, body: _Representation, byte_range: range | None
 ) -> web.StreamResponse:
-    headers, node = _build_headers(offer, body), request.app[NODE]
-    is_replaced = offer.version < node.schema_version
-    schema = await node.read_schema(offer.version) if is_replaced else node.schema
+    headers, node = _build_headers(selection, body), request.app[NODE]
+    is_replaced = selection.version < node.schema_version
+    schema = await node.read_schema(selection.version) if is_replaced else node.schema
     headers[QUANTIZED_HEADER] = encode_flags([schema.is_quantized(t) for t in schema.tensors])
     if byte_range:
         headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{body.size}"

@@ -13,7 +13,7 @@ from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.releases.evaluations import get_open_candidate, record_pair
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rounds.releases.reports import Reader
-from layerfair.rounds.served_versions import Offer
+from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api.access import CALLER, get_member_id
 from layerfair.server.api.downloads import send_offer
 from layerfair.server.api.parsing import parse_evaluation, parse_integer, read_json_object
@@ -29,18 +29,20 @@ def _get_candidate_number(request: web.Request) -> int:
 
 @routes.get("/v1/release")
 async def get_release(request: web.Request) -> web.StreamResponse:
-    async def select_release(is_requested: Callable[[Offer], bool]) -> Offer:
+    async def select_release(is_requested: Callable[[ModelSelection], bool]) -> ModelSelection:
         snapshot = await request.app[NODE].metadata.read(keys.RELEASES, keys.PUBLISHED)
         releases = get_releases(snapshot)
         if (release := releases.current) is None:
             raise RequestError("not_found", "there is no release yet")
         steps = get_record(snapshot, keys.PUBLISHED, Published).steps + releases.steps
         headers = {RELEASE_HEADER: str(release.number)}
-        if not is_requested(offer := Offer(release.version, release.model, steps, None, headers)):
+        if not is_requested(
+            selection := ModelSelection(release.version, release.model, steps, None, headers)
+        ):
             raise RequestError(
                 "model_superseded", f"the current release is {release.number}; download that"
             )
-        return offer
+        return selection
 
     return await send_offer(request, select_release)
 
@@ -49,17 +51,17 @@ async def get_release(request: web.Request) -> web.StreamResponse:
 async def get_candidate(request: web.Request) -> web.StreamResponse:
     number = _get_candidate_number(request)
 
-    async def select_candidate(is_requested: Callable[[Offer], bool]) -> Offer:
+    async def select_candidate(is_requested: Callable[[ModelSelection], bool]) -> ModelSelection:
         snapshot = await request.app[NODE].metadata.read(keys.RELEASES, keys.PUBLISHED)
         candidate = get_open_candidate(releases := get_releases(snapshot), number)
         steps = get_record(snapshot, keys.PUBLISHED, Published).steps + releases.steps
         steps += (candidate.step,) if candidate.step else ()
-        offer = Offer(
+        selection = ModelSelection(
             candidate.version, candidate.model, steps, None, {CANDIDATE_HEADER: str(number)}
         )
-        if not is_requested(offer):
+        if not is_requested(selection):
             raise RequestError("model_superseded", f"download candidate {number} again")
-        return offer
+        return selection
 
     return await send_offer(request, select_candidate)
 
