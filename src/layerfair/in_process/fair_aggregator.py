@@ -224,8 +224,8 @@ class FairAggregator:
             for version, weights in self._versions.items()
             for name, array in weights.items()
         }
-        columns = slice(0, self.schema.coordinate_count)
-        arrays |= {_get_row_key(key): row[columns] for key, row in self._stored_rows.items()}
+        for key, row in self._stored_rows.items():
+            arrays[_get_row_key(key)] = row.flatten() if isinstance(row, DeltaView) else row
         header = CheckpointHeader(
             self.schema,
             self.settings,

@@ -1,6 +1,5 @@
 """Updates in memory as flat rows, and the block kernels applied to them."""
 
-import bisect
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
@@ -31,7 +30,7 @@ _TASK_COLUMNS = 1015 * BLOCK_SIZE
 
 
 class DeltaView:
-    """A validated delta that can be sliced like its flat vector, without copying it."""
+    """A validated delta as one flat float32 array per tensor, in the order of the coordinates."""
 
     def __init__(self, schema: ModelSchema, delta: Mapping[str, Any]) -> None:
         if not isinstance(delta, Mapping):
@@ -40,27 +39,16 @@ class DeltaView:
             )
         arrays = {name: convert_to_array(name, value) for name, value in delta.items()}
         check_delta_layout(schema, {name: array.shape for name, array in arrays.items()})
-        self._starts = [tensor.start for tensor in schema.tensors]
-        self._arrays = []
+        self.arrays: dict[str, Vector] = {}
         for tensor in schema.tensors:
             values = arrays[tensor.name]
             # Narrow dtypes convert exactly, and are faster to check as float32.
             values = values.astype(np.promote_types(values.dtype, np.float32), "C", copy=False)
             check_delta_values(tensor.name, values, tensor.is_frozen)
-            self._arrays.append(values.astype(np.float32, copy=False).ravel())
-
-    def __getitem__(self, columns: slice) -> Vector:
-        first_index = bisect.bisect_right(self._starts, columns.start) - 1
-        offset = self._starts[first_index]
-        values = self._arrays[first_index][columns.start - offset : columns.stop - offset]
-        if len(values) == columns.stop - columns.start:
-            return values
-        later_indices = range(first_index + 1, bisect.bisect_left(self._starts, columns.stop))
-        pieces = [self._arrays[i][: columns.stop - self._starts[i]] for i in later_indices]
-        return np.concatenate([values, *pieces])
+            self.arrays[tensor.name] = values.astype(np.float32, copy=False).ravel()
 
     def flatten(self, out: Vector | None = None) -> Vector:
-        return np.concatenate(self._arrays, out=out)
+        return np.concatenate(list(self.arrays.values()), out=out)
 
 
 RowData = Vector | DeltaView
@@ -156,7 +144,18 @@ class RowMatrix:
             max_width = max(stop - start, *(task[2] - task[1] for task in self._tasks))
             self._scratch.buffer = np.empty(len(self._rows) * max_width, np.float32)
         buffer: Vector = self._scratch.buffer[:value_count]
-        np.concatenate([row[start:stop] for row in self._rows], out=buffer)
+        spans = [
+            (tensor.name, slice(first - tensor.start, last - tensor.start))
+            for tensor, first, last in self.schema.iterate_tensors(start, stop)
+        ]
+        parts = []
+        for row in self._rows:
+            if isinstance(row, DeltaView):
+                for name, columns in spans:
+                    parts.append(row.arrays[name][columns])
+            else:
+                parts.append(row[start:stop])
+        np.concatenate(parts, out=buffer)
         return buffer.reshape(len(self._rows), -1)
 
 

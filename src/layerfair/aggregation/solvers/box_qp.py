@@ -43,7 +43,7 @@ class BoxProblem:
     objective_floor: float = -np.inf
 
     def multiply_hessian(self, values: FloatArray) -> FloatArray:
-        rows = np.flatnonzero(values)
+        (rows,) = values.nonzero()
         if len(rows) > _MAX_GATHERED_FRACTION * len(values):
             return self.hessian @ values
         return values[rows] @ self.hessian[rows]
