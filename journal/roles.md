@@ -1,0 +1,82 @@
+# Which servers hold which role
+
+## Problem
+
+Rounds stopped although a majority was fully connected. Eight mechanisms avoided a server: down, slow,
+blocked port, failing, too slow to lead, disk full, exclusions and an attempt's watcher. Each blamed a
+server, none knew about links, and a coordinator that reached etcd kept its lease whatever else failed.
+
+The longest wait of a training member for a version or a receipt, with five servers and a 1 MB model:
+
+| Fault | 328eec1, held for 30 s | First version of this design |
+|---|---|---|
+| The coordinator cannot connect to any `peer_port` | Until healed | 4.3 s |
+| A follower cannot | Until healed | 4.1 s |
+| The coordinator reaches a majority, but is in no connected one | Until healed | 5.9 s |
+| The coordinator's link has 1 Mbit/s | 15.7 s | 5.9 s |
+| The etcd leader's link has 1 Mbit/s | Until healed | 24.3 s; 6.4 s after the fixes below |
+
+Each figure is one run on a shared 32-core VM. Ten clients of 328eec1 and 44ed8d9, without other load,
+waited at most 5.7 s in these five faults.
+
+## Design
+
+Reports name links, and `assign_roles` looks for the largest majority without a faulty link. Removing one
+end of each is a minimum vertex cover, of at most f servers, so the search has 2^(f + 1) leaves. It takes
+0.1 ms for 15 healthy servers, and took at most 11 ms in 300 random graphs. It also replaces the counting
+of blame: a failed fetch is a faulty link, and the end that several have in common is removed.
+
+| Option | Outcome |
+|---|---|
+| Agree on one majority in etcd | Not built. It cannot move etcd's own leader, and costs Raft entries. |
+| Relay every report to every server | Not needed. A server hears every member of its own majorities, and one member of every other. So each reports only the rank of its best majority. |
+| Eligibility as a fixed condition | Not built. An etcd election, or links that are all slow, would then depose everyone. Ranks are compared instead. |
+| Keep the lease in etcd | Dropped: 2.5 writes a second, and as many reads on each server. |
+| Take over when the holder's heartbeats stop | Two servers that do not reach each other would depose each other for ever. A report therefore also names the term that its sender observes, as in Raft's pre-vote. Without that field the simulation fails. |
+
+Only etcd's leader can transfer its role. One that receives no reports tries the other servers in turn.
+The simulation first passed without any transfer, because some member of the majority always reaches the
+leader. It now also requires a whole connected majority to serve members.
+
+## What the campaigns found
+
+Two exploratory campaigns held about 180 topologies for 20 s each.
+
+| Longest wait | Cause | Change |
+|---|---|---|
+| 24.3 s | etcd abandons a transfer after 1 s, which a saturated link always exceeds. | The leader pauses its etcd: 7.8 to 11.1 s. |
+| 16.0 s | The paused leader's socket buffers went on sending for 9 s at 256 kbit/s, so no follower timed out. | Its peer connections are reset. The next election took 2.2 s. |
+| 12.3 s | While etcd stalled, no request was slow, so the successor's slow link was found only afterwards. | A slow read has every link probed. |
+| 15.7 s | Tasks of an aborted attempt kept the compute workers waiting on a slow link for 5 s. | A request fails, and is reset, once its link is avoided. |
+| 19.9 s | Only `etcd_peer_port` was throttled, between the coordinator and the leader. | Read latency is a defect: 6.0 and 7.4 s. |
+| 12.6 s | Links of 5 Mbit/s passed a 2 Mbit/s probe whenever they were avoided. | The limit is 4 Mbit/s: 6.0 and 8.7 s. Some rate is always near the limit, so the campaign gained 10 Mbit/s. |
+
+Without permission to duplicate a child's sockets, as in some containers, the pause lacks the reset.
+
+## Busy is not slow
+
+The wrong guess was that a process which answers heartbeats also reads a probe in 1.5 s. With nine servers
+and 400 members on four cores and no fault, 188 probes failed, servers refused their members 44 times, and
+roles moved three times. The kernel acknowledges packets however busy its process is, so a probe now counts
+only if it had unacknowledged packets for half of its time. A slow read counts only if it takes 20 times as
+long as a local status request. In three more such runs, no probe failed and no role moved. The two changes
+were not measured apart. The cost: a throttling TCP proxy looks like a busy process, and only the hedge
+times find it.
+
+## Cost
+
+Seconds from killing an idle coordinator to the next term, six kills each on five servers:
+
+| | 328eec1 | Now |
+|---|---|---|
+| Another server leads etcd | 0.06 to 0.20 | 0.04 to 0.08 |
+| It leads etcd too | 1.05 to 1.64 | 1.05 to 1.60 |
+
+Heartbeats as a request and a reply on a WebSocket took about a quarter of an idle control process's
+samples with nine servers, mostly for a task per message. They are now pushed, and are empty while the
+report is unchanged.
+
+## Not covered
+
+A coordinator that hangs in one coroutine, while its process and links work, looks like a long round. A
+deadline for attempts would discard rounds that take minutes, so only its requests' timeouts bound that.
