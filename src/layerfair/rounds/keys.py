@@ -6,7 +6,7 @@ from layerfair.metadata import Range
 
 TERM = "term"  # The coordinator's server index. Its revision fences every transition.
 DEPLOYMENT = "deployment"  # DeploymentIdentity. No server is ready while it is absent.
-HEARTBEAT = "heartbeat"
+HEARTBEAT = "heartbeat"  # The coordinator's lease in formats 1 and 2. Nothing reads it.
 OPEN_ROUND = "open-round"  # OpenRound
 PUBLISHED = "published"  # Published
 COMMITTED = "committed"  # The last committed version
