@@ -37,6 +37,8 @@ SEEDS = get_reported_seeds(10)
 ATTACK_SEEDS = get_reported_seeds(5)
 # One seed often selects a step size that diverges on others.
 TUNING_SEEDS = range(2)
+# The default settings, with the default encodings of a deployment.
+FAIR = "fair:upload_dtype=int4,step_encoding=int4"
 # These receive weight changes, as published or as released.
 FEDAVG, UNIFORM, *RELEASED = (
     label + WEIGHTS_SUFFIX for label in ("fedavg", "uniform", *RELEASED_COMMITS)
@@ -76,11 +78,11 @@ def format_title(task_name):
 
 
 def report_gaps(get_runs):
-    labels = ("fair", FEDAVG, "pooled")
+    labels = (FAIR, FEDAVG, "pooled")
     runs = get_runs(product(REPORTED_TASK_NAMES, labels))
     rows, shares = [], []
     for name in REPORTED_TASK_NAMES:
-        results = runs[name, "fair"]
+        results = runs[name, FAIR]
         fair, fedavg, pooled = (get_releases(runs[name, label]) for label in labels)
         if has_gap := np.mean(pooled - fedavg) >= MIN_GAP:
             shares.append(np.mean(fair - fedavg) / np.mean(pooled - fedavg))
@@ -103,12 +105,12 @@ def report_gaps(get_runs):
 
 def report_leads(get_runs):
     labels, score_names = (UNIFORM, *RELEASED), ("worst_decile", "mean")
-    runs = get_runs(product(REPORTED_TASK_NAMES, ("fair", *labels)))
+    runs = get_runs(product(REPORTED_TASK_NAMES, (FAIR, *labels)))
     columns = list(product(score_names, labels))
     headers = [f"{SCORE_TITLES[key]}, {x.removesuffix(WEIGHTS_SUFFIX)}" for key, x in columns]
     rows = [
         [format_title(name)]
-        + [format_lead(runs[name, "fair"], [runs[name, label]], key) for key, label in columns]
+        + [format_lead(runs[name, FAIR], [runs[name, label]], key) for key, label in columns]
         for name in REPORTED_TASK_NAMES
     ]
     print_table(["Lead of the release", *headers], rows)
@@ -121,10 +123,10 @@ def report_tuned_baselines(get_runs):
         name: [max(product([name], grid), key=scores.get) for grid in TUNING_GRIDS.values()]
         for name in TUNED_TASK_NAMES
     }
-    runs = get_runs(key for name, keys in best_keys.items() for key in [(name, "fair"), *keys])
+    runs = get_runs(key for name, keys in best_keys.items() for key in [(name, FAIR), *keys])
     rows = []
     for name, keys in best_keys.items():
-        fair, baselines = runs[name, "fair"], [runs[key] for key in keys]
+        fair, baselines = runs[name, FAIR], [runs[key] for key in keys]
         figures = [get_releases(results).mean() for results in (fair, *baselines)]
         leads = [format_lead(fair, baselines, key) for key in ("worst_decile", "mean")]
         rows.append([format_title(name), *figures, *leads])
@@ -132,22 +134,20 @@ def report_tuned_baselines(get_runs):
 
 
 def report_late_members(get_runs):
-    runs = get_runs(product(JOIN_TASKS, ("fair", UNIFORM)))
+    runs = get_runs(product(JOIN_TASKS, (FAIR, UNIFORM)))
     rows = []
     for name in JOIN_TASKS:
-        fair, uniform = (
-            get_curves(runs[name, x], "minority_mean")[:, -1] for x in ("fair", UNIFORM)
-        )
+        fair, uniform = (get_curves(runs[name, x], "minority_mean")[:, -1] for x in (FAIR, UNIFORM))
         lead = format_estimate(fair - uniform, "+")
         rows.append([format_title(name), fair.mean(), uniform.mean(), lead])
     print_table(["The late member's score", "Latest", "Uniform", "Lead"], rows)
 
 
 def report_shifts(get_runs):
-    runs = get_runs(product(SHIFT_TASKS, ("fair", UNIFORM)))
+    runs = get_runs(product(SHIFT_TASKS, (FAIR, UNIFORM)))
     rows = []
     for name, task in SHIFT_TASKS.items():
-        fair, uniform = runs[name, "fair"], runs[name, UNIFORM]
+        fair, uniform = runs[name, FAIR], runs[name, UNIFORM]
         rounds = [point.round_number for point in fair[0].checkpoints]
         index = rounds.index(task.shift_rounds[0] + RECOVERY_ROUND_COUNT)
         leads = [
@@ -159,10 +159,10 @@ def report_shifts(get_runs):
 
 def report_attacks(get_runs):
     names = product(ATTACKED_TASK_NAMES, ("honest", *ATTACK_NAMES))
-    runs = get_runs((("+".join(pair), "fair") for pair in names), ATTACK_SEEDS)
+    runs = get_runs((("+".join(pair), FAIR) for pair in names), ATTACK_SEEDS)
     rows = []
     for name, attack_name in product(ATTACKED_TASK_NAMES, ATTACK_NAMES):
-        results, honest = runs[f"{name}+{attack_name}", "fair"], runs[f"{name}+honest", "fair"]
+        results, honest = runs[f"{name}+{attack_name}", FAIR], runs[f"{name}+honest", FAIR]
         attack = TASKS[f"{name}+{attack_name}"].attack
         indices = range(attack.first_index, attack.first_index + attack.member_count)
         is_attacker = [
@@ -215,9 +215,9 @@ def main():
         for section in arguments.sections:
             REPORTERS[section](get_runs)
         if arguments.plot:
-            runs = get_runs(product(["wabash"], ("fair", FEDAVG, UNIFORM, "pooled")))
+            runs = get_runs(product(["wabash"], (FAIR, FEDAVG, UNIFORM, "pooled")))
             curves = [
-                StrategyRuns(label.removesuffix(WEIGHTS_SUFFIX), results)
+                StrategyRuns(label.removesuffix(WEIGHTS_SUFFIX).partition(":")[0], results)
                 for (_, label), results in runs.items()
             ]
             write_plot(curves, f"wabash, mean and range of {len(SEEDS)} seeds", arguments.plot)
