@@ -47,6 +47,7 @@ def get_task_interval(task):
 
 def run_task(task, label, seed, cache_directory=None):
     """Train with `label`: `strategy`, `strategy:option=value,...` or a released commit."""
+    interval = get_task_interval(task)
     if label.endswith(WEIGHTS_SUFFIX):
         task = replace(task, update_directions=("weights",))
         label = label.removesuffix(WEIGHTS_SUFFIX)
@@ -54,7 +55,6 @@ def run_task(task, label, seed, cache_directory=None):
     torch.set_num_threads(1)
     with threadpool_limits(1), np.errstate(all="ignore"):
         federation = create_federation(task, seed)
-        interval = get_task_interval(task)
         if strategy == "pooled" and isinstance(task, TorchTask):
             versions = federation.generate_pooled_versions(**options)
         elif strategy in RELEASED_COMMITS:
