@@ -3,7 +3,8 @@
 import socket
 import struct
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -15,6 +16,9 @@ _TCP_NOTSENT_LOWAT_BY_PLATFORM = {"linux": 25, "darwin": 0x201}
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
 _TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
+_TCPI_MIN_RTT = struct.Struct("148xI")
+_MAX_LOCAL_RTT_MICROSECONDS = 10_000
+_SO_BUF_LOCK = 72  # Linux 5.15 and later.
 
 
 def limit_retransmission_timeout(connection: socket.socket) -> None:
@@ -47,6 +51,20 @@ def configure_peer_socket(connection: socket.socket) -> socket.socket:
     return connection
 
 
+def replace_bbr_on_short_path(connection: socket.socket) -> None:
+    """Use Reno, which needs no privileges, instead of BBR if the round trip is short.
+
+    BBR can take a burst's packet loss for a policer, and then sends a few Mbit/s for seconds.
+    On long paths it stays, since it is far faster than Reno there when packets are lost.
+    """
+    if sys.platform == "linux":
+        with suppress(OSError, struct.error):
+            algorithm = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3)
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_MIN_RTT.size)
+            if algorithm == b"bbr" and _TCPI_MIN_RTT.unpack(info)[0] < _MAX_LOCAL_RTT_MICROSECONDS:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
 def is_awaiting_acknowledgement(connection: socket.socket) -> bool:
     """Return whether a sent packet is unacknowledged, or True if the platform does not say.
 
@@ -76,6 +94,26 @@ def limit_receive_buffer(connection: socket.socket, size: int) -> None:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
         if probe.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) >= size:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+
+
+@contextmanager
+def unlock_receive_buffer(connection: socket.socket | None) -> Iterator[None]:
+    """Let the kernel exceed the limit of `limit_receive_buffer` while the socket is not read.
+
+    It advertises slightly more than fits. A locked buffer drops the excess, and the sender then
+    waits for its retransmission timeout even after the window has reopened.
+    """
+    locks = 0
+    if connection:
+        with suppress(OSError, ValueError):  # uvloop raises ValueError for a closed socket.
+            locks = connection.getsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK)
+            connection.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, 0)
+    try:
+        yield
+    finally:
+        if connection and locks:
+            with suppress(OSError, ValueError):
+                connection.setsockopt(socket.SOL_SOCKET, _SO_BUF_LOCK, locks)
 
 
 def listen_on_port(host: str, port: int, is_shared: bool = False) -> socket.socket:

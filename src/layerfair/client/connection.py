@@ -20,7 +20,11 @@ from functools import cache
 from typing import Any
 from urllib.parse import SplitResult, unquote, urlsplit
 
-from layerfair._support.sockets import limit_retransmission_timeout, limit_unsent_bytes
+from layerfair._support.sockets import (
+    limit_retransmission_timeout,
+    limit_unsent_bytes,
+    replace_bbr_on_short_path,
+)
 from layerfair.client.errors import PersistentFailureError, RetryableError, parse_json
 from layerfair.errors import ConfigurationError
 
@@ -215,6 +219,7 @@ class Connection:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         limit_unsent_bytes(self._socket)
         limit_retransmission_timeout(self._socket)
+        replace_bbr_on_short_path(self._socket)
         self._is_request_complete = False
         self.response: http.client.HTTPResponse
 

@@ -1,14 +1,16 @@
 """An upload's pipeline: receive, validate and hash, erasure-code and store, then admit (P1)."""
 
 import asyncio
+import socket
 import time
-from contextlib import nullcontext
-from dataclasses import replace
+from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import dataclass, field, replace
 
 from blake3 import blake3
 from xxhash import xxh3_64_intdigest
 
 from layerfair._support.concurrency import PrioritySemaphore
+from layerfair._support.sockets import unlock_receive_buffer
 from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot
@@ -58,6 +60,7 @@ async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
     return update_file
 
 
+@dataclass
 class UpdateStream:
     """Receives an update, and passes it on as validated tiles.
 
@@ -65,47 +68,44 @@ class UpdateStream:
     another at full speed, instead of all at the end with their last bytes in socket buffers.
     """
 
-    def __init__(
-        self, submission: Submission, spool: Spool, file: UpdateFile, slots: PrioritySemaphore
-    ) -> None:
-        self._spool = spool
-        self.file = file
-        self._slots = slots
-        self._base = submission.base
-        self._checksums: dict[int, int] = {}
+    submission: Submission
+    spool: Spool
+    file: UpdateFile
+    slots: PrioritySemaphore
+    connection: socket.socket | None
+    _checksums: dict[int, int] = field(default_factory=dict)
 
     async def process_batches(self, node: Node, writer: ObjectWriter | None = None) -> str:
         """Pass every batch to `writer`, if there is one, and return the content digest."""
         layout = get_tile_layout(node.schema, node.table.server_count, self.file.encoding)
-        spool, content_hash = self._spool, start_content_hash(self._base)
+        spool, content_hash = self.spool, start_content_hash(self.submission.base)
         batches = [
             range(start // self.file.tile_size, stop // self.file.tile_size)
             for start, stop in map(layout.get_byte_range, layout.list_batches())
         ]
         for index, tiles in enumerate(batches):
             await spool.receive_until(self.file.get_required_size(tiles))
-            # A member that has sent its last byte waits for the receipt, so its upload goes on.
-            async with (
-                nullcontext()
-                if index and spool.received_size == spool.total_size
-                else self._slots.acquire(
-                    -tiles.stop * self.file.tile_size,
-                    spool.receive_buffered,
-                    _QUEUED_READ_INTERVAL_SECONDS,
-                )
-            ):
-                content = await asyncio.to_thread(self._read_tiles, tiles, content_hash)
-                while writer and (next_index := writer.select_next_batch()) <= index:
-                    await writer.write_batch(
-                        next_index,
-                        content
-                        if next_index == index
-                        else await asyncio.to_thread(self._read_tiles, batches[next_index]),
-                    )
-                del content
+            with unlock_receive_buffer(self.connection):
+                async with self._acquire_slot(tiles):
+                    content = await asyncio.to_thread(self._read_tiles, tiles, content_hash)
+                    while writer and (next_index := writer.select_next_batch()) <= index:
+                        await writer.write_batch(
+                            next_index,
+                            content
+                            if next_index == index
+                            else await asyncio.to_thread(self._read_tiles, batches[next_index]),
+                        )
+                    del content
         await spool.receive_until(spool.total_size)
         await asyncio.to_thread(self.file.check_frozen_tensors)
         return finish_content_hash(content_hash)
+
+    def _acquire_slot(self, tiles: range) -> AbstractAsyncContextManager[None]:
+        # A member that has sent its last byte waits for the receipt, so its upload goes on.
+        if tiles.start and self.spool.received_size == self.spool.total_size:
+            return nullcontext()
+        priority, on_wait = -tiles.stop * self.file.tile_size, self.spool.receive_buffered
+        return self.slots.acquire(priority, on_wait, _QUEUED_READ_INTERVAL_SECONDS)
 
     def _read_tiles(self, tiles: range, content_hash: blake3 | None = None) -> memoryview:
         """Return validated bytes of the stored object, from the part that has been received."""

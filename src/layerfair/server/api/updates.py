@@ -75,7 +75,8 @@ async def put_update(request: web.Request) -> web.Response:
 
     with open_spool(node.scratch.uploads, path, request.content, offset, size) as spool:
         file = await open_update_file(node, spool)
-        stream = UpdateStream(submission, spool, file, request.app[INGEST_SLOTS])
+        slots, connection = request.app[INGEST_SLOTS], request.get_extra_info("socket")
+        stream = UpdateStream(submission, spool, file, slots, connection)
         if outcome is None:
             receipt = await ingest_update(node, submission, snapshot, spool, stream, offset > 0)
         else:
