@@ -1,5 +1,7 @@
 # Exact Gram matrices, or a sketch with exact verification
 
+Superseded by [a sketch that exact passes correct](sketched-hessian.md). The decision at the time:
+
 **Exact matrices stay.** The sketch saved CPU while the round was open, but published no sooner, and
 its steps were 3% to 12% away from the exact ones.
 

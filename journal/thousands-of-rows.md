@@ -36,3 +36,17 @@ A new coordinator computed every row again: 5.5-7 s of the reference load's 12 s
 | The coordinator keeps no layers, and its successor resumes the others' (dff0726) | Adds no traffic to a healthy round. The loss of another server still recomputes every row. |
 
 Two changes to the degraded read were measured and dropped. Opening a shard once per request cut a record from 10-15 to 6-10 microseconds, and one `decode` in place of four `reconstruct` calls cut a stripe from 27-45 to 15-25. By extrapolation each saves under 2 core-seconds of a reference round, and `decode` returns no codec headers.
+
+[Later](lost-tiles.md), only the lost layers were recomputed.
+
+## With a third of the constraints active
+
+The measurements above had almost none. With 1,800 of 5,000 active, in CPU seconds on one core:
+
+| Change | Before | After |
+|---|---|---|
+| One system of 1,800 variables: NumPy's LU, against SciPy's Cholesky (NumPy's own took 0.07) | 0.09 | 0.04 |
+| A layer's solve and margin: that, and bordering the last factor while under a fifth of the variables change | 2.2 | 1.2-1.6 |
+| The assessment: one solve without the 52 likeliest blocking rows, in place of 26 solves that flagged nobody | 16 | 2.2-4.3 |
+
+Still there: dense float64 cosines of 200 MB, so that only three layers are solved at a time.
