@@ -1,4 +1,4 @@
-"""Tasks that make the choice of a release difficult. docs/releases.md describes them."""
+"""Tasks that make the choice of a release difficult."""
 
 from dataclasses import dataclass, replace
 

@@ -1,0 +1,138 @@
+# Choosing a release
+
+## Problem
+
+Members need one model to deploy. Without the step limit, releasing every tenth version let the mean fall
+2.4 points below its best, and the worst 10% by 6.9, averaged over 32 tasks. The aim: falls of at most 2
+and 4 points, and a last release within 1 and 2 points of the best version. Pairs of figures below are
+the mean / the worst 10%.
+
+Training hardly depends on the decisions. So each run recorded every member's scores of several moving
+averages, and a prototype replayed rules on those records: seeds 21-26 with policy 3 less its step limit,
+then seeds 32-37 with the first policy 4. Compare figures only within a row.
+
+## The rule
+
+| Option | Worst 10%: largest fall, and distance to the best version | Kept |
+|---|---|---|
+| Release always; or only if neither gain is negative | 7.7, 5.1; 3.8, 2.3 | The comparison |
+| Neither gain negative; or their sum positive | 3.8, 2.3; 4.1, 2.1 | The sum, with each within a standard error |
+| No tolerance; or one standard error, as a cumulative budget | 4.3, 2.2; 4.9, 2.5 | None |
+| A sum above 0, half a standard error, or a whole one | 2.7, 1.1; 2.5, 1.2; 2.1, 1.4 | Half |
+| Trimmed; or winsorized differences | 4.3, 2.2; 4.3, 2.1 | Winsorized |
+| Trimmed; or without the largest absolute differences | 3.1, 2.2; 3.1, 2.6. Liars just inside the limit raised the second distance to 3.0. | Neither |
+| Worst-off by earlier scores, by the current pair, or by both | 4.3, 2.2; 4.1, 2.1; 4.3, 2.2 | Both, so that one report does not decide |
+| Equal weights; or rows capped at the median | 4.4, 2.3; 4.3, 2.2 | Rows |
+| No margin for absence; one complete after 2 candidates; one that grows over 15 | 3.5, 1.2; 2.3, 1.5; 2.7, 1.1 | Over 15 |
+
+- **Noise was the wrong suspect.** No variant of the statistic mattered much. The largest falls were on
+  tasks in which whole groups go offline: the present members gain while the model forgets the others.
+- **The quick margin looked best on policy 3.** On policy 4 it kept early releases of models that were still
+  improving, and `wabash-adamw` and `deep` ended 5 to 6 points behind. A baseline of the usual absence
+  gave no better trade-off than a smaller margin.
+- **A bound of 80 candidates** instead of 15 brought `long-absence` from 11.7 to 4.3 points behind, but `deep`
+  from 1.8 to 5.9. A group that has left for good would also delay releases for over five days.
+- **Winsorizing hides a lone newcomer.** With one new member of five, the release stayed 88 points behind.
+  The rule for newcomers removes that gap. Its price is that a liar can force one release, for which the
+  others together lose at most what it claims to gain.
+
+## A moving average, or the latest version
+
+Commit c5eb7c0 builds candidates from the latest version. With that change applied to the final rule, on
+seeds 1000-1004 and 36 tasks (those below without liars, shifts, `long-absence` and `wabash-2000`):
+
+| Candidate | Largest fall | Below the best version | Last release |
+|---|---|---|---|
+| Moving average | 0.40 / 3.24 | 0.17 / 1.28 | 82.5 / 66.2 |
+| Latest version | 0.47 / 3.83 | 0.38 / 1.75 | 82.3 / 65.7 |
+
+The gain of 0.5 ± 0.3 is a third of the prototype's 1.5, and ranges from -4.1 (`bookings`) to 7.3 (`flights`).
+The tuning seeds had the same sign, so the average stays. On those, horizons of 11 and 22 rounds instead
+of 5.5 lowered falls by 0.1 and 0.3. But a newcomer's release was 2.9 and 11.4 points behind instead of 0.5,
+and with 22 `drift` no longer followed within two intervals.
+
+## Results
+
+`python benchmarks/releases.py`, seeds 1000-1004, about 8 core-hours. `benchmarks/fairness_support/release_tasks.py`
+defines the additional tasks. In `/force` and `/block`, one of 40 or 12 of 600 members lie about every candidate.
+"Largest fall" is the mean of each seed's; the next column is the fall of the seeds' mean. Runs continue
+for five rounds, until their last candidate is decided, and the best version is among every fifth one
+before that.
+
+Of the 37 tasks without liars, shifts and `long-absence`, 24 meet all four aims, or 29 with the fall of the
+mean curve. No mean falls by over 2 points. The likely causes of the misses:
+
+- Absent groups: `wabash`, `deep`, `fraud`, `fraud-3-positives`, `wrong-labels`, `multiclass`. The final policy
+  changed after the margin was tuned, and falls on these tasks are mostly larger than on the tuning seeds.
+  Blocking liars improve `wabash-short`, which suggests that the margin is now too small.
+- A worst 10% of a few members with few rows: `flights`, `flights-overfit`, `bookings`, `bookings-rates`, `clinics`.
+- A peak near or before the first candidate: `wages-2-members`, `regression-overfit`.
+
+The second table shows how far the release is, at most, behind the latest version of 20 rounds earlier,
+from 25 to 40 rounds after a shift starts.
+
+| Task | Largest fall | Of the mean curve | Below the best | Release | Latest |
+| --- | --- | --- | --- | --- | --- |
+| `wages` | 0.4 / 1.8 | 0.3 / 1.5 | -0.2 / -0.3 | 74.7 / 59.3 | 73.4 / 56.4 |
+| `flights` | 1.8 / 10.0 | 0.0 / 2.5 | -1.3 / 0.3 | 79.3 / 52.0 | 75.9 / 42.5 |
+| `bookings` | 0.4 / 5.6 | 0.4 / 4.8 | 0.3 / 4.4 | 94.7 / 68.3 | 94.3 / 68.2 |
+| `votes` | 0.0 / 0.3 | 0.0 / 0.1 | -0.1 / 0.3 | 69.5 / 60.9 | 68.8 / 60.1 |
+| `ratings` | 0.0 / 0.5 | 0.0 / 0.0 | 0.1 / 0.0 | 66.2 / 37.5 | 66.4 / 37.7 |
+| `strikes` | 0.0 / 0.0 | 0.0 / 0.0 | -0.2 / -0.2 | 81.9 / 78.9 | 82.2 / 79.3 |
+| `stops` | 0.1 / 0.5 | 0.0 / 0.0 | -0.1 / 0.6 | 67.8 / 52.6 | 67.7 / 52.8 |
+| `diamonds` | 0.0 / 1.2 | 0.0 / 0.0 | -0.2 / -0.6 | 89.0 / 76.3 | 88.7 / 75.5 |
+| `rodents` | 0.2 / 0.4 | 0.0 / 0.1 | 0.4 / -0.2 | 76.9 / 67.3 | 77.2 / 67.4 |
+| `clinics` | 1.4 / 4.3 | 0.8 / 0.8 | -0.6 / 0.7 | 66.8 / 37.6 | 67.2 / 39.2 |
+| `lectures` | 0.1 / 1.4 | 0.0 / 0.0 | 0.6 / 1.3 | 77.3 / 55.9 | 77.6 / 56.6 |
+| `demo` | 0.0 / 0.0 | 0.0 / 0.0 | 0.3 / 0.6 | 91.3 / 80.3 | 91.6 / 80.9 |
+| `wabash` | 0.7 / 7.2 | 0.2 / 3.4 | 0.2 / 1.3 | 93.7 / 84.4 | 93.5 / 82.9 |
+| `wabash-adamw` | 0.1 / 1.7 | 0.0 / 0.2 | 0.0 / 0.2 | 93.5 / 80.5 | 93.4 / 80.1 |
+| `deep` | 0.4 / 5.2 | 0.0 / 1.7 | 0.0 / 1.5 | 91.0 / 75.8 | 90.8 / 73.7 |
+| `fraud` | 0.9 / 7.9 | 0.4 / 2.6 | 0.6 / 3.8 | 93.3 / 82.2 | 92.3 / 75.2 |
+| `long-absence` | 2.0 / 18.4 | 1.2 / 9.6 | 1.3 / 13.2 | 91.3 / 70.7 | 90.8 / 68.6 |
+| `wrong-labels` | 0.9 / 13.2 | 0.4 / 4.3 | 0.4 / 6.4 | 91.1 / 73.9 | 90.9 / 73.4 |
+| `digits` | 0.7 / 1.5 | 0.5 / 0.8 | -0.2 / -1.0 | 97.6 / 93.5 | 97.6 / 93.5 |
+| `small` | 0.0 / 0.4 | 0.0 / 0.0 | -0.1 / 0.1 | 91.4 / 83.8 | 90.9 / 83.6 |
+| `multiclass` | 0.6 / 10.7 | 0.3 / 3.8 | 0.6 / 8.8 | 82.3 / 53.4 | 82.2 / 52.8 |
+| `regional` | 0.0 / 2.7 | 0.0 / 1.0 | 0.1 / 0.8 | 86.3 / 69.7 | 86.3 / 69.6 |
+| `bookings-rates` | 0.6 / 5.4 | 0.3 / 3.8 | 0.9 / 7.0 | 93.8 / 66.1 | 93.9 / 66.3 |
+| `diamonds-rates` | 0.0 / 0.9 | 0.0 / 0.3 | -0.1 / -0.9 | 88.9 / 76.4 | 89.0 / 76.7 |
+| `flights-optimizers` | 0.1 / 3.6 | 0.0 / 0.0 | -0.8 / -0.5 | 78.0 / 44.2 | 76.2 / 43.3 |
+| `bookings-kinds` | 0.2 / 1.0 | 0.0 / 0.3 | -1.0 / -2.6 | 94.2 / 69.4 | 93.3 / 65.1 |
+| `wabash-kinds` | 0.0 / 0.8 | 0.0 / 0.2 | 0.1 / 0.7 | 90.6 / 70.1 | 90.7 / 69.8 |
+| `bookings-transformer` | 0.1 / 1.5 | 0.0 / 0.9 | 0.0 / 0.1 | 95.0 / 74.4 | 95.1 / 72.4 |
+| `demo-overfit` | 0.4 / 0.8 | 0.4 / 0.4 | 0.3 / 1.0 | 85.9 / 73.3 | 85.5 / 72.8 |
+| `flights-overfit` | 1.5 / 7.9 | 0.1 / 3.7 | 0.5 / 0.1 | 77.4 / 48.3 | 75.3 / 41.2 |
+| `wages-overfit` | 0.3 / 2.1 | 0.3 / 2.1 | 0.3 / -0.3 | 72.7 / 54.5 | 69.4 / 50.2 |
+| `wages-1-member` | 0.3 / 0.3 | 0.3 / 0.3 | 0.1 / 0.1 | 77.3 / 77.3 | 76.8 / 76.8 |
+| `wages-2-members` | 0.5 / 1.2 | 0.5 / 1.2 | 2.6 / 4.2 | 70.3 / 63.5 | 68.2 / 59.7 |
+| `wages-3-positives` | 0.4 / 2.8 | 0.3 / 2.5 | -0.0 / 0.3 | 74.5 / 58.2 | 73.1 / 57.8 |
+| `fraud-3-positives` | 1.3 / 10.1 | 0.9 / 5.0 | 0.8 / 3.8 | 92.1 / 82.0 | 90.1 / 75.0 |
+| `regression` | 0.0 / 1.7 | 0.0 / 0.6 | 0.0 / 1.5 | 81.6 / 69.9 | 81.2 / 68.6 |
+| `regression-overfit` | 0.0 / 0.0 | 0.0 / 0.0 | 1.6 / 2.9 | 42.6 / 30.6 | 23.4 / 4.9 |
+| `wabash-2000` | 0.1 / 1.6 | 0.0 / 0.1 | 0.1 / 0.6 | 94.7 / 83.2 | 94.6 / 82.6 |
+| `demo-long/honest` | 0.1 / 0.6 | 0.1 / 0.3 | 0.1 / 0.6 | 92.6 / 83.0 | 92.6 / 83.0 |
+| `demo-long/force` | 0.1 / 1.2 | 0.1 / 0.6 | -0.0 / 1.0 | 92.8 / 82.6 | 92.6 / 83.0 |
+| `demo-long/block` | 0.0 / 0.1 | 0.0 / 0.1 | 0.3 / 1.2 | 92.4 / 82.5 | 92.6 / 83.0 |
+| `demo-overfit/honest` | 0.4 / 0.8 | 0.4 / 0.4 | 0.3 / 1.0 | 85.9 / 73.3 | 85.5 / 72.8 |
+| `demo-overfit/force` | 0.5 / 1.4 | 0.3 / 0.9 | 0.3 / 0.9 | 85.9 / 73.4 | 85.5 / 72.8 |
+| `demo-overfit/block` | 0.1 / 0.1 | 0.1 / 0.0 | 0.1 / 1.9 | 86.1 / 72.3 | 85.5 / 72.8 |
+| `wabash-short/honest` | 0.5 / 5.0 | 0.1 / 1.5 | 0.1 / 1.9 | 93.5 / 82.5 | 93.1 / 79.1 |
+| `wabash-short/force` | 0.7 / 6.7 | 0.2 / 1.7 | 0.3 / 3.2 | 93.3 / 81.3 | 93.1 / 79.1 |
+| `wabash-short/block` | 0.1 / 1.7 | 0.0 / 0.7 | -0.1 / 0.3 | 93.7 / 84.1 | 93.1 / 79.1 |
+| `wabash-adamw/honest` | 0.1 / 1.7 | 0.0 / 0.2 | 0.0 / 0.2 | 93.5 / 80.5 | 93.4 / 80.1 |
+| `wabash-adamw/force` | 0.1 / 2.2 | 0.0 / 0.6 | 0.1 / 0.5 | 93.4 / 80.2 | 93.4 / 80.1 |
+| `wabash-adamw/block` | 0.0 / 1.6 | 0.0 / 0.4 | 0.1 / 0.5 | 93.4 / 80.2 | 93.4 / 80.1 |
+
+| Task | Behind after two intervals |
+| --- | --- |
+| `drift` | -0.0 / -0.4 |
+| `drift-gradual` | 1.5 / 2.8 |
+| `drift-repeated` | 0.2 / 0.8 |
+| `five-weeks` | -0.0 / -0.3 |
+| `demo-shift` | -1.0 / -1.7 |
+| `small-shift` | -1.3 / -2.9 |
+| `drift-shift` | -1.4 / -1.9 |
+| `wabash-adamw-shift` | -1.5 / -0.9 |
+| `diamonds-shift` | -1.1 / -3.3 |
+| `bookings-shift` | -1.8 / -7.4 |
