@@ -61,3 +61,43 @@ Eight batches in flight per HTTP worker instead of two made a round of 50 member
 take 17.7-24.2 s against 19.6-25.5 s (two alternating runs of three rounds). That is within the noise,
 and it doubled the acknowledgement's p99, so two stay. A profile of that round shows no single
 cause: 25% is the kernel providing new pages, 14% Python, 10% encryption, 8% etcd and 6% copies.
+
+## Receipts after four of nine servers are lost
+
+Each survivor then stores a whole copy, so it receives 5.3 GB of a burst of 400 compact updates: 18-26 s
+at 0.2-0.3 GB/s, against 30-32 s measured. The acknowledgement's p99 of 7-10 s had another cause. The
+trickle emptied the application's buffer every 2 s, so a queued upload had sent its last byte long before
+its turn. It now reads 256 KiB. The p99 fell from 7.4 s to 2.0 s on nine machines (328eec1 against
+26d73c8), and the maximum from 6.5 s to 3.2 s on a loopback interface limited to 2 Gbit/s (one burst
+each). By calculation, a 13 MB upload that is queued for over about 45 s is still received whole.
+
+The writer used to call back into the upload for earlier batches, six at a time. It now names the next
+batch, and the caller reads it, which also removed the spool's lock. Catching up is sequential again. An
+upload of three batches never had a parallel one; larger uploads were not timed.
+
+## Stalled connections
+
+On nine servers, 97% of 400 compact uploads were acknowledged after 7.4-7.8 s, at the network's rate, and
+the last after 9.4-9.7 s, once 18 s. `ss -ti` and `nstat` showed two causes.
+
+- The kernel advertises slightly more than a fixed receive buffer holds, and drops the excess. The sender
+  then waits for its retransmission timeout, up to 3 s, although the window has reopened.
+- BBR's policer detection can fire on a burst's losses. One connection was paced at 3.2 Mbit/s for
+  about 9 s, with a round trip of 4 ms and an open window.
+
+Five servers of 8 cores, 225 uploads from three machines, with the variants interleaved in one deployment:
+
+| Variant | Bursts (s) | Dropped by full buffers, a burst | Slowest receipt (s) |
+|---|---|---|---|
+| Before | 7.5, 9.0, 6.3, 6.3, 7.7, 7.0, 8.6, 7.6 | 10-43 | 1.0-1.6 |
+| Unlock the buffer while a batch is queued or stored | 8.0, 6.4, 5.9, **14.5**, 6.2, 6.1, 6.7 | 0 | 1.1-2.0 |
+| Reno instead of BBR on short paths | 7.5, 7.3 | 6-11 | 1.2-1.6 |
+| Both (kept) | 7.5, 7.9, 6.6, 6.0, 6.4 | 0-4 | 1.0-1.4 |
+| Unlock, and restore the buffer's size after each batch | 6.8, 8.3, 8.5, **14.2** | 6-9 | 1.4-2.3 |
+| Unlock between all reads | 9.8, 8.1 | 0 | 1.4-2.3 |
+| That, with two slots a process | 6.5, **15.9** | 0 | 2.7-2.8 |
+| Cap the client's retransmission timeout at 1 s | 8.1, 6.9 | 13-16 | 1.1-1.4 |
+
+The median gain is about 1 s, and the ranges overlap. A single slow connection occurred in 2 of 26 bursts
+with BBR and in none of 10 with Reno. That is too few to prove anything, so the evidence for Reno is
+the pacing rate above. Long paths keep BBR, for the sake of members on lossy links.
