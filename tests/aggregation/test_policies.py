@@ -62,7 +62,7 @@ def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
             for seed in range(6)
         ]
     assert step_sizes[1][0] == 1
-    assert min(step_sizes[1][3:]) > 5
+    assert min(step_sizes[1][2:]) > 5
     assert max(step_sizes[-1][1:]) < 0.5
 
 
