@@ -136,3 +136,20 @@ from 25 to 40 rounds after a shift starts.
 | `wabash-adamw-shift` | -1.5 / -0.9 |
 | `diamonds-shift` | -1.1 / -3.3 |
 | `bookings-shift` | -1.8 / -7.4 |
+
+### Summary
+
+`python benchmarks/releases.py` runs five seeds that no tuning used, with the default encodings. Figures
+are test points of the mean / the worst 10%, absent members included. A fall is measured from the best
+release so far. The best version is chosen on half of the test rows, and compared on the other half.
+
+| Task | Largest fall | Last release below the best version |
+|---|---|---|
+| Mean of 36 tasks | 0.4 / 3.2 | 0.2 / 1.3 |
+| `wabash` | 0.7 / 7.2 | 0.2 / 1.3 |
+| `wabash-adamw` | 0.1 / 1.7 | 0.0 / 0.2 |
+| The same, with 12 liars for or against every candidate, at most | 0.1 / 2.2 | 0.1 / 0.5 |
+| `wages`, overfitting | 0.3 / 2.1 | 0.3 / -0.3 |
+| `fraud`, with 18 members and three positive rows each | 1.3 / 10.1 | 0.8 / 3.8 |
+| `multiclass` | 0.6 / 10.7 | 0.6 / 8.8 |
+| `long-absence` | 2.0 / 18.4 | 1.3 / 13.2 |
