@@ -53,6 +53,12 @@ Two exploratory campaigns held about 180 topologies for 20 s each.
 
 Without permission to duplicate a child's sockets, as in some containers, the pause lacks the reset.
 
+The final campaign ran cd23158 with the new seeds 301 to 319; docs/verification.md has its table. One of 223
+waits exceeded 15 s. By mistake, a benchmark with nine servers and 400 members was still running on that
+4-core VM. The roles moved 4.8 s after the last version, and the next round took 10 s, with every stage slow.
+On 42deb9c, that seed and seeds 320 and 321 (36 topologies) waited at most 9.7 s, and the five faults of the
+first table, twice each, 4.8 to 8.9 s. Eight topologies of seven servers waited at most 8.1 s.
+
 ## Busy is not slow
 
 The wrong guess was that a process which answers heartbeats also reads a probe in 1.5 s. With nine servers
