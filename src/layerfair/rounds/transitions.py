@@ -61,6 +61,8 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
     """Return the open round's record as of `details`, a snapshot of `list_close_ranges`."""
     releases, settings, current = state.releases, state.settings, state.releases.current
     release = ReleaseReference(current.number, current.version) if current else None
+    # The model may have been replaced since the decision, and the release has the old schema.
+    should_restore = releases.restore_round == state.open_round.number and state.base_release
     member_settings = get_encoded_settings(details).encode()
     return RoundRecord(
         number=state.open_round.number,
@@ -77,7 +79,7 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
             if entry.sample_count
         },
         restore_version=state.rollback_version,
-        restore_release=release if releases.restore_round == state.open_round.number else None,
+        restore_release=release if should_restore else None,
         has_paired_evaluations=settings.release_approval == "automatic"
         and state.base_release is not None
         and not releases.is_stalled(state.published.version, settings.release_interval),
