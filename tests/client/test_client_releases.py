@@ -169,3 +169,10 @@ def test_the_best_version_is_never_a_discarded_one(cluster, client, kit_director
     best = load_best_version(kit_directory)
     assert best.version == 5
     np.testing.assert_equal(best.weights, restored.weights)
+
+
+def test_a_candidate_is_held_in_a_new_state_directory(client, kit_directory, tmp_path):
+    fetch_next_candidate(client)
+    with Client(kit_directory, state_directory=tmp_path / "new") as other:
+        assert other.fetch_candidate()
+    assert list((tmp_path / "new").rglob("held-candidate-v1"))

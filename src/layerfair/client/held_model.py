@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair._support.files import create_directory
 from layerfair.client.buffers import allocate_buffer
 from layerfair.client.progress import ModelKind
 
@@ -42,6 +43,7 @@ class HeldModel:
 
     def save_content(self, digest: str, content: NDArray[np.uint8]) -> None:
         try:
+            create_directory(self.path.parent)
             self.path.touch(mode=0o600)
             with self.path.open("r+b") as file:
                 file.writelines([digest.encode(), content.data])
