@@ -226,3 +226,19 @@ open. Since fad51b2, such an attempt fails.
 |---|---|---|
 | Eviction of abandoned uploads, on 56 instead of 48 MB | Eviction disabled, wholly or only on the upload path | It fails both times, so it is as strict. |
 | The regression guard's decline tests | Their form at b379b19, on 1afb98c | 13 cases fail. With the best loss at version 6, a rise of 1% a round is not restored within 53 rounds, and one of 10% only at 2.1-2.4 times the best loss. That is the cost of the guard's exception for early minima. |
+
+## Releases
+
+The workload's candidates win and lose on a fixed schedule, so that campaigns also restore training
+from releases. With three servers and seed 70001, 28 faults of seven kinds (releases, rollbacks,
+replacements, paused coordinators and extreme values) gave 458 rounds, 92 releases, eight such restores,
+no violation, and stalls of at most 4.9 s.
+
+Seed 70002 found a corrupt version at its third fault. A candidate lost between the close of a
+replacement's round and its publication, and ordered a restore. The next round then built its version
+from the old model's release with the new model's header. Its digest was right, and no member could parse
+it. A round now restores only a release of the current model.
+
+The first check of sources raised a false alarm across a backup. A candidate that was open in the backup
+won afterwards, and the restore withdrew it. Its release is now compared with the decision of the same
+deployment.

@@ -128,3 +128,15 @@ def test_anomaly_is_detected(recorded_history, check, write_anomaly):
     editor = HistoryEditor(recorded_history)
     write_anomaly(editor)
     assert check in editor.list_checks()
+
+
+@pytest.mark.parametrize("has_restore", [False, True])
+def test_only_a_restore_may_withdraw_a_released_candidate(recorded_history, has_restore):
+    editor = HistoryEditor(recorded_history)
+    if has_restore:
+        editor.history.faults.append(Fault("backup_restore", 0, editor.time))
+    else:
+        editor.remove_events(lambda e: e.kind == "candidate_report")
+    reports = recorded_history.select_events("candidate_report", 200)
+    editor.append_event(next(e for e in reports if e.response["number"] == 1), outcome="withdrawn")
+    assert ("P5.release_source" in editor.list_checks()) != has_restore

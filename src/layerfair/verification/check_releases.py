@@ -69,30 +69,33 @@ def check_release_permanence(history: History) -> Iterator[Violation]:
 
 def check_release_sources(history: History) -> Iterator[Violation]:
     """A release has the weights that its origin names, and each winner is released once."""
-    releases = [event.response for event in list_whole_reports(history, "release")]
-    decisions = list_whole_reports(history, "candidate")
-    decisions = [event for event in decisions if not is_undone_by_restore(history, event)]
-    outcomes = {event.response["number"]: event.response["outcome"] for event in decisions}
+    release_events = list_whole_reports(history, "release")
+    releases = [event.response for event in release_events]
+    # A restore withdraws the backup's open candidate, also if that won after the backup.
+    outcomes = {
+        (event.response["number"], is_undone_by_restore(history, event)): event.response["outcome"]
+        for event in list_whole_reports(history, "candidate")
+    }
     candidates = {number: digest for _, number, digest in iterate_digests(history, "candidate")}
     versions = {version: digest for _, version, digest in iterate_published_versions(history)}
     counts = Counter(r["candidate_number"] for r in releases if r["origin"] != "backup")
 
-    def has_valid_source(release: Document) -> bool:
+    def has_valid_source(release: Document, is_undone: bool) -> bool:
         digest = release["digest"]
         if release["origin"] == "backup":
             return any(r["digest"] == digest and r["number"] < release["number"] for r in releases)
         if (number := release["candidate_number"]) is None:
             is_version: bool = versions.get(release["version"], digest) == digest
             return is_version and release["origin"] in ("administrator", "rollback")
-        expected = (digest, "won", 1)
-        return (candidates.get(number), outcomes.get(number, "won"), counts[number]) == expected
+        outcome = outcomes.get((number, is_undone), "won")
+        return (candidates.get(number), outcome, counts[number]) == (digest, "won", 1)
 
-    for release in releases:
-        if not has_valid_source(release):
+    for event in release_events:
+        if not has_valid_source(release := event.response, is_undone_by_restore(history, event)):
             fields = ("number", "origin", "version", "candidate_number", "digest")
             yield Violation("P5.release_source", str({name: release[name] for name in fields}))
     is_automatic = history.header["settings"]["release_approval"] == "automatic"
     if is_automatic and history.select_events("audit", 200):
-        for number, outcome in outcomes.items():
-            if outcome == "won" and not counts[number]:
+        for (number, is_undone), outcome in outcomes.items():
+            if outcome == "won" and not (is_undone or counts[number]):
                 yield Violation("P3.release_lost", f"candidate {number} won, and has no release")
