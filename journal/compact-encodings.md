@@ -72,3 +72,49 @@ seeds cannot resolve one point on such a task.
 
 Not built: error feedback in the client. It needs a float32 residual per member, makes an update depend
 on earlier ones, and is stale after an absence.
+
+## Accuracy of the defaults, with policy version 3
+
+Over 25 tasks, the defaults change the worst 10% by **+0.03 points, with a 95% interval of
+-0.14 to +0.20**. `flights` and `long-absence` lose more than one point, within their noise. `digits` and
+`regional` have small losses beyond their noise. `large` has not been compared over ten seeds.
+
+`python benchmarks/encoding_accuracy.py --cache /tmp/fairness` pairs seeds from 200 with float32, and
+quantizes every trainable tensor, however small. Changes are in points, with 95% intervals. These layers
+are small, so their steps get more than 4 bits. The last column (`--variants int4/int4/forced`) rounds
+them like the layers of a 100 MB model. `words` and `unscaled` are logistic regressions whose neighbouring
+weights change by very different amounts.
+
+| Task | Seeds | Worst 10% with float32 | Change | Change of the mean | Step bits | Change with 4-bit steps |
+|---|---|---|---|---|---|---|
+| `wages` | 60 | 62.4 | -0.01 ± 0.36 | +0.02 ± 0.13 | 9.9 |  |
+| `flights` | 60 | 45.7 | -1.39 ± 1.51 | -0.18 ± 0.39 | 9.0 |  |
+| `bookings` | 60 | 70.9 | +0.74 ± 1.43 | +0.07 ± 0.28 | 10.2 |  |
+| `votes` | 10 | 62.8 | +0.01 ± 0.54 | -0.01 ± 0.19 | 12.0 |  |
+| `ratings` | 10 | 40.6 | -0.23 ± 0.57 | -0.22 ± 0.27 | 9.1 |  |
+| `strikes` | 10 | 75.5 | +0.02 ± 0.07 | -0.00 ± 0.03 | 8.0 |  |
+| `stops` | 20 | 51.9 | +0.04 ± 0.72 | +0.12 ± 0.17 | 10.4 | -0.29 ± 0.93 |
+| `diamonds` | 10 | 76.1 | -0.23 ± 0.76 | -0.15 ± 0.16 | 10.5 | +0.09 ± 0.40 |
+| `demo` | 10 | 79.2 | +0.02 ± 0.33 | -0.12 ± 0.12 | 12.0 | -0.29 ± 0.47 |
+| `wabash` | 10 | 85.9 | -0.14 ± 0.29 | -0.06 ± 0.06 | 10.7 |  |
+| `wabash-adamw` | 10 | 62.7 | +0.01 ± 0.35 | +0.02 ± 0.13 | 10.7 |  |
+| `deep` | 10 | 76.6 | +0.47 ± 1.38 | -0.13 ± 0.12 | 12.0 |  |
+| `fraud` | 20 | 83.5 | +0.89 ± 1.29 | +0.13 ± 0.17 | 12.0 |  |
+| `drift` | 10 | 80.1 | +0.39 ± 1.20 | +0.12 ± 0.33 | 12.0 |  |
+| `drift-gradual` | 10 | 79.5 | +0.32 ± 0.82 | -0.11 ± 0.22 | 12.0 |  |
+| `drift-repeated` | 10 | 71.9 | +1.42 ± 2.00 | +0.10 ± 0.49 | 12.0 |  |
+| `five-weeks` | 10 | 80.8 | +0.20 ± 1.11 | +0.09 ± 0.27 | 12.0 |  |
+| `long-absence` | 10 | 77.0 | -1.08 ± 1.42 | -0.13 ± 0.18 | 12.0 |  |
+| `wrong-labels` | 20 | 79.6 | +0.11 ± 0.57 | -0.03 ± 0.10 | 12.0 |  |
+| `digits` | 20 | 92.1 | -0.35 ± 0.30 | -0.05 ± 0.09 | 8.5 | +0.07 ± 0.45 |
+| `small` | 20 | 81.5 | +0.31 ± 0.76 | +0.03 ± 0.17 | 12.0 | -0.09 ± 0.69 |
+| `multiclass` | 20 | 60.2 | -0.44 ± 0.79 | -0.21 ± 0.15 | 9.1 |  |
+| `regional` | 10 | 67.6 | -0.18 ± 0.13 | -0.06 ± 0.05 | 9.1 | -0.24 ± 0.10 |
+| `words` | 10 | 73.4 | -0.06 ± 0.20 | -0.01 ± 0.08 | 8.1 | -0.01 ± 0.11 |
+| `unscaled` | 10 | 64.8 | -0.02 ± 0.22 | +0.08 ± 0.14 | 12.0 | +0.04 ± 0.23 |
+| Average of real tasks |  | 60.7 | -0.13 ± 0.30 | -0.04 ± 0.08 | 9.6 |  |
+| Average of the others |  | 76.3 | +0.11 ± 0.20 | -0.02 ± 0.04 | 11.2 |  |
+| **Average** |  | 71.3 | +0.03 ± 0.17 | -0.03 ± 0.04 | 10.9 |  |
+
+In every tenth round, a float64 computation measures each layer's step against the live updates. With the
+defaults, the lowest cosine was -7e-8 with a decoded update, and -0.18 with an update before its rounding.
