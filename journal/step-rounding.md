@@ -44,3 +44,20 @@ replay was 1.05 levels off at 8 bits.
 The momentum is the step's own codes. Rounding the decoded step to 8 bits again made the benchmark's
 replay 1.1 levels off, probably because a block's maximum lies exactly on a rounding boundary of its
 scale.
+
+## The rule in use
+
+1. With b bits, a block's scale is its largest magnitude divided by 2^(b − 1) − 1. It is capped at about
+   2^(2 − b) times the root mean square of the layer's step, as far as the codes fit. Values are rounded
+   to nearest.
+2. The direction is corrected so that every live update has a small positive cosine, the margin, which
+   covers the shift. b is the first of 4, 5, 6, 7, 8 and 12, from `step_encoding` on, that needs a margin
+   of at most 0.0007.
+3. The rounded step is measured against every live update. A layer that conflicts is computed again
+   with more bits. One that admits no margin is sent as float32.
+
+| Values in the layer, from about | 450,000 | 110,000 | 28,000 | 7,000 | 1,800 | 1,024 |
+|---|---|---|---|---|---|---|
+| Bits with `int4` | 4 | 5 | 6 | 7 | 8 | 12 |
+
+The step is kept as the next round's momentum in `int8`.
