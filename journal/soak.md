@@ -126,3 +126,24 @@ run, which therefore shows resource use only.
 The timeout of an abandoned write was kept in the coordinator's memory. With a change of coordinator
 more often than every 300 s, the shards of a crashed writer were never collected. A mark in metadata
 now carries the timeout across terms.
+
+## Resources in the run of 20,000 rounds
+
+```sh
+python benchmarks/soak.py --rounds 20000 --warmup-rounds 6000 --members 3 --fault-interval 60
+```
+
+This runs 3 servers with a model of 15,000 parameters and 4-bit updates and steps, and injects a
+kill, pause, emptied disk or corrupt shards every minute. It measures server 1, which is never
+restarted. The figures are from one run on a shared AMD EPYC VM, with the data on a RAM disk. It had
+69 faults and acknowledged 59,387 updates, and every receipt agreed with the reports.
+
+| Server 1, rounds 6,000 to 20,000 | First quarter's median | Last quarter's | Maximum | Slope per round |
+|---|---|---|---|---|
+| Python processes' memory | 325 MB | 322 MB | 392 MB | -0.2 kB |
+| etcd's memory | 77 MB | 75 MB | 92 MB | -0.2 kB |
+| Descriptors | 242 | 232 | 257 | -0.001 |
+| Shards other than the archive | 1.6 MB | 1.3 MB | 4.8 MB | -31 B |
+| Metadata in use | 9.3 MB | 7.0 MB | 15.2 MB | -0.2 kB |
+| Metadata directory | 206 MB | 208 MB | 272 MB | +0.1 kB |
+| Archive shards and index (kept for ever) | 47 MB | 104 MB | | +5.4 kB |
