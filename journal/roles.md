@@ -86,3 +86,33 @@ report is unchanged.
 
 A coordinator that hangs in one coroutine, while its process and links work, looks like a long round. A
 deadline for attempts would discard rounds that take minutes, so only its requests' timeouts bound that.
+
+## Requirements and thresholds
+
+| Role | Needs | Prefers |
+|---|---|---|
+| Participants of a round | A majority with the coordinator, in which all reach each other's `control_port` and `peer_port`. The largest is used. | Working disks and workers, fast links, no failed stage, and free space once an attempt has failed |
+| Coordinator | Such a majority | The same, and fast contact with etcd's leader and a fast disk |
+| etcd's leader | Such a majority, linked to it on `etcd_peer_port` | Fast links and a fast disk |
+| Storing an upload | A majority that the receiving server reaches | Fast links, working disks and workers, no timeout |
+| Serving members (`/readyz`) | Such a majority, and contact with etcd | Fast links to those |
+
+A holder gives way after 1 s of being ineligible. An attempt restarts after 1 s with an ineligible
+participant, and that time doubles with each restart. The coordinator's lease lasts while a server, or
+one that it hears from, receives the coordinator's heartbeats.
+
+| Defect | Is found when |
+|---|---|
+| Blocked port | A TCP connection to `peer_port` or `etcd_peer_port`, tried every 2 s, fails or takes 2 s. |
+| Slow link | After a request has taken 0.5 s, a probe gets under 4 Mbit/s. This does not count if the link carries 20 Mbit/s of other data or, on Linux, if the probe waited for the receiving process. |
+| Slow disk | Two probes take over 0.1 s and four times the others' median. The server stays `healthy`. |
+| Slow etcd | A read has taken 0.5 s, none has taken under 0.25 s for 2 s, and local load does not explain it. If a majority has this for 2 s more, the leader gives way. |
+| Timeout | A server finishes after the majority by 3 s (a read or write), 6 s (a fetch of results) or 10 s (a stage), and by four times the majority's time. |
+| Failed stage | An attempt times out, or is a round's second to fail. After 4 s of failures, the coordinator gives way. |
+
+Slow links, timeouts and failed stages are retried after 4 s, which doubles up to 64 s while they recur.
+A coordinator finishes a running attempt despite a slow disk or slow etcd. A leader that cannot transfer
+its role pauses its etcd for 3.5 s, so that the others hold an election.
+
+A server is `disk_failing` if a synced probe write failed or took 10 s; or two of three took over 0.5 s and four
+times the other servers' median, or one is taking ten times that. That ends below 0.1 s or that multiple.
