@@ -45,3 +45,29 @@ nothing. Timeouts then only decide who goes next.
 `tests/cluster/test_metadata_faults.py` with `LAYERFAIR_FAULT_COUNT=100`: 200 faults (40 each of
 kill, pause, empty disk, old disk and interrupted rejoin) on 3 and 5 servers, 33,929 acknowledged
 compare-and-swap writes, no stale read, fork or double win.
+
+## The procedure
+
+At start-up:
+
+| Disk | Action |
+|---|---|
+| Empty, with `first-start.marker` | Founds the cluster, unless a peer has seen this server run. The marker is deleted. |
+| Empty, or without its Raft log or record | Rejoins. It never founds a cluster. |
+| Older than any reachable peer's record of it | Rejoins. |
+| Intact, and the others have a quorum | Commits one write through them, checks that it is still a member, and resumes. |
+| Intact, and the others have no quorum | Waits until f + 1 servers with disks are present, itself included, then up to 2 s for the rest, checks against all of them, and resumes. |
+| etcd exits three times in a row, reporting damaged files | Rejoins, if the others have a quorum and the disk is not full. |
+| etcd exits for any other reason | Keeps the disk and the member, logs etcd's error, and retries. To force a rejoin, stop the server and empty its data directory. |
+
+To rejoin:
+
+1. Move the old state to `metadata.discarded` in the data directory. It is deleted after step 4.
+2. Through another server, announce the removal of the old member, and remove it.
+3. Add a learner with a new ID, which neither votes nor answers, and let it catch up. If that takes
+   over 45 s, start again with twice the limit, provided that the others have a quorum.
+4. Promote it to voter.
+
+Servers rejoin one at a time, so there are never fewer than N - 1 voters. If one is unreachable for
+5 s in the middle, or takes over 300 s, the next first adds a placeholder voter for it. A voter is
+never removed merely because it is unreachable.
