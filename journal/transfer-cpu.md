@@ -46,3 +46,10 @@ New huge pages are [slow after an idle period](client-transfers.md), so the tria
 
 A retried update must keep its bytes, so the division and the dither's hash cannot be replaced by
 cheaper arithmetic.
+
+## Against Flower
+
+With 20 members and five servers on 8 cores, the third round of d0ebbb3 took 2.65, 2.46 and 2.61 s, with
+every version verified. Two runs of Flower between those took 21.2 and 23.7 s: a ratio of 8.0 to 9.6,
+against a target of 10. The servers use 10 core-seconds and the members about 8, which 8 cores cannot
+do in under 2.25 s.
