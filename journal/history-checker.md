@@ -134,7 +134,7 @@ no regression, but are weak evidence of the fixes.
 
 ## 668 faults with compact rounds
 
-They ran on 60d350d. `docs/verification.md` lists their six stalls over 15 s. The checker reported five
+They ran on 60d350d, and had six stalls over 15 s. The checker reported five
 violations:
 
 | Violation | Cause | Fix |
@@ -195,7 +195,7 @@ second.
 
 ## 599 faults and five separate machines
 
-`docs/verification.md` has the figures.
+The figures are [below](#results-of-release-020).
 
 | Run | Seeds | Commit |
 |---|---|---|
@@ -242,3 +242,160 @@ it. A round now restores only a release of the current model.
 The first check of sources raised a false alarm across a backup. A candidate that was open in the backup
 won afterwards, and the restore withdrew it. Its release is now compared with the decision of the same
 deployment.
+
+## The workload and the checks
+
+| Members | Do |
+|---|---|
+| One per server, over raw HTTP | Download, evaluate and upload on that server four times a second, also while it is cut off. |
+| Half of the rest, over raw HTTP | Pick a server for each request. They have no high-water mark that could hide a stale read. |
+| The others | Use `Client`. |
+
+Each update is `int4`, `int8` or `float32` at random, so rounds mix encodings. A raw HTTP download asks
+for the steps since the member's last model, for those since an older one, or for the whole model.
+Every evaluation is unique to its member and digest. All members download releases and compare
+candidates, of which most win and some lose often enough to restore training.
+
+The last two groups retry under the same update ID, repeat recent and archived IDs, reuse IDs for
+other content, send superseding, stale and non-finite updates, evaluate late and twice, and go
+absent. Raw HTTP members also break and resume uploads, close the connection before the reply, and
+resume both forms of download on other servers, of current and of superseded versions.
+
+"After" refers to requests that do not overlap, from any members to any servers.
+
+| Check | Fails when |
+|---|---|
+| `P1.lost` | An acknowledged update has no receipt later, stays pending, or is committed but in no report. |
+| `P1.applied_twice`, `P1.once_per_round` | An update is listed twice, or a member twice in one round. |
+| `P1.receipt_mismatch`, `P1.receipt_changed` | A receipt contradicts the reports, or changes other than once from `pending`. |
+| `P1.rejection` | A rejection has no reason, or no cause: a later update of that member in that round, or the aggregator's refusal. |
+| `P1.phantom`, `P1.inputs`, `P1.invalid_admitted` | A report or receipt has an update that was not sent, other values or another encoding than were sent, or a NaN update. |
+| `P1.deduplication`, `P1.conflict` | An admitted ID is refused with the same content, or is not refused as a conflict with other content. |
+| `P1.replaced_model` | An update for a replaced model is applied by the replacement's round, or admitted to a later one. |
+| `P1.closed_round`, `P1.staleness` | An update joins a round after its version was published; `max_staleness` is not applied, or applied too early. |
+| `P2.stale_read`, `P2.after_version` | A download, or a 204 for "no newer version", is older than a version that anyone saw before. |
+| `P2.resume`, `P2.content` | A superseded download is resumed; a whole model, or one built from steps, does not have its digest. |
+| `P2.step_chain`, `P2.rollback` | Steps cross a rollback or a replacement, or are larger than the model; a restored version has other bytes. |
+| `P2.release_stale`, `P2.release_content` | A download, status or report gives an older release, or none, after anyone saw a newer one; a release or candidate does not have its digest. |
+| `P3.release_lost`, `P3.release_report_changed` | A release that anyone saw has no report, or a winner no release; a release's or candidate's report changes. |
+| `P3.report_lost`, `P3.report_stale`, `P3.report_changed` | A committed report is missing or older than one seen before; a revision changes anything but one added evaluation. |
+| `P3.data_lost` | A round continues without a member's update or history. |
+| `P4.fork`, `P4.release_fork` | Downloads, reports and statuses give one version, release or candidate two digests. |
+| `P4.minority_answered` | A server starts a download or admits an update while it has no majority. This needs the fault's interval, which the fault campaign records. |
+| `P5.accuracy`, `P5.evaluation_lost` | A reported value is not that member's first evaluation of that digest; a saved evaluation is missing from the last revision. |
+| `P5.wrong_digest`, `P5.window`, `P5.unevaluated` | An evaluation is accepted with another version's digest, or refused though valid; a version that no member received or evaluated is committed with no rollback or replacement pending. |
+| `P5.release_accuracy`, `P5.release_evaluation_lost`, `P5.release_score` | A release's or candidate's report has a value that the member did not send for that digest, lacks a saved pair, or has scores that do not follow. |
+| `P5.release_source` | A release has other weights than its winner, version or backup, or one candidate is released twice. |
+| `P5.anonymous_report`, `P5.anonymous_release_report`, `privacy.report`, `privacy.release` | A member's form of a report differs from the administrator's in an own entry or by more than the documented rounding, or names another member. |
+| `P5.members`, `P5.score`, `P5.wrong_report` | A member is not listed; a score does not follow from the accuracies; another report than the requested one is returned. |
+| `fairness.layer` | A layer reports a cosine below -1e-6, a history share above 0.4, or too many outliers. |
+| `fairness.conflict`, `fairness.reported_cosine` | In float64 and with no aggregation code, a published step has a cosine below -1e-6 with a decoded live update, or another minimum than the report's. |
+| `fairness.step_length` | A step is longer than `max_step_ratio` times ten median norms of the members' latest updates. |
+| `replay.weights`, `replay.rejections` | `FairAggregator`, given the report's inputs, takes another step or rejects other updates. A frozen tensor changes. |
+| `api.unexpected_error`, `api.error_format` | A refusal is not one that the API documents for that request, or lacks problem details or `Retry-After`. |
+| `run.incomplete` | The last round or a request made no progress for 120 s plus two rounds. |
+
+In the replay, a value may differ by one quantization level. The differences beyond that, and the
+difference's component along the step and along each member's update, must each stay within 0.1% of
+the layer's step plus one rounding of the weights. Each round's momentum is the published step.
+
+## Kinds of faults
+
+As root on Linux, each server gets its own network namespace and loop-mounted ext4 filesystem.
+Otherwise the kinds marked * are left out. A minority is 1 to f servers, and includes the coordinator
+at least half of the time.
+
+| Kind | Fault |
+|---|---|
+| `kill`, `pause`, `power_loss`* | SIGKILL, SIGSTOP, or a filesystem shutdown that drops unsynced writes, on a minority. |
+| `killed_PROCESS`, `paused_PROCESS` | SIGKILL or SIGSTOP of one `control`, `http_worker`, `compute_worker`, `etcd`, `fork_server` or `resource_tracker` process on each server of a minority. |
+| `blocked_peer_port`* | A minority answers heartbeats, but no request for data. |
+| `mismatched_configuration` | A minority starts with another server list, order, addresses or schema, sometimes with an empty disk and no stored identity. It must be refused. |
+| `extreme_member`, `extreme_majority` | Updates with magnitudes from 0 and 1e-42 to 1e15, dense or in one value; losses of ±1e30, 0 or null; sample counts of 0 or 1e12. After a majority has sent them, the operator rolls back. |
+| `credential_rotated` | A member's credential is rotated while a minority has failed. No server may accept the old one. |
+| `paused_coordinator` | It wakes after its successor has published three versions. |
+| `model_replaced_during_fault`, `model_replaced_then_fault` | A model of another shape is requested while a minority has failed, or just before the coordinator fails. Exactly one version must publish it. |
+| `comparison_then_fault`, `release_then_empty_disk` | The coordinator fails while a candidate is open, and its successor must release one; f servers lose their disks just after an acknowledged release. |
+| `rollback_then_kill` | The coordinator is killed just after an acknowledged rollback, which must happen once. |
+| `partition`*, `one_way_partition`*, `partial_partition`* | A minority is cut off; loses packets or connections in one direction; or two servers lose only their link. |
+| `link_bypassing_coordinator`* | Two servers lose their link, while the coordinator reaches both. |
+| `deposed_etcd_leader`* | etcd's peer traffic is delayed and its leader paused. It wakes to old acknowledgements, and must not return an overwritten value. |
+| `lost_replies`* | Requests arrive and are executed, but replies are dropped. |
+| `clock_skew` | One server's wall clock steps by -1 hour to +3 days, and back. etcd's does not. |
+| `full_disk`*, `slow_disk`*, `all_disks_low`* | No free block; writes stall for up to 3 s at a time; every disk is below its reserve. |
+| `empty_disk`, `old_disk` | The data directory is emptied, sometimes with a crash during the rejoin, or restored from a copy. |
+| `corrupt_fragments`, `empty_disk_then_kill` | Every shard is damaged, or lost. After the repair f other servers are killed, so that rounds depend on the rebuilt shards. |
+| `mixed_minority`* | Each of f servers gets its own kind of fault. |
+| `majority_killed`, `majority_paused`, `majority_partitioned`* | No server may answer meanwhile. |
+| `cluster_restart`, `cluster_power_loss`* | All servers at once. |
+| `degraded_then_destroyed` | Rounds commit while f servers are down; those return only after f others are wiped. |
+| `lost_write_empty_disk`, `lost_write_old_disk` | Rounds commit on f + 1 servers, which are killed. One returns without its data, with the f that were down. None may answer. |
+
+Besides the checks, a campaign requires:
+
+- **No stall over 15 s.** A stall is a time in which no update is acknowledged, or no member receives a
+  new version that applies an update. Only the time without a majority is exempt, which ends when the
+  restarted servers answer `/healthz`.
+- Most minority faults last until three more versions exist. After every fault, all servers are
+  `healthy` within 120 s.
+- Every trainable tensor is quantized, and the history has each encoding and form of download.
+- At the end, every retained version is exported and has its digest.
+
+## Results of release 0.2.0
+
+All runs used the default encodings and AMD EPYC VMs. No history had a violation, according to both
+`layerfair verify` and the second check.
+
+Six campaigns injected 599 faults, and each covered all 47 kinds. Each ran on its own VM, whose CPUs
+were 65-77% busy on average. They recorded 420,269 requests and 65,252 acknowledged updates, with 1,238
+downloads resumed on another server.
+
+| Servers | Cores of the VM | Faults | Rounds replayed | Longest stall (limit: 15 s) | Its kind |
+|---|---|---|---|---|---|
+| 3 | 3 | 450 | 5,417 | 10.3 s | `blocked_peer_port` |
+| 5 | 6 | 91 | 1,250 | 7.9 s | `slow_disk` |
+| 9 | 8 | 58 | 677 | 7.8 s | `blocked_peer_port` |
+
+The longest stall of a fault was 2.7 s in the median.
+
+`layerfair verify` ran 12 members for 660 s against five servers, each on its own 2-core VM, with
+rounds of 1 s. It replayed 563 rounds, and checked the receipts of 7,586 updates. The network between
+the VMs is tunnelled, and their speed varies between runs.
+
+| Fault | Longest time without an acknowledgement | Without a new version |
+|---|---|---|
+| One machine destroyed and replaced | Under 2 s | Under 4 s |
+| Power loss of two machines, twice | Under 2 s | 4.2 s |
+| Two machines cut off: once in both directions, and once in each | 2.1 s | Under 4 s |
+| Two machines paused, twice | Under 2 s | 4.5 s |
+| Two disks limited to 20 operations a second | 2.9 s | 11.6 s |
+| 3% packet loss on every server | Under 2 s | Under 4 s |
+| No majority: power loss of all machines, restarted after 3 s | 6.4 s | 8.0 s |
+| No majority: a three-way partition of 15 s | 15.7 s | 17.0 s |
+
+## Network topologies
+
+`pytest tests/rpc` simulates the assignment of [roles](../docs/health.md#roles) on all 636 symmetric graphs of five
+servers that have a connected majority, and on random other topologies, from every placement of the roles.
+The campaign holds topologies on real servers, for 30 s each:
+
+```sh
+PYTHONPATH=tests python -m faults.campaign --servers 5 --parameters 250000 --faults 12 --seed 301 \
+    --directory run-301 --kinds topology_{symmetric,one_way,per_port,slow_link,slow_server,mixed}
+```
+
+One more member per server then trains through `Client`. While a majority is connected by unthrottled links,
+none may go 15 s without a new version or a receipt. Seeds 301 to 319 each saturated a 4-core VM, whose speed
+varies between runs. `layerfair verify` found no violation in their 228 topologies and 694,327 requests.
+
+| Kind | Fault | With a connected majority | Longest wait: median | Worst |
+|---|---|---|---|---|
+| `symmetric` | Cut links | 38 | 4.8 s | 11.3 s |
+| `one_way` | Packets or connections lost in one direction | 38 | 5.6 s | 7.8 s |
+| `per_port` | Single ports dropped or rejected, etcd's too | 38 | 5.1 s | 11.6 s |
+| `slow_link` | Links or ports at 0.25 to 10 Mbit/s | 37 | 4.6 s | 16.1 s |
+| `slow_server` | All of a server's traffic at those rates | 36 | 6.2 s | 10.8 s |
+| `mixed` | Three of these | 36 | 6.7 s | 12.4 s |
+
+Only the 16.1 s exceeded the limit. Nine servers of a benchmark shared that VM at the time, and that topology
+took 3.2 s without them.
