@@ -53,7 +53,7 @@ Two exploratory campaigns held about 180 topologies for 20 s each.
 
 Without permission to duplicate a child's sockets, as in some containers, the pause lacks the reset.
 
-The final campaign ran cd23158 with the new seeds 301 to 319; docs/verification.md has its table. One of 223
+The final campaign ran cd23158 with the new seeds 301 to 319; [history-checker.md](history-checker.md#network-topologies) has its table. One of 223
 waits exceeded 15 s. By mistake, a benchmark with nine servers and 400 members was still running on that
 4-core VM. The roles moved 4.8 s after the last version, and the next round took 10 s, with every stage slow.
 On 42deb9c, that seed and seeds 320 and 321 (36 topologies) waited at most 9.7 s, and the five faults of the
