@@ -54,3 +54,26 @@ Commit fabc0d1 stores f + 1 copies. The reference load on the same 9 servers, on
 
 Replication gains 4 s in the rare round that loses four servers, and loses 10 s in every round. Both
 recompute every Gram entry after the failure. The erasure code stays.
+
+## The layout in use
+
+An update is stored in the [encoding](../docs/encodings.md) in which it was sent, without its frozen tensors.
+Its chunks are tiles, which cover the same values in every encoding: up to 32,768, in 17 KiB as `int4`
+or 128 KiB as `float32`. Tiles are padded to one size, and a value that is never quantized takes the
+space of 7.5 others. Other objects have chunks of at most 64 KiB. Every k chunks form a
+stripe, which a Cauchy Reed-Solomon code extends to N fragments. Server i's shard is one file with
+one fragment of every stripe, each with a checksum. Chunk c lies raw on server c mod N, so every
+server computes on 1/N of every layer from its own disk, and a healthy round moves no update after
+ingest.
+
+| Servers that took the write | Shards stored | Example, N = 9 |
+|---|---|---|
+| All N | One each | 1.8x the object's size |
+| m < N | Enough that any m − f of them hold k distinct shards | m = 8: 2.6x; m = 7: 2.6x; m = 6: 3.4x |
+| Only k | k each | 5x |
+
+A server that takes 3 s longer than the majority (or four times as long, if that is more) is left
+out of a write, and a read asks other servers too. In the background, each server rebuilds its missing or corrupt shards at up to
+`repair_bytes_per_second`, deletes extra shards once all N home shards are intact, and verifies all
+checksums every `scrub_interval_seconds`. While a server is away, the others share its chunks,
+decode each once, and keep them on disk if there is room.
