@@ -1,6 +1,7 @@
 """Packed Gram matrices, and their computation in passes of bounded size."""
 
 from itertools import pairwise
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,7 +10,9 @@ from support.injection import Injector
 from support.members import EVALUATION
 
 from layerfair import Client, FairAggregator, MemberUpdate
-from layerfair.compute.gram_driver import split_passes
+from layerfair.compute import messages
+from layerfair.compute.gram_driver import GramMemory, split_passes
+from layerfair.compute.gram_service import GramService
 from layerfair.compute.triangles import (
     GrowingTriangle,
     get_squared_norms,
@@ -17,6 +20,7 @@ from layerfair.compute.triangles import (
     pack_rows,
     unpack_triangle,
 )
+from layerfair.rpc import PeerTable
 from layerfair.tensors.quantization import round_values
 
 
@@ -44,6 +48,33 @@ def test_partial_sums_of_a_pass_take_at_most_400_megabytes(kept_count, layer_cou
     assert counts[-1] == 5000
     for start, stop in pairwise([kept_count, *counts]):
         assert 0 <= 4 * layer_count * (get_triangle_size(stop) - get_triangle_size(start)) <= 4e8
+
+
+async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():
+    schema = FairAggregator({"layer.weight": np.zeros(5000, np.float32)}).schema
+    control, grams = SimpleNamespace(table=PeerTable(3)), GramMemory(schema)
+    services = [GramService(schema, index, control, None) for index in range(3)]
+    handlers = {
+        messages.RESUME_PATH: GramService.resume_session,
+        messages.GRAM_PATH: GramService.compute_partials,
+        messages.REDUCE_PATH: GramService.reduce_partials,
+    }
+
+    async def run_job(*indexes):
+        async def run_stage(path, request):
+            return [await handlers[path](services[index], request) for index in indexes]
+
+        job = SimpleNamespace(
+            control=control, server_indexes=indexes, owner_indexes=(1,), run_stage=run_stage
+        )
+        return await grams.update_rows(job, (), (0,), 1)
+
+    session = await run_job(0, 1, 2)
+    assert await run_job(0, 1) == session
+    services[2] = GramService(schema, 2, control, None)
+    session = await run_job(0, 1, 2)
+    assert session.layer_owners == (1,)
+    assert await run_job(0, 1, 2) == session
 
 
 def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, monkeypatch):

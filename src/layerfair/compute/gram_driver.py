@@ -61,6 +61,8 @@ class GramMemory:
     session: messages.GramSession | None = None
     """None if what the servers hold is unknown."""
     _layer_sets: list[_LayerSet] = field(default_factory=list)
+    _server_indexes: tuple[int, ...] = ()
+    """The servers of the latest job. Any other may lack `session`."""
 
     async def update_rows(
         self, job: Job, row_ids: Sequence[str], sketch_widths: tuple[int, ...], max_row_count: int
@@ -69,6 +71,9 @@ class GramMemory:
         server_count = job.control.table.server_count
         owners = assign_layers(self.schema, max_row_count, server_count, job.server_indexes)
         session, self.session = self.session, None
+        if not set(job.server_indexes).issubset(self._server_indexes):
+            session = None
+        self._server_indexes = job.server_indexes
         if not session or (session.layer_owners, session.sketch_widths) != (owners, sketch_widths):
             session = messages.GramSession(uuid.uuid4().hex, owners, sketch_widths)
             await self._resume_session(job, session)
