@@ -31,6 +31,12 @@ class MemberConnections:
     def is_congested(self) -> bool:
         return self.node.table.get_health(self.node.config.server_index).has_problem("slow_network")
 
+    def describe_refusal(self) -> str:
+        name, index = self.node.config.address.name, self.node.config.server_index
+        if self.node.table.get_health(index).has_problem("no_majority"):
+            return f"{name} reaches no majority of servers"
+        return f"{name} has slow links to the other servers; use one of those"
+
     def add_connection(self, protocol: web.RequestHandler) -> None:
         self._protocols.add(protocol)
         if self._monitor is None or self._monitor.done():
@@ -58,7 +64,6 @@ async def refuse_while_congested(request: web.Request, handler: Handler) -> web.
     if request.path.startswith("/v1/") and not request.path.startswith(_EXEMPT_PREFIXES):
         connections = request.app[MEMBER_CONNECTIONS]
         if connections.is_congested():
-            name = connections.node.config.address.name
-            raise UnavailableError(f"{name} has slow links to the other servers; use one of those")
+            raise UnavailableError(connections.describe_refusal())
         connections.add_connection(request.protocol)
     return await handler(request)
