@@ -60,3 +60,26 @@ async def test_only_an_idle_link_that_delays_packets_is_slow(link, is_dropped, b
         asyncio.get_running_loop().call_soon(link.table.record_transfer, 1, byte_count)
         await probe.probe_bandwidth_if_due()
     assert probe.is_slow == is_slow
+
+
+async def test_pooled_connection_is_reused_only_until_its_server_is_marked_down(link):
+    async def answer_request(connection=None):
+        request = asyncio.create_task(link.client.request(1, "/path", b"", timeout=20))
+        connection = connection or (await asyncio.to_thread(link.listener.accept))[0]
+        connection.settimeout(20)
+        assert (await asyncio.to_thread(connection.recv, 65536)).startswith(b"POST /path")
+        connection.sendall(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n")
+        with pytest.raises(PeerError, match="404"):
+            await request
+        return connection
+
+    def record_outage(server_index):
+        link.table.mark_down(server_index)
+        link.table.set_health(server_index, ServerHealth())
+
+    with await answer_request() as old_connection:
+        record_outage(2)
+        await answer_request(old_connection)
+        record_outage(1)
+        with await answer_request() as new_connection:
+            await answer_request(new_connection)

@@ -2,12 +2,15 @@
 
 import asyncio
 import socket
+import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, Literal
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 import aiohttp
+from aiohttp.connector import Connection
 
 from layerfair._support.sockets import configure_peer_socket, reset_connection
 from layerfair.config import ServerConfig, format_url
@@ -37,9 +40,26 @@ class PeerError(UnavailableError):
 
 
 class _Connector(aiohttp.TCPConnector):
-    """Resets an abandoned request's connection, whose buffered bytes would occupy a slow link."""
+    """Resets an abandoned request's connection, whose buffered bytes would occupy a slow link.
 
-    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+    It connects to one server, and reuses no connection from before that server's latest outage:
+    after a power loss, such a connection appears open until a request on it is reset.
+    """
+
+    def __init__(self, get_outage_count: Callable[[], int], **options: Any) -> None:
+        super().__init__(**options)
+        self._get_outage_count = get_outage_count
+        self._initial_outage_counts: WeakKeyDictionary[object, int] = WeakKeyDictionary()
+
+    async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        count = self._get_outage_count()
+        while True:
+            connection = await self._acquire_connection(*arguments, **options)
+            if self._initial_outage_counts.setdefault(connection.protocol, count) >= count:
+                return connection
+            connection.close()
+
+    async def _acquire_connection(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
         transport, loop = connection.transport, asyncio.get_running_loop()
 
@@ -71,8 +91,12 @@ class PeerClient:
         self._handshake = Handshake(config, schema_version)
         self.sockets: WeakSet[socket.socket] = WeakSet()
         tls = create_peer_client_context(config)
-        self._session = aiohttp.ClientSession(
+        self._sessions = [self._create_session(index, tls) for index in range(table.server_count)]
+
+    def _create_session(self, server_index: int, tls: ssl.SSLContext) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
             connector=_Connector(
+                partial(self.table.get_outage_count, server_index),
                 ssl=tls,
                 limit=0,
                 keepalive_timeout=60,
@@ -88,7 +112,7 @@ class PeerClient:
         return connection
 
     async def close(self) -> None:
-        await self._session.close()
+        await asyncio.gather(*(session.close() for session in self._sessions))
 
     def get_roles(self) -> Roles:
         return self.table.get_roles(self.server_index)
@@ -107,7 +131,7 @@ class PeerClient:
 
     async def open_stream(self, server_index: int, path: str) -> aiohttp.ClientWebSocketResponse:
         """Open a WebSocket. Raises aiohttp's errors, and has no timeout."""
-        return await self._session.ws_connect(
+        return await self._sessions[server_index].ws_connect(
             self.get_url(server_index) + path,
             headers=self._handshake.build_request_headers(self._config.servers[server_index].name),
             timeout=aiohttp.ClientWSTimeout(ws_close=HEARTBEAT_SECONDS),
@@ -149,13 +173,13 @@ class PeerClient:
         timeout: float,
     ) -> bytes:
         """Like `request`, but also to a server that the table lists as down."""
-        server = self._config.servers[server_index]
+        server, session = self._config.servers[server_index], self._sessions[server_index]
         url = self.get_url(server_index) + path
         headers = self._handshake.build_request_headers(server.name)
         try:
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(url, data=body, params=query, headers=headers) as response,
+                session.post(url, data=body, params=query, headers=headers) as response,
             ):
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:

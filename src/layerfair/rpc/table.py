@@ -34,6 +34,7 @@ class _Row(ctypes.Structure):
 
     _fields_ = (
         ("is_up", ctypes.c_bool),
+        ("outage_count", ctypes.c_int64),
         ("probe_request", ctypes.c_int8),
         ("backoff", Backoff),
         ("transferred_bytes", ctypes.c_int64),
@@ -78,7 +79,10 @@ class PeerTable:
 
     def mark_down(self, server_index: int, problem: ServerProblem | None = None) -> None:
         """`problem` is the cause, if it is not a missing heartbeat."""
-        self._rows[server_index].is_up = False
+        row = self._rows[server_index]
+        if row.is_up:
+            row.outage_count += 1
+        row.is_up = False
         problems = (problem,) if problem else ()
         self._write_health(server_index, replace(self.get_health(server_index), problems=problems))
 
@@ -117,6 +121,10 @@ class PeerTable:
 
     def is_up(self, server_index: int) -> bool:
         return bool(self._rows[server_index].is_up)
+
+    def get_outage_count(self, server_index: int) -> int:
+        """Return how often the server has changed from up to down."""
+        return int(self._rows[server_index].outage_count)
 
     def list_up(self) -> list[int]:
         return [index for index in range(self.server_count) if self.is_up(index)]
