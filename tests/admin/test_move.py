@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 from support.cluster import start_cluster, wait_until
-from support.commands import read_json, run_command
+from support.commands import add_credential, read_json, run_command
 from support.injection import Injector
 from support.members import (
     EVALUATION,
@@ -158,6 +158,22 @@ def test_one_to_three_to_five_servers_while_members_train_and_the_command_is_kil
     actions = [entry["action"] for entry in read_json(source.admin_kit, "audit")]
     assert actions == ["backup.start", "move.prepare", "move.seal", "move.activate"] * 2
     assert_no_unexpected_errors(source)
+
+
+def test_kits_of_named_credentials_work_after_the_old_server_stops(tmp_path, stack):
+    source = stack.enter_context(start_cluster(tmp_path / "old"))
+    old_kits = [add_credential(source.admin_kit, "alice", "administrator")]
+    target = prepare_move(stack, source, tmp_path / "new", 1)
+    old_kits.append(add_credential(source.admin_kit, "bob", "auditor"))
+    finish_move(target)
+    for kit in old_kits:
+        wait_until(
+            lambda kit=kit: target.servers[0].config.address.url in run_command(kit, "status")
+        )
+    source.close()
+    for kit in old_kits:
+        for directory in (kit, target.directory / "credentials" / kit.name):
+            assert read_json(directory, "audit")[-1]["action"] == "move.activate"
 
 
 def test_sealed_state_arrives_unchanged_through_crashes_of_both_deployments(

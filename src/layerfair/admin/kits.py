@@ -95,8 +95,8 @@ def issue_named_kit(session: AdminSession, name: str, role: str, directory: Path
                 )
         transport, credential = session.transport, generate_credential()
         transport.get_status()  # Learns the addresses of replaced machines.
-        authority = transport.kit.ca_path.read_bytes()
-        write_kit(directory, None, sorted(transport.pool.urls), authority, credential)
+        urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
+        write_kit(directory, None, urls, authority, credential, credential_name=name)
         for path in (*directory.iterdir(), directory, directory.parent):
             sync_path(path)
         body = {"name": name, "role": role, "credential_hash": hash_credential(credential)}

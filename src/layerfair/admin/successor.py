@@ -17,7 +17,7 @@ from layerfair.cluster.provisioning import (
 )
 from layerfair.config import ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
-from layerfair.protocol.kit import write_kit
+from layerfair.protocol.kit import load_kit, write_kit
 from layerfair.tls.certificates import load_authority
 
 _COPIED_SETTINGS = (
@@ -80,3 +80,13 @@ def copy_kits(deployment: Deployment, source: Deployment, admin_credential: str)
     for kit in source.load_member_kits():
         directory = deployment.members_directory / kit.directory.name
         write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
+
+
+def copy_named_kits(deployment: Deployment, source: Deployment) -> None:
+    """Write the source's kits of named credentials that `deployment` lacks, with its URLs."""
+    admin_kit = load_kit(deployment.admin_kit)
+    urls, certificate = admin_kit.server_urls, admin_kit.ca_path.read_bytes()
+    for path in source.credentials_directory.glob("*/kit.json"):
+        kit, directory = load_kit(path.parent), deployment.credentials_directory / path.parent.name
+        if (name := kit.credential_name) and not (directory / "kit.json").exists():
+            write_kit(directory, None, urls, certificate, kit.credential, credential_name=name)

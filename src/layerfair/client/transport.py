@@ -25,6 +25,7 @@ from layerfair.client.pool import ServerPool
 from layerfair.client.state import StateFile, get_state_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import load_kit
+from layerfair.protocol.moves import SERVERS_HEADER
 
 Result = TypeVar("Result")
 
@@ -190,13 +191,14 @@ class Transport:
     ) -> dict[str, Any]:
         """Return `GET /v1/status`, and adopt the server URLs and revocations that it lists."""
 
-        def attempt(call: Call) -> Any:
+        def attempt(call: Call) -> tuple[dict[str, Any], list[str]]:
             nonlocal first_url
             call.url, first_url = first_url or call.url, None
             with call.open_response("GET", "/v1/status") as connection:
-                return connection.read_json()
+                announced_urls = connection.response.headers.get(SERVERS_HEADER, "").split()
+                return connection.read_json(), announced_urls
 
-        status: dict[str, Any] = self.execute("GET /v1/status", attempt, timeout)
+        status, announced_urls = self.execute("GET /v1/status", attempt, timeout)
         if serials := set(status.get("revoked_serials", ())) - self.pool.revoked_serials:
             self.pool.revoked_serials |= serials
             with suppress(ConfigurationError), self.state_file.edit() as state:
@@ -204,6 +206,8 @@ class Transport:
         urls = [server["url"] for server in status["servers"]]
         if status.get("move") and self.pool.on_announced_urls:
             urls += status["move"]["server_urls"]
+        if self.kit.credential_name and (status.get("move") or {}).get("state") == "activated":
+            urls += announced_urls
         self._adopt_urls(urls)
         return status
 

@@ -65,6 +65,11 @@ class Deployment:
         return self.directory / "members"
 
     @property
+    def credentials_directory(self) -> Path:
+        """Exists only after `layerfair credential add`."""
+        return self.directory / "credentials"
+
+    @property
     def servers_directory(self) -> Path:
         return self.directory / "servers"
 

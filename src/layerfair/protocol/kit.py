@@ -38,6 +38,8 @@ class Kit:
     """Index in the member list, with which members spread evenly over the servers."""
     trust_system_certificates: bool = False
     """Also trust the operating system's CAs, for a reverse proxy with a public certificate."""
+    credential_name: str | None = None
+    """Set in the kits of `layerfair credential add`, which belong to no deployment directory."""
 
 
 def generate_credential() -> str:
@@ -90,6 +92,7 @@ def write_kit(
     ca_certificate: bytes,
     credential: str,
     member_index: int | None = None,
+    credential_name: str | None = None,
 ) -> Kit:
     """Create or replace the kit in `directory`. `ca_certificate` is in PEM format.
 
@@ -103,6 +106,8 @@ def write_kit(
         "member_index": member_index,
         "server_urls": list(server_urls),
     }
+    if credential_name:
+        settings["credential_name"] = credential_name
     with suppress(ConfigurationError):
         if (directory / "kit.json").exists() and load_kit(directory).trust_system_certificates:
             settings["trust_system_certificates"] = True
@@ -158,5 +163,14 @@ def load_kit(directory: str | os.PathLike[str]) -> Kit:
             f"{settings_path} has trust_system_certificates {trusts_system!r}; "
             "expected true or false"
         )
-    ca_path = directory / "ca.pem"
-    return Kit(directory, member_id, server_urls, ca_path, credential, member_index, trusts_system)
+    ca_path, credential_name = directory / "ca.pem", settings.get("credential_name")
+    return Kit(
+        directory,
+        member_id,
+        server_urls,
+        ca_path,
+        credential,
+        member_index,
+        trusts_system,
+        credential_name,
+    )
