@@ -29,6 +29,7 @@ def run_local_cluster(directory, stop_signal):
     command = [sys.executable, "-m", "layerfair.cli", "local-cluster", "--directory", "D"]
     command += ["--servers", "3", "--members", "2", "--model", "initial.safetensors"]
     command += ["--round-seconds", "5", "--evaluation-timeout", "2", "--min-updates", "1"]
+    command += ["--release-interval", "4", "--release-approval", "manual"]
     with subprocess.Popen(command, cwd=directory) as process:
         try:
             wait_until(lambda: description_path.exists() or process.poll() is not None, 240)
@@ -50,6 +51,8 @@ def test_command_runs_stops_and_resumes(tmp_path, stop_signal):
         wait_until(lambda: not list_group(victim["pid"]))
         with Client(first["member_kits"]["member-001"]) as client:
             digest = client.fetch_model().digest
+            settings = client.get_status()["settings"]
+        assert (settings["release_interval"], settings["release_approval"]) == (4, "manual")
     assert not any(list_group(server["pid"]) for server in first["servers"])
 
     with run_local_cluster(tmp_path, stop_signal) as second:

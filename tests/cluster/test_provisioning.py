@@ -93,6 +93,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
     arguments = ["--members", "members.csv", "--id-column", "charter", "--round-seconds", "5"]
     arguments += ["--server", "a.example,b.example", "--server", "c.example:9000"]
     arguments += ["--layer", "all=fc1.*,fc2.weight", "--buffer", "fc2.bias", "--step-encoding=int6"]
+    arguments += ["--release-interval", "4", "--release-approval", "manual"]
     assert run_init(tmp_path, *arguments).returncode == 0
 
     deployment = Deployment(tmp_path / "deployment")
@@ -101,6 +102,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
     config = load_server_config(tmp_path / "moved")
     assert (config.address.url, config.rounds.round_seconds) == ("https://c.example:9000", 5)
     assert config.rounds.step_encoding == "int6"
+    assert (config.rounds.release_interval, config.rounds.release_approval) == (4, "manual")
     layers = json.loads(config.schema_path.read_text())["layers"]
     assert [(len(item["tensor_names"]), item["is_buffer"]) for item in layers] == [
         (3, False),
@@ -130,6 +132,8 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
         (["--server", "a,a"], "are both a:7400"),
         (["--server", ",".join(f"h{index}" for index in range(16))], "16 entries"),
         (["--min-updates", "0"], "min_updates = 0"),
+        (["--release-interval", "0"], "release_interval = 0"),
+        (["--release-approval", "never"], "release_approval = 'never'"),
         (["--step-encoding", "int3"], "step_encoding = 'int3'"),
         (["--buffer", "missing"], "'missing' matches no tensor"),
         (["--model", "absent.pt"], "absent.pt'. From PyTorch, write the file with"),

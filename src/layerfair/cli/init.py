@@ -25,6 +25,8 @@ def initialize_deployment(
     retained_versions: options.RetainedVersions = None,
     strategy: options.Strategy = None,
     step_encoding: options.StepEncoding = None,
+    release_interval: options.ReleaseInterval = None,
+    release_approval: options.ReleaseApproval = None,
 ) -> None:
     """Provision a deployment: certificates, server directories and kits.
 
@@ -40,6 +42,8 @@ def initialize_deployment(
         retained_versions=retained_versions,
         strategy=strategy,
         step_encoding=step_encoding,
+        release_interval=release_interval,
+        release_approval=release_approval,
     )
     plan = DeploymentPlan(
         model_path=model,

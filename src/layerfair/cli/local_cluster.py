@@ -69,6 +69,8 @@ def run_local_cluster(
     retained_versions: options.RetainedVersions = None,
     strategy: options.Strategy = None,
     step_encoding: options.StepEncoding = None,
+    release_interval: options.ReleaseInterval = None,
+    release_approval: options.ReleaseApproval = None,
 ) -> None:
     """Provision a deployment and run all of its servers on this machine."""
     from layerfair.cluster.local import LocalCluster
@@ -82,6 +84,8 @@ def run_local_cluster(
         retained_versions=retained_versions,
         strategy=strategy,
         step_encoding=step_encoding,
+        release_interval=release_interval,
+        release_approval=release_approval,
     )
     if Deployment(directory).servers_directory.exists():
         cluster = LocalCluster.open(directory)

@@ -84,6 +84,19 @@ StepEncoding = Annotated[
         show_default=DEFAULT_STEP_ENCODING,
     ),
 ]
+ReleaseInterval = Annotated[
+    int | None,
+    typer.Option(
+        help="Rounds between release candidates.", show_default=str(policy.DEFAULT_RELEASE_INTERVAL)
+    ),
+]
+ReleaseApproval = Annotated[
+    str | None,
+    typer.Option(
+        help="One of automatic, manual. With manual, only an administrator releases a model.",
+        show_default="automatic",
+    ),
+]
 
 
 def parse_servers(servers: list[str]) -> list["ServerAddress"]:
