@@ -1,4 +1,4 @@
-"""Print the accuracy tables of docs/encodings.md: encodings against float32, paired by seed.
+"""Print the tables of journal/compact-encodings.md: encodings against float32, paired by seed.
 
     python benchmarks/encoding_accuracy.py --cache /tmp/fairness
 

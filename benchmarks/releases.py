@@ -1,4 +1,4 @@
-"""Measure how well releases are chosen. docs/releases.md explains the columns.
+"""Measure how well releases are chosen. journal/release-decision.md explains the columns.
 
 Example: python benchmarks/releases.py --seeds 1000 1001 -- demo wages-overfit demo-long/force
 """

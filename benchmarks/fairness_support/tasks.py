@@ -1,4 +1,4 @@
-"""Every task of the fairness benchmarks, by name. docs/fairness.md describes them."""
+"""Every task of the fairness benchmarks, by name. journal/fairness-results.md describes them."""
 
 from dataclasses import replace
 

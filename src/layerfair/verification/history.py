@@ -81,7 +81,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class Violation:
-    """`check` is a row of the table in docs/verification.md, such as "P1.lost"."""
+    """`check` is a row of the table in journal/history-checker.md, such as "P1.lost"."""
 
     check: str
     detail: str
