@@ -6,8 +6,8 @@ from layerfair.admin_actions.audit import Action, Change, Origin, apply_action
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest
 from layerfair.config import ServerConfig
 from layerfair.coordinator.backup_holds import ALL_REVISIONS, encode_hold
+from layerfair.coordinator.fenced_term import read_checkpoint
 from layerfair.coordinator.retention import list_reachable_objects
-from layerfair.coordinator.term import read_checkpoint
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore, Range, Transaction
 from layerfair.rounds import keys

@@ -14,7 +14,7 @@ from layerfair._support.serialization import encode_json
 from layerfair._support.text import format_ranges
 from layerfair.archive.frames import find_intact_frames, join_frames
 from layerfair.archive.index import ArchiveIndex
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import Archive, find_record, get_record, get_revisions

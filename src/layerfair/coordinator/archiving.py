@@ -7,7 +7,7 @@ from dataclasses import replace
 from layerfair._support.serialization import encode_json
 from layerfair._support.task_failures import NextWork
 from layerfair.archive.frames import ArchivedRound, encode_frame
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import derive_outcome

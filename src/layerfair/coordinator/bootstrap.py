@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from layerfair._support.task_failures import NextWork
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.row_objects import get_row_size
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction

@@ -12,7 +12,7 @@ from layerfair.aggregation import (
     plan_round,
 )
 from layerfair.aggregation.settings import Strategy
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (

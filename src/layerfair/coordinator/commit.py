@@ -3,7 +3,7 @@
 import time
 
 from layerfair.archive.lookup import RoundLookup
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.records import RoundRecord, get_record

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from layerfair._support.task_failures import NextWork
 from layerfair.coordinator.candidates import wait_for_release_change
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import get_revisions

@@ -8,7 +8,7 @@ import time
 from dataclasses import dataclass
 
 from layerfair.coordinator.closed_round import plan_closed_round
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
 from layerfair.rounds import transitions
 from layerfair.rounds.schedule import RoundState

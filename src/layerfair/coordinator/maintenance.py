@@ -7,6 +7,7 @@ from layerfair.coordinator.archive_repair import repair_archive
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.candidates import CandidateBuilder
 from layerfair.coordinator.decisions import CandidateDecider
+from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.release_archiving import archive_release_reports
 from layerfair.coordinator.retention import (
     IntentCollector,
@@ -14,7 +15,6 @@ from layerfair.coordinator.retention import (
     get_intent_check_seconds,
     release_objects,
 )
-from layerfair.coordinator.term import Term
 from layerfair.coordinator.version_average import VersionAverage
 
 _RETRY_SECONDS = 0.1

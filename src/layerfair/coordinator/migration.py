@@ -4,7 +4,7 @@ import logging
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.deployment_identity import (
     FORMAT_VERSION,
     DeploymentIdentity,

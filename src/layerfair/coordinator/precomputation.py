@@ -11,7 +11,7 @@ from layerfair._support.text import format_count
 from layerfair.aggregation import RoundInputs, plan_round
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator.closed_round import build_settings, list_row_ids, summarize_updates
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.errors import UnavailableError
 from layerfair.protocol.encodings import STEP_BIT_COUNTS
 from layerfair.rounds import keys

@@ -20,7 +20,7 @@ from layerfair.coordinator.closed_round import (
     plan_closed_round,
     read_closed_round,
 )
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.rounds import keys

@@ -13,7 +13,7 @@ from layerfair.archive.release_lookup import (
 )
 from layerfair.coordinator.archiving import append_segment
 from layerfair.coordinator.candidates import wait_for_release_change
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import get_record

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import POLICY_VERSION, AggregatorState
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.deployment_identity import DeploymentIdentity
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys

@@ -9,7 +9,7 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair._support.task_failures import NextWork
 from layerfair.archive.release_lookup import get_release_archive
 from layerfair.coordinator.backup_holds import evaluate_holds
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, RECHECK_SECONDS, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import (

@@ -19,13 +19,13 @@ from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.commit import commit_published_round
+from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.maintenance import run_maintenance
 from layerfair.coordinator.migration import migrate_metadata
 from layerfair.coordinator.precomputation import Precomputer
 from layerfair.coordinator.publication import publish_closed_round
 from layerfair.coordinator.replacement import publish_replacement
-from layerfair.coordinator.term import Term
 from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot

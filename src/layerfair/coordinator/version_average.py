@@ -15,7 +15,7 @@ from xxhash import xxh3_128_digest
 from layerfair.aggregation.releases import compute_average_weight
 from layerfair.compute.candidate_tasks import Segment, add_to_average, list_batches, write_candidate
 from layerfair.compute.worker import WorkerPool
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.protocol.encodings import StepEncoding
 from layerfair.rounds.records import Published
 from layerfair.storage.layout import StoredModel, create_reference

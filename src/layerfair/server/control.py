@@ -14,8 +14,8 @@ from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.election import Election
+from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.round_loop import Coordinator
-from layerfair.coordinator.term import Term
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record

@@ -9,7 +9,7 @@ from layerfair.aggregation.passes import rounding, verification
 from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.driver import RoundJob
 from layerfair.coordinator import closed_round
-from layerfair.coordinator.term import Term
+from layerfair.coordinator.fenced_term import Term
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.rounds.served_versions import ModelSelection
