@@ -145,3 +145,15 @@ def test_long_updates_of_a_few_first_members_do_not_raise_later_bounds(early_cou
     base = aggregator.weights["n.weight"]
     result = aggregator.aggregate([create_update(0, 1000)])
     assert 0 < np.abs(result.weights["n.weight"] - base).max() < 0.2
+
+
+def test_norm_of_an_outlier_does_not_raise_the_step_limit():
+    aggregator = create_aggregator()
+    honest_updates = [create_update(member) for member in range(10)]
+    for _ in range(10):
+        base = aggregator.weights["n.weight"]
+        result = aggregator.aggregate([*honest_updates, create_update(10, -10.0)])
+    assert result.outlier_member_ids == ("m10",)
+    max_norm = max(np.linalg.norm(update.delta["n.weight"]) for update in honest_updates)
+    step_norm = np.linalg.norm(result.weights["n.weight"] - base)
+    assert step_norm <= AggregationSettings.max_step_ratio * max_norm

@@ -17,17 +17,31 @@ def get_last_checkpoint(scenario, strategy="fair"):
     return run_simulation(federation, strategy, checkpoint_interval=interval).checkpoints[-1]
 
 
-@pytest.mark.parametrize("member_count", [5, 40])
-def test_member_that_joins_a_converged_model_gains_as_much_as_from_a_plain_mean(member_count):
-    scenario = replace(
+def create_late_member_scenario(member_count, join_round):
+    return replace(
         SCENARIOS["digits"],
         data=DigitsData(member_count, exclusive_classes=(8, 9)),
-        attendance=Attendance(always_present_count=member_count, join_round=100),
+        attendance=Attendance(always_present_count=member_count, join_round=join_round),
         local_step_count=10,
-        round_count=140,
+        round_count=join_round + 40,
     )
+
+
+@pytest.mark.parametrize("member_count", [5, 40])
+def test_member_that_joins_a_converged_model_gains_as_much_as_from_a_plain_mean(member_count):
+    scenario = create_late_member_scenario(member_count, join_round=100)
     fair, uniform = (get_last_checkpoint(scenario, name) for name in ("fair", "uniform"))
     assert fair.minority_mean >= max(0.8, uniform.minority_mean)
+
+
+def test_negating_member_does_not_keep_a_converged_model_from_serving_a_late_member():
+    scenario = replace(create_late_member_scenario(40, join_round=200), learning_rate=0.05)
+    honest, attacked = (
+        get_last_checkpoint(replace(scenario, attack=Attack(1, "own", scale, loss_scale=1)))
+        for scale in (1, -1)
+    )
+    assert attacked.minority_mean >= 0.8
+    assert attacked.mean > honest.mean - 0.02
 
 
 def test_no_score_is_behind_uniform_averaging_five_rounds_after_all_labels_shift():

@@ -48,7 +48,9 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     decay_weights = rows.is_absent * [compute_decay_weight(settings, age) for age in rows.ages]
 
     loss_ratios = compute_loss_ratios(rows, is_live) * is_member
-    norms = clip_row_norms(plan, rows.norms, update_norms)
+    outlier_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_outlier))
+    untrusted_ids = _select_diverging_members(plan, rows).union(outlier_ids)
+    norms = clip_row_norms(plan, rows.norms, update_norms, untrusted_ids)
     peak_norm = get_peak_norm(state)
     plain_influences = np.minimum(rows.norms, MAX_WEIGHTED_NORM_RATIO * peak_norm)
     # More weight cannot help a member whose loss rises along its own updates.
@@ -74,7 +76,6 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
     norms[rows.is_direction] = np.minimum(
         rows.norms[rows.is_direction], compute_length(rows.cosines, mean)
     )
-    outlier_ids = tuple(plan.updates[index].member_id for index in np.flatnonzero(is_outlier))
     return Assessment(
         loss_ratios=tuple(np.minimum(loss_ratios, np.sqrt(settings.max_priority_ratio)).tolist()),
         priorities=tuple(priorities.tolist()),
@@ -87,12 +88,27 @@ def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
         has_blocking_suspect=has_blocking_suspect,
         suspects=update_suspects(plan, rows, mean),
         update_norms={key: norm for key, norm in update_norms.items() if key not in outlier_ids},
-        typical_norm=max(compute_typical_norm(plan, update_norms), weighted_norm),
+        typical_norm=max(compute_typical_norm(plan, update_norms, untrusted_ids), weighted_norm),
         # Only an update that was trained on the latest version has seen the last step.
         alignment=_measure_alignment(rows, mean * (rows.ages == 0)),
         coverage=float(live_priority / (live_priority + overdue_priority)),
         live_count=int(is_live.sum()),
     )
+
+
+def _select_diverging_members(plan: RoundPlan, rows: RowSummary) -> set[str]:
+    """Return the members whose loss rose along their own updates, above the median first loss.
+
+    Noisy losses also raise `harmed_round_count`, but they rarely stay above that level.
+    """
+    median_first_loss = np.median([loss.first for loss in rows.losses])
+    return {
+        row.member_id
+        for row, loss in zip(plan.rows, rows.losses, strict=True)
+        if row.member_id in plan.state.suspects
+        and plan.state.suspects[row.member_id].harmed_round_count >= RECENT_ROUND_COUNT
+        and loss.latest > median_first_loss
+    }
 
 
 def _measure_alignment(rows: RowSummary, coefficients: FloatArray) -> float | None:

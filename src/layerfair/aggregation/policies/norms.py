@@ -85,17 +85,27 @@ def compute_norm_headroom(plan: RoundPlan, update_norms: dict[str, float]) -> fl
 
 
 def clip_row_norms(
-    plan: RoundPlan, norms: FloatArray, update_norms: dict[str, float]
+    plan: RoundPlan, norms: FloatArray, update_norms: dict[str, float], untrusted_ids: set[str]
 ) -> FloatArray:
-    """Return the norms with which the rows enter the mean update."""
+    """Return the rows' norms in the mean update. `untrusted_ids` get at most the median norm."""
     ratio = min(MAX_WEIGHTED_NORM_RATIO, plan.settings.max_norm_ratio)
-    return np.minimum(norms, ratio * _compute_reference_norm(plan, update_norms))
+    limit = ratio * _compute_reference_norm(plan, update_norms)
+    is_untrusted = [row.member_id in untrusted_ids for row in plan.rows]
+    return np.minimum(norms, np.where(is_untrusted, _get_median_norm(update_norms), limit))
 
 
-def compute_typical_norm(plan: RoundPlan, update_norms: dict[str, float]) -> float:
-    """Return the mean of `update_norms`, each clipped to `max_norm_ratio` times the reference."""
+def compute_typical_norm(
+    plan: RoundPlan, update_norms: dict[str, float], untrusted_ids: set[str]
+) -> float:
+    """Return the mean of `update_norms`, each clipped to `max_norm_ratio` times the reference.
+
+    Those of `untrusted_ids` are clipped to the median. They do not shrink as the model converges,
+    so they would keep its steps long for ever.
+    """
     limit = plan.settings.max_norm_ratio * _compute_reference_norm(plan, update_norms)
-    return float(np.minimum(sorted(update_norms.values()), limit).mean()) if limit else 0.0
+    limits = dict.fromkeys(untrusted_ids, _get_median_norm(update_norms))
+    norms = sorted(min(norm, limits.get(key, limit)) for key, norm in update_norms.items())
+    return float(np.mean(norms)) if limit else 0.0
 
 
 def get_peak_norm(state: AggregatorState) -> float:
