@@ -9,6 +9,8 @@ from support.aggregation import STRATEGIES, RoundRunner, compute_cosines
 
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregationSettings, AggregatorState
+from layerfair.aggregation.policies.step_size import choose_step
+from layerfair.aggregation.records import Assessment, StepState
 from layerfair.errors import ConfigurationError
 
 SIZE = 400
@@ -171,6 +173,19 @@ def test_step_is_shorter_while_a_worse_off_group_is_overdue(group_loss, expected
     assert step.applied_size == pytest.approx(expected * step.base_size, rel=0.03)
     runner.run_round(generate_aligned_deltas(40, seed=20))
     assert runner.state.step.applied_size == runner.state.step.base_size
+
+
+@pytest.mark.parametrize(
+    ("initial_size", "coverage", "expected"), [(8, 1.0, 8), (8, 0.7, 1), (0.5, 0.7, 0.5)]
+)
+def test_step_size_without_alignment_decays_to_1_only_while_members_are_overdue(
+    initial_size, coverage, expected
+):
+    assessment = Assessment(typical_norm=100.0, alignment=0.0, coverage=coverage, live_count=20)
+    step = StepState(initial_size, initial_size)
+    for _ in range(200):
+        step = choose_step(AggregationSettings(), step, assessment, length=1.0)
+    assert step.applied_size == pytest.approx(expected, rel=0.1)
 
 
 def test_blocking_update_by_a_known_member_is_relaxed_once_it_repeats():

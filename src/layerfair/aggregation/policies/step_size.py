@@ -9,7 +9,7 @@ Measurements: journal/gradient-policy.md.
 import math
 from dataclasses import replace
 
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
 
@@ -47,7 +47,9 @@ def choose_step(
     if (alignment := assessment.alignment) is not None:
         # Opposed groups that attend alternate rounds make the alignment negative at any size.
         min_size = min(size, settings.max_norm_ratio**-2)
-        size = max(min_size, size * math.exp(alignment))
+        # The alignment omits overdue members, so by itself it would undo `reduction` below.
+        target_alignment = SIGNIFICANT_CHANGE * (1 - assessment.coverage) if size > 1 else 0.0
+        size = max(min_size, size * math.exp(alignment - target_alignment))
         mean_square += (min(1.0, max(0.0, alignment)) ** 2 - mean_square) / RECENT_ROUND_COUNT
     # Going farther than the members did is safe only as far as averaging reduces their noise.
     max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
