@@ -116,6 +116,9 @@ def detect_blocking_rows(
             is_remaining = is_kept & ~is_candidate.any(axis=0)
             if _measure_progress(cosines, is_remaining, multipliers)[0] < 2 * BLOCKED_PROGRESS:
                 break
+        if progress < CANCELLED_PROGRESS:
+            # Opposite rows have equal multipliers, so prefer the one that opposes the others more.
+            scores *= 1 - cosines @ is_kept / is_kept.sum()
         is_kept &= ~is_duplicate[(scores * is_preferred).argmax()]
         if not scores[is_preferred].any() or (is_constraint & ~is_kept).sum() > max_count:
             break
