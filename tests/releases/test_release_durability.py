@@ -52,20 +52,6 @@ def test_restored_backup_reuses_no_number(tmp_path):
         assert driver.fetch_release(saved).digest == winner["digest"]
 
 
-def test_restored_backup_skips_more_manual_releases_than_versions(tmp_path):
-    with start_release_cluster(tmp_path) as cluster:
-        driver = ReleaseDriver(cluster)
-        driver.decide_candidate()
-        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
-        for version in (0, 1) * 6:
-            run_command(cluster.admin_kit, "model", "release", version)
-        lost_release = driver.get_status()["current"]["number"]
-        options = ("--last-version", driver.member.fetch_model().version)
-
-    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored", *options) as restored:
-        assert ReleaseDriver(restored).get_status()["current"]["number"] > lost_release
-
-
 def test_old_releases_keep_only_their_reports(driver, cluster):
     run_command(cluster.admin_kit, "cluster", "set", "release_interval=1", "retained_versions=1")
     digests = [driver.decide_candidate()["digest"] for _ in range(26)]

@@ -7,7 +7,7 @@ import numpy as np
 from support.cluster import start_cluster, wait_until
 from support.raw_api import RawApi, RawModel, connect_members
 
-from layerfair.protocol.releases import parse_candidate_notice
+from layerfair.protocol.release_headers import parse_candidate_notice
 from layerfair.tensors.step_file import apply_step_files
 
 

@@ -15,7 +15,7 @@ from layerfair.client.errors import ApiError
 from layerfair.client.high_water_mark import HighWaterMark
 from layerfair.client.progress import ModelKind, ProgressCallback
 from layerfair.client.state import StateFile
-from layerfair.protocol.releases import parse_candidate_notice
+from layerfair.protocol.release_headers import parse_candidate_notice
 from layerfair.tensors import Weights
 
 # No version is this high, so the response has only headers, and costs less than the status. Those

@@ -6,7 +6,8 @@ from pydantic import BaseModel, ConfigDict
 
 from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.moves import Move
-from layerfair.protocol.releases import CandidateNotice, CandidateOutcome, ReleaseOrigin
+from layerfair.protocol.release_headers import CandidateNotice
+from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.protocol.report import Headline, MemberResult
 
 ProblemCode = Literal[

@@ -8,7 +8,7 @@ from layerfair.client.errors import ApiError
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.kit import Kit, derive_directory_name
-from layerfair.protocol.releases import CandidateNotice
+from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.verification.content import Update
 from layerfair.verification.history import (
     UNKNOWN_OUTCOME,

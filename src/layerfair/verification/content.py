@@ -12,7 +12,7 @@ from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
 from layerfair.protocol.encodings import ALIASES_METADATA_KEY, MAX_DELTA_MAGNITUDE, Encoding
 from layerfair.protocol.evaluation import MAX_LOSS, MAX_SAMPLE_COUNT
-from layerfair.protocol.releases import CandidateNotice
+from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import view_weights
 from layerfair.tensors.quantization import decode_values

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from urllib.parse import quote, urlencode, urlsplit
 
 from layerfair.protocol.kit import Kit
-from layerfair.protocol.releases import CandidateNotice
+from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.verification.content import Update
 from layerfair.verification.downloads import Download
 from layerfair.verification.history import (

@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass
 
-from layerfair.protocol.releases import CandidateNotice
+from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.verification.client_session import ClientSession
 from layerfair.verification.content import create_pair
 from layerfair.verification.history import RELEASE_KINDS, ReleaseKind

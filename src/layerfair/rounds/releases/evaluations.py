@@ -3,7 +3,7 @@
 from layerfair._support.serialization import encode_json
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
-from layerfair.protocol.releases import CandidateNotice
+from layerfair.protocol.release_headers import CandidateNotice
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation, reduce_evaluation
 from layerfair.rounds.members import create_authentication_error

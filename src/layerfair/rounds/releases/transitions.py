@@ -248,20 +248,16 @@ def discard_later_versions(
     return None
 
 
-# The releases that an administrator may have made since a backup.
-_MANUAL_RELEASE_MARGIN = 1000
-
-
 def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transaction:
     """Skip `offset` numbers in a backup's `snapshot`, and give its release the next one.
 
-    Members may hold later releases and candidates, at most one a version, and manual releases.
+    Members may hold later releases and candidates, of which there is at most one a version.
     """
     change, reason = ReleaseChange(snapshot, now), "an administrator restored a backup"
     change.close_candidate("withdrawn", reason)
     previous = change.releases = replace(
         change.releases,
-        next_release_number=change.releases.next_release_number + offset + _MANUAL_RELEASE_MARGIN,
+        next_release_number=change.releases.next_release_number + offset,
         next_candidate_number=change.releases.next_candidate_number + offset,
     )
     if current := previous.current:

@@ -7,7 +7,7 @@ from typing import Literal
 from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN
 from layerfair.protocol.encodings import BASE_DIGEST_HEADER, QUANTIZED_HEADER, STEP_MEDIA_TYPE
 from layerfair.protocol.problems import ErrorCode
-from layerfair.protocol.releases import (
+from layerfair.protocol.release_headers import (
     CANDIDATE_DIGEST_HEADER,
     CANDIDATE_HEADER,
     RELEASE_DIGEST_HEADER,

@@ -6,7 +6,7 @@ from aiohttp import web
 from pydantic_core import to_json
 
 from layerfair.errors import InvalidUpdateError, RequestError
-from layerfair.protocol.releases import CANDIDATE_HEADER, RELEASE_HEADER
+from layerfair.protocol.release_headers import CANDIDATE_HEADER, RELEASE_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation
 from layerfair.rounds.records import Published, get_record
