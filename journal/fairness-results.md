@@ -1,10 +1,13 @@
 # Results of policy version 4
 
 Test scores in percent over all members, absent ones included, with the default settings and encodings.
-Each is the mean of the last four checkpoints and of seeds 1000-1009, or 1000-1004 for attacks and `large`.
+Each is the mean of the last four checkpoints and of seeds 2000-2009, or 2000-2004 for attacks.
 No tuning used those seeds, or the tasks marked as held out. Differences are paired, and ± is the standard
 error. `benchmarks/fairness.py` prints the tables, and `benchmarks/fairness_support/tasks.py` defines the
-tasks. The default encodings change the worst 10% by -0.2 ± 0.2 on average against float32.
+tasks. To reproduce them, set `FIRST_REPORTED_SEED` to 2000 in `benchmarks/fairness_support/runs.py`.
+
+An earlier campaign on seeds 1000-1009 led to [two changes](policy-regressions.md). In it, the median gap closed
+was 72% and the lowest 33%, and the default encodings changed the worst 10% by -0.2 ± 0.2 against float32.
 
 FedAvg, uniform averaging and the releases 0.1 (44ed8d9) and 0.2 (328eec1) receive weight changes, and are
 scored on their latest version. Version 3's own tables are in `git show 328eec1:docs/fairness.md`.
@@ -35,80 +38,80 @@ In the variants, every other member has a tenth of the learning rate (`-rates`),
 
 | Task | Release | Latest | FedAvg | Pooled | Gap closed | Mean | Five largest against FedAvg | Outliers | Restores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `wages` | 61.9 ± 1.6 | 59.2 | 63.2 | 63.9 | no gap | 74.6 | +0.2 ± 0.5 | 0 | 0 |
-| `flights` | 47.4 ± 2.2 | 45.0 | 0.0 | 80.5 | 59% | 76.5 | +13.9 ± 1.1 | 0 | 6 |
-| `bookings` | 73.2 ± 1.4 | 71.5 | 0.0 | 76.4 | 96% | 94.7 | +8.7 ± 2.7 | 0 | 0 |
-| `votes` | 62.5 ± 0.3 | 61.3 | 60.0 | 61.9 | no gap | 69.5 | +1.5 ± 0.2 | 0 | 0 |
-| `ratings` | 42.2 ± 0.4 | 42.6 | 32.6 | 45.9 | 72% | 65.1 | +0.1 ± 0.4 | 0 | 0 |
-| `strikes` | 74.7 ± 0.9 | 76.5 | 75.5 | 78.1 | no gap | 78.6 | -1.5 ± 0.6 | 0 | 5 |
-| `stops` | 54.2 ± 0.4 | 54.6 | 25.9 | 55.2 | 96% | 67.8 | +1.7 ± 0.4 | 0 | 0 |
-| `diamonds` | 76.0 ± 0.5 | 75.6 | 23.6 | 77.3 | 98% | 88.7 | +2.2 ± 0.1 | 0 | 0 |
-| `rodents` (held out) | 68.0 ± 0.4 | 67.9 | 52.6 | 74.1 | 72% | 76.6 | +2.6 ± 0.3 | 0 | 0 |
-| `clinics` (held out) | 41.7 ± 1.2 | 41.5 | 27.4 | 41.8 | 99% | 66.3 | +5.3 ± 1.4 | 0 | 0 |
-| `lectures` (held out) | 56.1 ± 1.0 | 55.3 | 22.3 | 59.2 | 91% | 77.0 | +3.9 ± 0.3 | 0 | 0 |
-| `demo` | 80.1 ± 1.3 | 80.4 | 64.6 | 85.2 | 75% | 90.5 | -1.4 ± 0.3 | 0 | 0 |
-| `wabash` | 84.6 ± 0.4 | 83.7 | 60.4 | 89.5 | 83% | 93.8 | -0.1 ± 0.1 | 0 | 0 |
-| `wabash-adamw` | 78.2 ± 2.1 | 78.3 | 60.3 | 88.4 | 64% | 93.2 | -0.5 ± 0.1 | 0 | 0 |
-| `deep` | 75.6 ± 2.2 | 75.3 | 59.2 | 87.5 | 58% | 90.5 | +1.2 ± 0.5 | 0 | 0 |
-| `fraud` | 81.5 ± 2.0 | 81.2 | 57.1 | 92.4 | 69% | 93.5 | -0.6 ± 0.3 | 0 | 0 |
-| `drift` | 80.1 ± 2.0 | 79.9 | 59.9 | 88.7 | 70% | 91.9 | -1.0 ± 0.2 | 0 | 0 |
-| `drift-gradual` | 79.7 ± 1.5 | 79.6 | 59.9 | 88.5 | 69% | 91.9 | -0.8 ± 0.2 | 0 | 0 |
-| `drift-repeated` | 67.8 ± 1.5 | 70.3 | 58.2 | 87.2 | 33% | 87.4 | -0.8 ± 0.1 | 0 | 0 |
-| `five-weeks` | 79.6 ± 1.6 | 79.4 | 62.5 | 88.5 | 66% | 91.5 | -2.1 ± 0.3 | 0 | 0 |
-| `long-absence` | 73.3 ± 2.9 | 71.3 | 61.3 | 87.7 | 45% | 90.7 | -1.1 ± 0.2 | 0 | 0 |
-| `wrong-labels` | 75.6 ± 1.9 | 77.0 | 58.9 | 85.3 | 63% | 90.8 | -1.0 ± 0.2 | 0 | 0 |
-| `digits` | 94.1 ± 0.4 | 94.1 | 91.6 | 93.8 | no gap | 97.5 | +1.3 ± 0.1 | 0 | 0 |
-| `small` | 82.5 ± 1.0 | 82.6 | 59.8 | 87.8 | 81% | 90.8 | -3.4 ± 0.4 | 0 | 0 |
-| `multiclass` | 56.2 ± 2.2 | 52.8 | 39.9 | 75.0 | 47% | 81.8 | -0.8 ± 0.5 | 0 | 0 |
-| `regional` | 72.6 ± 2.8 | 72.4 | 52.9 | 79.2 | 75% | 86.5 | -1.4 ± 0.4 | 0 | 0 |
-| `bookings-rates` | 70.1 ± 1.9 | 69.4 | 0.0 | 76.4 | 92% | 93.9 | +23.7 ± 5.3 | 0 | 0 |
-| `diamonds-rates` | 76.9 ± 0.5 | 76.4 | 22.3 | 77.3 | 99% | 88.7 | +2.3 ± 0.2 | 0 | 0 |
-| `flights-optimizers` | 38.9 ± 4.2 | 38.3 | 0.0 | 80.5 | 48% | 74.4 | +8.5 ± 0.8 | 0 | 1 |
-| `bookings-kinds` | 66.1 ± 3.1 | 63.2 | 0.0 | 76.4 | 87% | 93.6 | +6.4 ± 3.3 | 0 | 0 |
-| `wabash-kinds` | 69.6 ± 1.8 | 69.5 | 60.3 | 88.4 | 33% | 90.4 | -1.1 ± 0.1 | 0 | 0 |
-| `bookings-transformer` | 75.2 ± 1.3 | 72.8 | 0.0 | 78.0 | 96% | 94.9 | +13.3 ± 1.4 | 0 | 0 |
+| `wages` | 63.5 ± 1.0 | 63.1 | 62.9 | 65.5 | no gap | 74.8 | +0.8 ± 0.4 | 0 | 0 |
+| `flights` | 47.2 ± 2.9 | 46.1 | 0.0 | 80.8 | 58% | 77.0 | +14.1 ± 1.1 | 0 | 2 |
+| `bookings` | 74.2 ± 2.0 | 75.2 | 0.0 | 78.1 | 95% | 95.0 | +11.8 ± 2.7 | 0 | 0 |
+| `votes` | 62.9 ± 0.2 | 62.1 | 60.5 | 62.3 | no gap | 69.5 | +1.6 ± 0.2 | 0 | 0 |
+| `ratings` | 41.4 ± 0.5 | 41.8 | 32.8 | 45.8 | 66% | 64.5 | -0.9 ± 0.7 | 0 | 0 |
+| `strikes` | 74.9 ± 0.6 | 75.9 | 75.3 | 77.3 | no gap | 78.9 | -1.3 ± 0.2 | 0 | 2 |
+| `stops` | 53.0 ± 0.5 | 53.6 | 29.0 | 54.7 | 93% | 67.3 | +1.4 ± 0.3 | 0 | 0 |
+| `diamonds` | 76.4 ± 0.4 | 76.3 | 28.4 | 77.7 | 97% | 88.7 | +2.4 ± 0.3 | 0 | 0 |
+| `rodents` (held out) | 67.4 ± 0.5 | 67.9 | 54.2 | 73.7 | 68% | 76.3 | +2.5 ± 0.4 | 0 | 0 |
+| `clinics` (held out) | 42.2 ± 0.8 | 41.5 | 29.8 | 42.4 | 98% | 67.4 | +6.0 ± 1.7 | 0 | 0 |
+| `lectures` (held out) | 54.9 ± 1.6 | 55.3 | 23.0 | 60.0 | 86% | 77.0 | +3.0 ± 0.6 | 0 | 0 |
+| `demo` | 79.9 ± 1.1 | 79.8 | 62.4 | 85.4 | 76% | 90.1 | -1.7 ± 0.2 | 0 | 0 |
+| `wabash` | 86.0 ± 0.3 | 86.0 | 58.7 | 89.9 | 87% | 94.5 | +0.1 ± 0.1 | 0 | 0 |
+| `wabash-adamw` | 81.1 ± 1.2 | 81.1 | 58.7 | 88.8 | 74% | 93.9 | -0.4 ± 0.1 | 0 | 0 |
+| `deep` | 75.1 ± 1.7 | 75.7 | 58.5 | 87.1 | 58% | 88.9 | -0.3 ± 0.3 | 0 | 0 |
+| `fraud` | 83.1 ± 1.2 | 83.0 | 56.0 | 91.9 | 75% | 93.2 | -1.0 ± 0.2 | 0 | 0 |
+| `drift` | 76.8 ± 2.5 | 79.1 | 60.6 | 86.7 | 62% | 90.6 | -1.1 ± 0.2 | 0 | 0 |
+| `drift-gradual` | 76.7 ± 2.6 | 79.2 | 60.6 | 86.5 | 62% | 90.8 | -1.1 ± 0.2 | 0 | 0 |
+| `drift-repeated` | 71.1 ± 1.9 | 72.5 | 60.6 | 87.1 | 40% | 88.4 | -0.7 ± 0.2 | 0 | 0 |
+| `five-weeks` | 80.5 ± 0.9 | 80.3 | 62.5 | 86.6 | 75% | 91.4 | -2.0 ± 0.2 | 0 | 0 |
+| `long-absence` | 80.2 ± 1.3 | 79.6 | 60.2 | 87.5 | 73% | 91.6 | -1.7 ± 0.3 | 0 | 0 |
+| `wrong-labels` | 78.2 ± 1.4 | 77.6 | 59.1 | 85.4 | 73% | 90.3 | -1.3 ± 0.2 | 0 | 0 |
+| `digits` | 92.4 ± 0.5 | 92.4 | 90.7 | 93.3 | no gap | 96.7 | +0.4 ± 0.2 | 0 | 0 |
+| `small` | 81.3 ± 0.7 | 81.9 | 61.2 | 87.0 | 78% | 90.8 | -3.5 ± 0.5 | 0 | 0 |
+| `multiclass` | 59.3 ± 2.7 | 60.4 | 40.5 | 76.7 | 52% | 82.1 | -0.9 ± 0.5 | 0 | 0 |
+| `regional` | 73.9 ± 1.4 | 74.0 | 50.8 | 78.2 | 85% | 84.5 | -2.3 ± 0.5 | 0 | 0 |
+| `bookings-rates` | 69.2 ± 2.9 | 70.8 | 0.0 | 78.1 | 89% | 94.0 | +15.9 ± 3.9 | 0 | 0 |
+| `diamonds-rates` | 77.0 ± 0.3 | 76.7 | 26.0 | 77.7 | 99% | 88.6 | +2.7 ± 0.2 | 0 | 0 |
+| `flights-optimizers` | 34.3 ± 4.1 | 34.1 | 0.0 | 80.8 | 42% | 73.8 | +7.6 ± 1.6 | 0 | 1 |
+| `bookings-kinds` | 64.0 ± 3.0 | 62.4 | 0.0 | 78.1 | 82% | 93.4 | +7.2 ± 3.9 | 0 | 0 |
+| `wabash-kinds` | 71.3 ± 1.4 | 71.2 | 58.7 | 88.8 | 42% | 91.4 | -0.8 ± 0.1 | 0 | 0 |
+| `bookings-transformer` | 75.2 ± 0.6 | 75.4 | 0.0 | 78.1 | 96% | 94.7 | +14.3 ± 1.5 | 0 | 1 |
 
-Gap closed: median 72%, lowest 33%.
+Gap closed: median 75%, lowest 40%.
 
 ## Against uniform averaging and earlier releases
 
-Without an annealed step, absent groups are forgotten faster (`five-weeks`, `long-absence`). The release
+`deep` is behind both releases, and `bookings-kinds` was about 7 behind 328eec1 in both campaigns. The release
 lags after shifts (`drift-repeated`) and in short runs (`strikes`).
 
 | Lead of the release | Worst 10%, uniform | Worst 10%, 44ed8d9 | Worst 10%, 328eec1 | Mean, uniform | Mean, 44ed8d9 | Mean, 328eec1 |
 | --- | --- | --- | --- | --- | --- | --- |
-| `wages` | -1.1 ± 1.0 | -1.0 ± 1.2 | +1.0 ± 1.3 | +0.0 ± 0.3 | -0.0 ± 0.4 | +0.2 ± 0.4 |
-| `flights` | +36.5 ± 3.1 | +14.1 ± 3.2 | +2.5 ± 2.3 | +21.7 ± 1.6 | +7.1 ± 1.2 | +2.0 ± 0.7 |
-| `bookings` | +72.3 ± 1.4 | +38.6 ± 3.9 | +0.1 ± 1.7 | +35.0 ± 3.3 | +15.6 ± 2.1 | +1.2 ± 0.4 |
-| `votes` | +1.9 ± 0.4 | +19.4 ± 3.7 | +0.4 ± 0.3 | +2.0 ± 0.2 | +16.2 ± 3.0 | +0.3 ± 0.2 |
-| `ratings` | +5.8 ± 0.5 | +2.4 ± 0.5 | +1.6 ± 0.5 | +5.2 ± 0.3 | +3.0 ± 0.2 | +2.1 ± 0.2 |
-| `strikes` | -1.0 ± 0.6 | +22.8 ± 2.3 | -0.9 ± 0.6 | -1.5 ± 0.6 | +22.7 ± 2.6 | -1.4 ± 0.5 |
-| `stops` | +18.8 ± 1.5 | +3.1 ± 0.7 | +2.4 ± 0.8 | +7.3 ± 0.3 | -0.4 ± 0.2 | -0.0 ± 0.2 |
-| `diamonds` | +35.0 ± 1.9 | -0.3 ± 0.5 | +0.0 ± 0.4 | +15.3 ± 0.6 | +0.1 ± 0.1 | +0.0 ± 0.1 |
-| `rodents` (held out) | +8.3 ± 1.0 | +55.9 ± 1.0 | +7.0 ± 1.1 | +5.3 ± 0.3 | +40.0 ± 1.6 | +4.2 ± 0.5 |
-| `clinics` (held out) | +7.3 ± 1.5 | +0.6 ± 1.6 | +0.8 ± 1.2 | +3.8 ± 0.4 | +0.3 ± 0.5 | -0.5 ± 0.3 |
-| `lectures` (held out) | +31.6 ± 1.5 | +28.2 ± 2.9 | +7.8 ± 1.5 | +16.3 ± 0.5 | +19.2 ± 2.8 | +4.2 ± 0.3 |
-| `demo` | +13.4 ± 2.4 | -0.2 ± 0.7 | +0.4 ± 0.5 | +2.6 ± 0.4 | -0.1 ± 0.1 | -0.3 ± 0.1 |
-| `wabash` | +21.7 ± 1.2 | -0.3 ± 0.3 | -0.7 ± 0.4 | +5.5 ± 0.3 | +0.2 ± 0.1 | -0.3 ± 0.0 |
-| `wabash-adamw` | +17.8 ± 2.2 | +16.9 ± 2.2 | +15.5 ± 2.2 | +5.9 ± 0.3 | +6.3 ± 0.4 | +6.8 ± 0.4 |
-| `deep` | +14.9 ± 2.1 | -1.0 ± 1.6 | -0.5 ± 2.5 | +6.7 ± 0.6 | +0.3 ± 0.3 | -0.2 ± 0.3 |
-| `fraud` | +17.7 ± 2.8 | -0.0 ± 2.5 | +0.2 ± 2.7 | +5.5 ± 0.8 | +0.0 ± 0.3 | +0.0 ± 0.3 |
-| `drift` | +14.0 ± 2.0 | +0.4 ± 1.0 | +1.1 ± 1.8 | +4.4 ± 0.4 | +0.4 ± 0.2 | +0.0 ± 0.2 |
-| `drift-gradual` | +13.3 ± 2.0 | +0.8 ± 1.2 | +1.5 ± 1.5 | +4.4 ± 0.4 | +0.7 ± 0.2 | +0.2 ± 0.2 |
-| `drift-repeated` | +5.4 ± 2.0 | -1.9 ± 1.6 | -2.5 ± 1.8 | +1.7 ± 0.6 | -1.2 ± 0.6 | -1.6 ± 0.5 |
-| `five-weeks` | +4.6 ± 1.6 | -3.6 ± 1.6 | -3.7 ± 1.3 | +0.7 ± 0.2 | -0.8 ± 0.3 | -1.0 ± 0.1 |
-| `long-absence` | +7.3 ± 1.3 | -4.8 ± 1.7 | -3.0 ± 1.4 | +2.5 ± 0.3 | -0.5 ± 0.3 | -0.3 ± 0.3 |
-| `wrong-labels` | +14.5 ± 2.5 | -4.1 ± 2.1 | -2.8 ± 2.0 | +5.4 ± 0.5 | -0.0 ± 0.2 | -0.0 ± 0.2 |
-| `digits` | +2.5 ± 0.4 | +1.3 ± 0.5 | +0.5 ± 0.2 | +1.2 ± 0.1 | +0.6 ± 0.2 | +0.1 ± 0.1 |
-| `small` | +18.5 ± 2.0 | -0.6 ± 0.6 | +0.8 ± 1.5 | +2.7 ± 0.4 | -0.0 ± 0.1 | +0.8 ± 0.5 |
-| `multiclass` | +14.5 ± 2.4 | -2.8 ± 2.1 | +0.5 ± 1.4 | +5.3 ± 0.6 | +0.7 ± 0.4 | -0.3 ± 0.2 |
-| `regional` | +17.1 ± 2.7 | -0.3 ± 0.5 | +5.0 ± 1.1 | +9.6 ± 1.0 | +0.3 ± 0.1 | +4.9 ± 0.4 |
-| `bookings-rates` | +70.1 ± 1.9 | +33.6 ± 5.2 | +7.3 ± 3.0 | +46.6 ± 3.5 | +16.2 ± 3.4 | +3.4 ± 0.6 |
-| `diamonds-rates` | +44.0 ± 1.5 | +0.5 ± 0.3 | +0.5 ± 0.2 | +17.6 ± 0.6 | +0.2 ± 0.1 | +0.0 ± 0.1 |
-| `flights-optimizers` | +38.6 ± 4.2 | +34.5 ± 4.4 | +13.5 ± 4.7 | +28.5 ± 1.5 | +37.9 ± 7.3 | +8.3 ± 1.9 |
-| `bookings-kinds` | +65.3 ± 3.1 | +31.6 ± 5.2 | -7.0 ± 2.7 | +33.9 ± 3.3 | +14.6 ± 2.4 | +0.1 ± 0.4 |
-| `wabash-kinds` | +9.2 ± 1.3 | +8.3 ± 1.3 | +7.0 ± 1.2 | +3.1 ± 0.3 | +3.5 ± 0.4 | +4.0 ± 0.4 |
-| `bookings-transformer` | +66.9 ± 1.8 | +72.5 ± 1.8 | +10.2 ± 2.3 | +31.5 ± 1.3 | +43.9 ± 3.1 | +4.3 ± 0.5 |
+| `wages` | -0.8 ± 1.1 | -1.2 ± 1.0 | -1.0 ± 0.8 | -0.3 ± 0.3 | -1.0 ± 0.5 | -0.8 ± 0.3 |
+| `flights` | +39.6 ± 3.7 | +6.7 ± 3.8 | +3.8 ± 2.7 | +24.1 ± 1.8 | +4.6 ± 1.3 | +2.6 ± 0.9 |
+| `bookings` | +73.7 ± 2.0 | +40.6 ± 6.3 | +3.4 ± 3.5 | +35.6 ± 1.3 | +19.1 ± 5.4 | +1.6 ± 0.6 |
+| `votes` | +1.7 ± 0.5 | +8.8 ± 3.9 | +0.3 ± 0.3 | +1.7 ± 0.3 | +7.5 ± 3.6 | +0.0 ± 0.2 |
+| `ratings` | +4.9 ± 0.5 | +1.6 ± 0.4 | +1.2 ± 0.3 | +4.5 ± 0.3 | +2.3 ± 0.3 | +1.5 ± 0.2 |
+| `strikes` | -0.7 ± 0.3 | +18.1 ± 4.5 | -0.8 ± 0.3 | -1.3 ± 0.3 | +17.0 ± 4.8 | -1.4 ± 0.4 |
+| `stops` | +16.3 ± 1.0 | +1.2 ± 0.6 | +2.2 ± 0.9 | +6.6 ± 0.3 | -0.8 ± 0.1 | -0.4 ± 0.2 |
+| `diamonds` | +31.4 ± 2.6 | +0.1 ± 0.5 | -0.1 ± 0.5 | +14.3 ± 0.8 | +0.0 ± 0.1 | -0.1 ± 0.1 |
+| `rodents` (held out) | +8.2 ± 0.8 | +55.0 ± 1.4 | +5.0 ± 0.8 | +5.6 ± 0.4 | +40.2 ± 1.2 | +3.5 ± 0.5 |
+| `clinics` (held out) | +7.0 ± 1.2 | +1.7 ± 1.2 | -0.1 ± 1.0 | +4.5 ± 0.8 | +1.2 ± 0.4 | +0.2 ± 0.4 |
+| `lectures` (held out) | +28.3 ± 2.9 | +24.1 ± 2.6 | +7.6 ± 2.1 | +16.7 ± 0.7 | +17.0 ± 1.4 | +5.1 ± 0.5 |
+| `demo` | +15.4 ± 1.8 | -0.4 ± 0.3 | +0.1 ± 0.5 | +2.6 ± 0.4 | -0.3 ± 0.1 | -0.4 ± 0.2 |
+| `wabash` | +22.8 ± 0.7 | -0.6 ± 0.1 | -0.2 ± 0.2 | +5.5 ± 0.1 | -0.0 ± 0.0 | -0.1 ± 0.1 |
+| `wabash-adamw` | +22.7 ± 1.8 | +22.4 ± 1.8 | +21.8 ± 1.9 | +6.3 ± 0.3 | +7.0 ± 0.5 | +7.6 ± 0.6 |
+| `deep` | +14.9 ± 1.8 | -3.5 ± 1.0 | -4.2 ± 1.0 | +4.1 ± 0.4 | -1.5 ± 0.3 | -1.8 ± 0.3 |
+| `fraud` | +21.1 ± 1.7 | -0.0 ± 0.9 | +1.2 ± 2.5 | +5.7 ± 0.5 | -0.3 ± 0.2 | -0.2 ± 0.2 |
+| `drift` | +10.3 ± 2.2 | -0.5 ± 1.2 | +0.4 ± 1.7 | +3.0 ± 0.3 | +0.3 ± 0.2 | -0.3 ± 0.2 |
+| `drift-gradual` | +10.2 ± 2.3 | +0.2 ± 1.3 | +0.2 ± 1.9 | +3.3 ± 0.3 | +0.7 ± 0.2 | +0.1 ± 0.2 |
+| `drift-repeated` | +5.8 ± 1.1 | -1.9 ± 0.6 | +1.2 ± 0.8 | +2.0 ± 0.2 | -0.8 ± 0.2 | -0.5 ± 0.2 |
+| `five-weeks` | +9.4 ± 1.9 | -0.1 ± 0.7 | +2.5 ± 1.2 | +1.3 ± 0.3 | +0.0 ± 0.1 | +0.3 ± 0.2 |
+| `long-absence` | +10.9 ± 2.2 | +0.6 ± 0.7 | +2.1 ± 0.7 | +2.6 ± 0.4 | +0.4 ± 0.2 | +0.4 ± 0.2 |
+| `wrong-labels` | +16.8 ± 1.7 | -0.8 ± 1.0 | -0.3 ± 0.8 | +4.8 ± 0.4 | -0.2 ± 0.2 | -0.3 ± 0.2 |
+| `digits` | +1.9 ± 0.4 | -0.1 ± 0.6 | +0.8 ± 0.4 | +0.4 ± 0.1 | -0.1 ± 0.3 | -0.4 ± 0.2 |
+| `small` | +14.2 ± 1.5 | -1.5 ± 0.7 | +0.5 ± 0.3 | +1.9 ± 0.4 | -0.5 ± 0.3 | +0.2 ± 0.1 |
+| `multiclass` | +16.1 ± 2.0 | -0.7 ± 0.6 | -0.4 ± 1.2 | +5.5 ± 0.5 | +0.6 ± 0.2 | -0.9 ± 0.3 |
+| `regional` | +20.0 ± 2.1 | -0.4 ± 0.1 | +7.7 ± 1.0 | +9.0 ± 0.7 | +0.3 ± 0.1 | +5.0 ± 0.4 |
+| `bookings-rates` | +69.2 ± 2.9 | +49.3 ± 5.9 | +4.0 ± 3.5 | +43.5 ± 2.1 | +28.7 ± 5.5 | +2.5 ± 0.7 |
+| `diamonds-rates` | +40.6 ± 3.0 | +0.4 ± 0.2 | +0.6 ± 0.3 | +16.9 ± 0.9 | +0.2 ± 0.1 | -0.1 ± 0.1 |
+| `flights-optimizers` | +32.9 ± 4.6 | +31.7 ± 4.3 | +6.8 ± 5.6 | +29.6 ± 2.4 | +31.1 ± 3.8 | +7.0 ± 2.1 |
+| `bookings-kinds` | +63.6 ± 3.0 | +30.4 ± 5.6 | -6.8 ± 4.4 | +33.9 ± 1.2 | +17.5 ± 5.3 | -0.1 ± 0.6 |
+| `wabash-kinds` | +12.9 ± 1.6 | +12.6 ± 1.7 | +12.0 ± 1.8 | +3.8 ± 0.3 | +4.5 ± 0.5 | +5.2 ± 0.6 |
+| `bookings-transformer` | +69.7 ± 1.6 | +70.4 ± 2.5 | +10.6 ± 1.6 | +34.9 ± 1.3 | +46.3 ± 4.7 | +4.0 ± 0.5 |
 
 ## Against tuned baselines
 
@@ -117,46 +120,46 @@ In `votes`, that choice diverges on other seeds, and plain averaging is better.
 
 | Tuned baselines | Release | uniform | loss-weighted | Lead | Lead of the mean |
 | --- | --- | --- | --- | --- | --- |
-| `flights` | 47.4 | 35.9 | 25.0 | +11.6 ± 1.9 | +2.4 ± 1.2 |
-| `bookings` | 73.2 | 59.4 | 58.3 | +13.8 ± 2.4 | +2.9 ± 0.6 |
-| `votes` | 62.5 | 50.2 | 49.1 | +12.3 ± 4.5 | +9.7 ± 3.5 |
-| `ratings` | 42.2 | 37.8 | 38.0 | +4.1 ± 0.6 | +4.1 ± 0.2 |
-| `stops` | 54.2 | 50.0 | 50.7 | +3.5 ± 0.4 | +1.7 ± 0.1 |
-| `diamonds` | 76.0 | 76.3 | 76.0 | -0.3 ± 0.7 | +0.1 ± 0.1 |
-| `rodents` (held out) | 68.0 | 66.6 | 66.2 | +1.4 ± 0.5 | +0.5 ± 0.3 |
-| `clinics` (held out) | 41.7 | 37.3 | 37.7 | +4.0 ± 1.4 | +2.0 ± 0.5 |
-| `lectures` (held out) | 56.1 | 47.8 | 50.1 | +6.0 ± 1.6 | +2.3 ± 0.4 |
-| `demo` | 80.1 | 75.3 | 80.5 | -0.4 ± 0.7 | -0.7 ± 0.2 |
-| `wabash` | 84.6 | 75.4 | 80.1 | +4.4 ± 0.9 | +1.2 ± 0.1 |
-| `wabash-adamw` | 78.2 | 60.3 | 68.8 | +9.4 ± 2.5 | +2.9 ± 0.4 |
-| `deep` | 75.6 | 66.1 | 66.8 | +8.8 ± 2.2 | +3.0 ± 0.4 |
-| `fraud` | 81.5 | 74.8 | 79.3 | +2.2 ± 4.1 | +1.0 ± 0.9 |
-| `drift` | 80.1 | 71.4 | 74.9 | +5.2 ± 2.2 | +1.6 ± 0.4 |
-| `drift-gradual` | 79.7 | 71.6 | 75.9 | +3.8 ± 1.5 | +1.6 ± 0.4 |
-| `drift-repeated` | 67.8 | 67.6 | 70.4 | -2.6 ± 1.6 | -1.6 ± 0.5 |
-| `long-absence` | 73.3 | 68.3 | 67.7 | +5.0 ± 1.0 | +1.3 ± 0.3 |
-| `wrong-labels` | 75.6 | 65.2 | 64.4 | +10.3 ± 2.7 | +2.6 ± 0.4 |
-| `digits` | 94.1 | 94.0 | 92.6 | +0.0 ± 0.3 | -0.1 ± 0.2 |
-| `small` | 82.5 | 73.0 | 81.7 | +0.8 ± 0.6 | +0.0 ± 0.2 |
-| `multiclass` | 56.2 | 44.3 | 48.4 | +7.8 ± 1.7 | +1.3 ± 0.4 |
-| `regional` | 72.6 | 70.6 | 75.9 | -3.3 ± 1.8 | -0.9 ± 0.2 |
-| `bookings-rates` | 70.1 | 48.4 | 56.3 | +13.8 ± 4.2 | +4.8 ± 0.8 |
-| `diamonds-rates` | 76.9 | 76.2 | 74.8 | +0.7 ± 0.5 | +0.6 ± 0.2 |
-| `flights-optimizers` | 38.9 | 22.6 | 15.8 | +16.3 ± 4.5 | +6.4 ± 1.2 |
-| `bookings-kinds` | 66.1 | 43.4 | 33.5 | +22.8 ± 5.1 | +6.2 ± 1.7 |
-| `wabash-kinds` | 69.6 | 59.8 | 65.0 | +4.6 ± 1.0 | +2.3 ± 0.2 |
-| `bookings-transformer` | 75.2 | 51.5 | 56.4 | +18.8 ± 2.0 | +5.5 ± 0.8 |
+| `flights` | 47.2 | 28.5 | 16.5 | +18.6 ± 4.5 | +5.4 ± 1.7 |
+| `bookings` | 74.2 | 49.7 | 44.8 | +24.5 ± 5.4 | +5.5 ± 1.1 |
+| `votes` | 62.9 | 50.0 | 50.7 | +12.3 ± 4.9 | +8.7 ± 3.8 |
+| `ratings` | 41.4 | 37.3 | 37.6 | +3.8 ± 0.5 | +3.6 ± 0.3 |
+| `stops` | 53.0 | 49.4 | 50.0 | +3.1 ± 0.6 | +1.8 ± 0.2 |
+| `diamonds` | 76.4 | 76.9 | 76.6 | -0.5 ± 0.4 | +0.0 ± 0.1 |
+| `rodents` (held out) | 67.4 | 67.0 | 66.9 | +0.4 ± 0.4 | -0.2 ± 0.2 |
+| `clinics` (held out) | 42.2 | 38.8 | 37.7 | +3.4 ± 0.8 | +2.4 ± 0.6 |
+| `lectures` (held out) | 54.9 | 47.2 | 47.6 | +7.3 ± 1.9 | +2.3 ± 0.2 |
+| `demo` | 79.9 | 76.1 | 79.8 | +0.1 ± 0.5 | -0.9 ± 0.3 |
+| `wabash` | 86.0 | 77.4 | 80.7 | +5.2 ± 0.9 | +1.3 ± 0.1 |
+| `wabash-adamw` | 81.1 | 58.8 | 72.3 | +8.8 ± 1.6 | +2.2 ± 0.3 |
+| `deep` | 75.1 | 68.1 | 71.3 | +3.8 ± 2.7 | +0.9 ± 0.4 |
+| `fraud` | 83.1 | 72.3 | 76.6 | +6.5 ± 2.0 | +1.1 ± 0.5 |
+| `drift` | 76.8 | 71.2 | 75.5 | +1.3 ± 1.9 | +0.5 ± 0.3 |
+| `drift-gradual` | 76.7 | 71.6 | 76.2 | +0.5 ± 2.2 | +0.8 ± 0.3 |
+| `drift-repeated` | 71.1 | 69.3 | 72.2 | -1.1 ± 1.0 | -1.1 ± 0.2 |
+| `long-absence` | 80.2 | 71.8 | 72.5 | +7.7 ± 2.7 | +1.1 ± 0.5 |
+| `wrong-labels` | 78.2 | 66.5 | 66.2 | +11.8 ± 1.2 | +1.8 ± 0.3 |
+| `digits` | 92.4 | 93.3 | 90.2 | -0.9 ± 0.4 | -0.6 ± 0.2 |
+| `small` | 81.3 | 71.9 | 80.8 | +0.5 ± 0.9 | -0.2 ± 0.4 |
+| `multiclass` | 59.3 | 48.9 | 53.6 | +5.7 ± 2.3 | +0.6 ± 0.6 |
+| `regional` | 73.9 | 68.5 | 75.5 | -1.6 ± 0.7 | -0.7 ± 0.1 |
+| `bookings-rates` | 69.2 | 41.8 | 45.6 | +23.6 ± 5.2 | +6.3 ± 1.0 |
+| `diamonds-rates` | 77.0 | 75.7 | 74.9 | +1.4 ± 0.4 | +0.5 ± 0.2 |
+| `flights-optimizers` | 34.3 | 15.8 | 6.6 | +18.6 ± 4.8 | +7.5 ± 1.2 |
+| `bookings-kinds` | 64.0 | 43.4 | 36.5 | +20.6 ± 3.3 | +5.9 ± 0.5 |
+| `wabash-kinds` | 71.3 | 58.0 | 66.2 | +5.2 ± 1.7 | +2.6 ± 0.3 |
+| `bookings-transformer` | 75.2 | 46.2 | 47.9 | +27.3 ± 4.3 | +6.9 ± 1.0 |
 
 ## Forty rounds after a member joins
 
 | The late member's score | Latest | Uniform | Lead |
 | --- | --- | --- | --- |
-| `digits-5-join-300` | 94.7 | 83.1 | +11.6 ± 1.6 |
-| `digits-5-join-3000` | 94.6 | 84.0 | +10.6 ± 1.0 |
-| `digits-40-join-300` | 85.1 | 9.2 | +75.8 ± 4.8 |
-| `digits-40-join-3000` | 81.1 | 25.9 | +55.2 ± 8.5 |
-| `demo-join-300` | 72.4 | 67.3 | +5.2 ± 1.8 |
-| `demo-join-3000` | 71.7 | 68.4 | +3.3 ± 1.4 |
+| `digits-5-join-300` | 94.9 | 84.1 | +10.8 ± 0.7 |
+| `digits-5-join-3000` | 94.9 | 87.7 | +7.2 ± 0.9 |
+| `digits-40-join-300` | 85.6 | 12.5 | +73.1 ± 3.7 |
+| `digits-40-join-3000` | 90.8 | 28.1 | +62.8 ± 2.3 |
+| `demo-join-300` | 75.0 | 65.6 | +9.4 ± 2.1 |
+| `demo-join-3000` | 71.9 | 66.4 | +5.5 ± 1.4 |
 
 ## Five rounds after every member's labels shift
 
@@ -164,105 +167,105 @@ The regression guard cannot tell the shift from a broken version, so it spends o
 
 | Lead over uniform after a shift | Worst 10% | Mean | Five largest |
 | --- | --- | --- | --- |
-| `demo-shift` | +2.7 ± 1.4 | +3.1 ± 1.0 | +3.2 ± 1.3 |
-| `small-shift` | +5.0 ± 0.9 | -0.6 ± 0.7 | -3.0 ± 1.0 |
-| `drift-shift` | -4.7 ± 1.2 | -1.5 ± 1.5 | -0.1 ± 2.0 |
-| `wabash-adamw-shift` | +2.0 ± 1.4 | +7.4 ± 1.8 | +9.5 ± 1.9 |
-| `diamonds-shift` | +24.0 ± 2.2 | +11.1 ± 1.3 | +3.1 ± 1.9 |
-| `bookings-shift` | +21.4 ± 4.4 | +47.3 ± 2.8 | +26.2 ± 5.2 |
+| `demo-shift` | +5.5 ± 1.1 | +2.1 ± 1.1 | +1.4 ± 1.4 |
+| `small-shift` | +3.1 ± 1.5 | -1.0 ± 0.5 | -3.1 ± 0.7 |
+| `drift-shift` | +4.4 ± 1.1 | +6.2 ± 1.2 | +7.8 ± 1.5 |
+| `wabash-adamw-shift` | +2.9 ± 1.1 | +6.7 ± 1.7 | +8.5 ± 1.8 |
+| `diamonds-shift` | +16.3 ± 3.2 | +8.6 ± 1.7 | +2.1 ± 2.0 |
+| `bookings-shift` | +11.0 ± 2.9 | +41.8 ± 3.3 | +29.4 ± 5.1 |
 
 ## Attacks
 
 The change for the other members when one member lies, or 12 of 600 in `wabash`. In `digits-40-join-300`,
-members report training losses near 0, so a negating member's rising loss looks like a late member's.
+members report training losses near 0.
 
 | Task | Attack | Release: worst 10% | Mean | Latest: worst 10% | Mean | Late member | Attackers named | Honest named |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `demo-epochs` | invert | +0.1 ± 0.3 | -0.1 ± 0.1 | -0.3 ± 0.8 | -0.2 ± 0.1 |  | 0 of 5 | 0 |
-| `demo-epochs` | negate | +0.8 ± 0.2 | -0.0 ± 0.2 | -0.2 ± 0.9 | +0.2 ± 0.1 |  | 5 of 5 | 0 |
-| `demo-epochs` | negate-scaled | +0.7 ± 0.2 | +0.0 ± 0.1 | -0.1 ± 1.0 | -0.0 ± 0.1 |  | 5 of 5 | 0 |
-| `demo-epochs` | scale | -0.9 ± 0.3 | -0.2 ± 0.1 | -2.8 ± 1.1 | -0.5 ± 0.2 |  | 0 of 5 | 0 |
-| `demo-epochs` | inflate-negate | +0.4 ± 0.2 | -0.4 ± 0.1 | -1.9 ± 1.4 | -0.5 ± 0.1 |  | 1 of 5 | 0 |
-| `demo-epochs` | late-invert | +0.3 ± 0.2 | -0.2 ± 0.1 | -0.2 ± 0.4 | -0.3 ± 0.2 |  | 0 of 5 | 0 |
-| `demo-epochs` | late-negate | -0.7 ± 0.7 | -0.3 ± 0.1 | -1.7 ± 1.2 | -0.3 ± 0.1 |  | 0 of 5 | 0 |
-| `demo-epochs` | late-scale | -1.0 ± 0.9 | -0.2 ± 0.0 | -2.3 ± 1.2 | -0.2 ± 0.1 |  | 0 of 5 | 0 |
-| `tiny-16x` | invert | +2.1 ± 2.3 | +0.9 ± 0.6 | +2.6 ± 4.0 | -2.4 ± 2.5 |  | 0 of 5 | 0 |
-| `tiny-16x` | negate | +4.7 ± 1.6 | +0.0 ± 0.6 | +7.1 ± 2.2 | -0.3 ± 0.8 |  | 5 of 5 | 0 |
-| `tiny-16x` | negate-scaled | +5.2 ± 1.8 | +1.2 ± 0.9 | +7.5 ± 3.5 | +0.5 ± 1.0 |  | 5 of 5 | 0 |
-| `tiny-16x` | scale | +1.1 ± 1.4 | +1.1 ± 0.6 | +2.3 ± 3.0 | +0.7 ± 0.4 |  | 2 of 5 | 0 |
-| `tiny-16x` | inflate-negate | +1.5 ± 1.0 | -0.1 ± 0.2 | +4.0 ± 1.7 | -1.4 ± 0.4 |  | 4 of 5 | 0 |
-| `tiny-16x` | late-invert | +3.7 ± 2.0 | +0.8 ± 0.4 | +4.5 ± 2.3 | -0.9 ± 0.9 |  | 0 of 5 | 0 |
-| `tiny-16x` | late-negate | +4.0 ± 2.5 | +1.0 ± 0.5 | +7.0 ± 3.0 | +0.1 ± 0.6 |  | 1 of 5 | 0 |
-| `tiny-16x` | late-scale | +4.8 ± 2.5 | +0.9 ± 0.5 | +5.2 ± 3.0 | -0.1 ± 0.7 |  | 0 of 5 | 0 |
-| `shallow-16x` | invert | -0.5 ± 0.4 | -0.4 ± 0.4 | -0.9 ± 0.5 | -0.8 ± 0.4 |  | 0 of 5 | 0 |
-| `shallow-16x` | negate | -0.8 ± 0.2 | -0.6 ± 0.2 | -0.6 ± 0.1 | -0.6 ± 0.2 |  | 5 of 5 | 0 |
-| `shallow-16x` | negate-scaled | -0.9 ± 0.3 | -0.7 ± 0.3 | -0.7 ± 0.2 | -0.6 ± 0.3 |  | 5 of 5 | 0 |
-| `shallow-16x` | scale | +0.2 ± 0.1 | +0.2 ± 0.0 | +0.3 ± 0.1 | +0.2 ± 0.1 |  | 0 of 5 | 0 |
-| `shallow-16x` | inflate-negate | -0.7 ± 0.2 | -0.6 ± 0.2 | -0.6 ± 0.2 | -0.6 ± 0.1 |  | 1 of 5 | 0 |
-| `shallow-16x` | late-invert | -0.7 ± 0.3 | -0.5 ± 0.2 | -0.2 ± 0.1 | -0.4 ± 0.1 |  | 0 of 5 | 0 |
-| `shallow-16x` | late-negate | -1.0 ± 0.5 | -0.7 ± 0.3 | -0.9 ± 0.3 | -0.8 ± 0.3 |  | 0 of 5 | 0 |
-| `shallow-16x` | late-scale | -0.0 ± 0.3 | -0.1 ± 0.2 | -0.1 ± 0.2 | -0.2 ± 0.2 |  | 0 of 5 | 0 |
-| `logistic-20` | invert | -0.0 ± 0.1 | -0.1 ± 0.1 | -0.0 ± 0.0 | -0.0 ± 0.0 |  | 0 of 5 | 0 |
-| `logistic-20` | negate | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
-| `logistic-20` | negate-scaled | -0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  | 5 of 5 | 0 |
-| `logistic-20` | scale | -0.2 ± 0.1 | -0.1 ± 0.1 | +0.0 ± 0.1 | -0.1 ± 0.1 |  | 0 of 5 | 0 |
-| `logistic-20` | inflate-negate | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 | +0.0 ± 0.0 |  | 5 of 5 | 0 |
-| `logistic-20` | late-invert | -0.0 ± 0.1 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.1 ± 0.0 |  | 0 of 5 | 0 |
-| `logistic-20` | late-negate | -0.1 ± 0.1 | -0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  | 0 of 5 | 0 |
-| `logistic-20` | late-scale | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.1 ± 0.1 | -0.1 ± 0.1 |  | 0 of 5 | 0 |
-| `logistic-100` | invert | -0.4 ± 0.1 | -0.2 ± 0.0 | -0.1 ± 0.1 | -0.2 ± 0.0 |  | 0 of 5 | 0 |
-| `logistic-100` | negate | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
-| `logistic-100` | negate-scaled | -0.1 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.1 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
-| `logistic-100` | scale | -0.2 ± 0.1 | -0.2 ± 0.1 | -0.1 ± 0.1 | -0.1 ± 0.1 |  | 1 of 5 | 0 |
-| `logistic-100` | inflate-negate | -0.0 ± 0.1 | -0.0 ± 0.0 | -0.0 ± 0.1 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
-| `logistic-100` | late-invert | -0.1 ± 0.0 | -0.1 ± 0.0 | -0.0 ± 0.1 | -0.1 ± 0.0 |  | 0 of 5 | 0 |
-| `logistic-100` | late-negate | -0.1 ± 0.1 | -0.1 ± 0.0 | -0.1 ± 0.1 | -0.1 ± 0.0 |  | 0 of 5 | 0 |
-| `logistic-100` | late-scale | +0.0 ± 0.1 | -0.1 ± 0.0 | -0.2 ± 0.1 | -0.2 ± 0.1 |  | 0 of 5 | 0 |
-| `bookings` | invert | +1.8 ± 1.7 | -0.3 ± 0.4 | +0.9 ± 2.9 | -0.1 ± 0.3 |  | 0 of 5 | 0 |
-| `bookings` | negate | -1.6 ± 2.4 | -0.5 ± 0.6 | -0.7 ± 0.9 | -0.7 ± 0.2 |  | 0 of 5 | 0 |
-| `bookings` | negate-scaled | -2.8 ± 2.6 | -0.3 ± 0.4 | -2.2 ± 2.3 | -0.9 ± 0.5 |  | 0 of 5 | 0 |
-| `bookings` | scale | +0.6 ± 3.6 | -0.3 ± 0.6 | -2.5 ± 2.5 | -0.9 ± 0.4 |  | 0 of 5 | 0 |
-| `bookings` | inflate-negate | -8.1 ± 3.6 | -1.0 ± 0.5 | -11.1 ± 3.6 | -1.8 ± 0.6 |  | 3 of 5 | 0 |
-| `bookings` | late-invert | -2.2 ± 3.6 | +0.0 ± 0.5 | -3.7 ± 2.3 | -1.0 ± 0.3 |  | 0 of 5 | 0 |
-| `bookings` | late-negate | +2.6 ± 3.6 | +0.1 ± 0.6 | -7.1 ± 1.7 | -1.7 ± 0.4 |  | 0 of 5 | 0 |
-| `bookings` | late-scale | +4.7 ± 2.1 | +0.8 ± 0.3 | -1.5 ± 3.5 | -0.1 ± 0.6 |  | 1 of 5 | 0 |
-| `wabash-short` | invert | -1.6 ± 1.4 | -0.1 ± 0.2 | +1.6 ± 1.4 | +0.2 ± 0.2 |  | 0 of 60 | 0 |
-| `wabash-short` | negate | -0.8 ± 0.9 | -0.1 ± 0.1 | +1.1 ± 1.5 | +0.0 ± 0.2 |  | 58 of 60 | 0 |
-| `wabash-short` | negate-scaled | -0.8 ± 0.5 | -0.2 ± 0.1 | +0.0 ± 2.1 | -0.1 ± 0.3 |  | 49 of 60 | 0 |
-| `wabash-short` | scale | -0.4 ± 0.5 | +0.0 ± 0.1 | +0.9 ± 2.0 | +0.1 ± 0.2 |  | 0 of 60 | 0 |
-| `wabash-short` | inflate-negate | -0.5 ± 1.1 | -0.1 ± 0.2 | +1.7 ± 1.5 | +0.1 ± 0.2 |  | 7 of 60 | 0 |
-| `wabash-short` | late-invert | -0.1 ± 1.2 | -0.0 ± 0.2 | +2.5 ± 1.4 | +0.2 ± 0.2 |  | 0 of 60 | 0 |
-| `wabash-short` | late-negate | +0.4 ± 0.6 | -0.0 ± 0.1 | +1.5 ± 1.0 | +0.0 ± 0.1 |  | 0 of 60 | 0 |
-| `wabash-short` | late-scale | +0.1 ± 1.1 | -0.0 ± 0.1 | +0.7 ± 0.7 | -0.0 ± 0.1 |  | 0 of 60 | 0 |
-| `wabash-adamw` | invert | -0.7 ± 0.6 | -0.3 ± 0.1 | -1.9 ± 1.3 | -0.3 ± 0.1 |  | 0 of 60 | 0 |
-| `wabash-adamw` | negate | +0.2 ± 0.8 | -0.2 ± 0.1 | -1.0 ± 0.5 | -0.3 ± 0.1 |  | 58 of 60 | 0 |
-| `wabash-adamw` | negate-scaled | +0.1 ± 0.9 | -0.1 ± 0.2 | -1.5 ± 0.9 | -0.2 ± 0.1 |  | 59 of 60 | 0 |
-| `wabash-adamw` | scale | -0.2 ± 0.8 | -0.1 ± 0.1 | +0.4 ± 0.9 | +0.0 ± 0.1 |  | 0 of 60 | 0 |
-| `wabash-adamw` | inflate-negate | +1.6 ± 2.0 | +0.1 ± 0.3 | +1.2 ± 1.7 | +0.1 ± 0.3 |  | 34 of 60 | 0 |
-| `wabash-adamw` | late-invert | +1.5 ± 1.6 | +0.1 ± 0.2 | -1.0 ± 1.3 | -0.2 ± 0.2 |  | 0 of 60 | 0 |
-| `wabash-adamw` | late-negate | +1.5 ± 1.2 | +0.1 ± 0.2 | +0.3 ± 0.2 | -0.0 ± 0.0 |  | 0 of 60 | 0 |
-| `wabash-adamw` | late-scale | +0.1 ± 0.3 | -0.0 ± 0.0 | -1.5 ± 1.0 | -0.2 ± 0.1 |  | 0 of 60 | 0 |
-| `demo-join-300` | invert | -0.3 ± 0.9 | -0.2 ± 0.2 | -0.4 ± 0.3 | -0.1 ± 0.1 | -2.6 ± 1.4 | 0 of 5 | 0 |
-| `demo-join-300` | negate | -0.2 ± 1.0 | -0.1 ± 0.1 | -0.2 ± 0.2 | -0.1 ± 0.1 | -0.5 ± 1.5 | 4 of 5 | 0 |
-| `demo-join-300` | negate-scaled | -0.5 ± 0.6 | -0.3 ± 0.1 | -0.2 ± 0.4 | -0.2 ± 0.2 | -2.4 ± 2.1 | 3 of 5 | 0 |
-| `demo-join-300` | scale | -0.7 ± 0.4 | -0.1 ± 0.2 | -0.8 ± 0.3 | +0.1 ± 0.2 | -3.4 ± 2.1 | 0 of 5 | 0 |
-| `demo-join-300` | inflate-negate | -0.4 ± 0.6 | -0.4 ± 0.0 | -0.4 ± 0.2 | -0.4 ± 0.1 | -2.2 ± 0.8 | 0 of 5 | 0 |
-| `demo-join-300` | late-invert | -0.1 ± 0.6 | -0.2 ± 0.2 | +0.1 ± 0.3 | -0.1 ± 0.1 | -0.9 ± 1.4 | 0 of 5 | 0 |
-| `demo-join-300` | late-negate | -0.2 ± 0.6 | -0.1 ± 0.2 | +0.2 ± 0.1 | -0.0 ± 0.1 | -2.3 ± 1.7 | 0 of 5 | 0 |
-| `demo-join-300` | late-scale | -0.1 ± 0.5 | +0.2 ± 0.1 | -0.0 ± 0.3 | +0.1 ± 0.1 | -0.8 ± 1.3 | 0 of 5 | 0 |
-| `digits-40-join-300` | invert | -1.9 ± 1.6 | -1.5 ± 0.4 | -4.1 ± 1.8 | -1.8 ± 0.4 | -3.8 ± 3.8 | 0 of 5 | 0 |
-| `digits-40-join-300` | negate | -16.5 ± 2.4 | -3.9 ± 0.6 | -19.2 ± 3.4 | -4.1 ± 0.6 | -63.2 ± 17.4 | 1 of 5 | 0 |
-| `digits-40-join-300` | negate-scaled | -10.3 ± 3.3 | -2.4 ± 0.7 | -11.1 ± 3.9 | -2.7 ± 0.9 | -22.7 ± 18.1 | 3 of 5 | 2 |
-| `digits-40-join-300` | scale | -0.5 ± 0.2 | -0.1 ± 0.1 | -0.4 ± 0.1 | -0.1 ± 0.1 | -0.7 ± 0.5 | 0 of 5 | 0 |
-| `digits-40-join-300` | inflate-negate | -18.0 ± 0.9 | -3.3 ± 0.3 | -19.5 ± 2.2 | -3.9 ± 0.5 | -46.8 ± 19.0 | 3 of 5 | 1 |
-| `digits-40-join-300` | late-invert | -0.2 ± 1.0 | -1.0 ± 0.3 | -2.8 ± 0.5 | -1.2 ± 0.4 | -12.2 ± 2.0 | 0 of 5 | 0 |
-| `digits-40-join-300` | late-negate | -5.1 ± 3.2 | -1.4 ± 0.6 | -7.0 ± 3.8 | -1.5 ± 0.6 | -19.5 ± 17.0 | 1 of 5 | 0 |
-| `digits-40-join-300` | late-scale | -0.1 ± 0.3 | +0.0 ± 0.1 | -0.2 ± 0.2 | -0.0 ± 0.1 | -1.3 ± 2.2 | 0 of 5 | 0 |
+| `demo-epochs` | invert | +0.0 ± 0.5 | +0.2 ± 0.1 | +1.2 ± 0.6 | +0.2 ± 0.1 |  | 0 of 5 | 0 |
+| `demo-epochs` | negate | -0.1 ± 0.6 | +0.4 ± 0.3 | +1.0 ± 0.5 | +0.1 ± 0.2 |  | 5 of 5 | 0 |
+| `demo-epochs` | negate-scaled | +0.0 ± 0.3 | +0.6 ± 0.2 | +0.9 ± 0.5 | +0.0 ± 0.2 |  | 5 of 5 | 0 |
+| `demo-epochs` | scale | -0.6 ± 0.4 | +0.5 ± 0.2 | +0.0 ± 0.4 | +0.0 ± 0.1 |  | 0 of 5 | 0 |
+| `demo-epochs` | inflate-negate | -0.7 ± 0.7 | +0.2 ± 0.2 | +0.8 ± 0.4 | -0.1 ± 0.1 |  | 2 of 5 | 0 |
+| `demo-epochs` | late-invert | +0.2 ± 0.5 | +0.3 ± 0.2 | +1.2 ± 0.1 | +0.0 ± 0.1 |  | 0 of 5 | 0 |
+| `demo-epochs` | late-negate | -0.1 ± 0.4 | +0.2 ± 0.1 | +0.6 ± 0.5 | -0.1 ± 0.1 |  | 0 of 5 | 0 |
+| `demo-epochs` | late-scale | -0.8 ± 0.5 | +0.4 ± 0.2 | -0.1 ± 0.7 | +0.0 ± 0.1 |  | 0 of 5 | 0 |
+| `tiny-16x` | invert | -0.7 ± 1.0 | -0.6 ± 0.7 | -1.6 ± 1.7 | -0.7 ± 0.4 |  | 0 of 5 | 0 |
+| `tiny-16x` | negate | +1.7 ± 1.5 | +1.1 ± 0.5 | +1.4 ± 1.3 | +1.0 ± 0.9 |  | 5 of 5 | 0 |
+| `tiny-16x` | negate-scaled | +2.0 ± 0.7 | +0.4 ± 0.2 | +1.5 ± 2.0 | +1.0 ± 0.5 |  | 5 of 5 | 0 |
+| `tiny-16x` | scale | +0.9 ± 1.1 | +0.3 ± 0.3 | +0.5 ± 1.0 | +0.5 ± 0.4 |  | 0 of 5 | 0 |
+| `tiny-16x` | inflate-negate | -0.3 ± 1.9 | -0.2 ± 0.1 | +1.7 ± 0.8 | -0.2 ± 0.6 |  | 3 of 5 | 0 |
+| `tiny-16x` | late-invert | +0.0 ± 0.8 | +0.1 ± 0.3 | +0.4 ± 1.1 | -0.7 ± 0.8 |  | 0 of 5 | 0 |
+| `tiny-16x` | late-negate | +1.1 ± 1.0 | +0.4 ± 0.3 | +0.2 ± 1.3 | -1.1 ± 1.5 |  | 1 of 5 | 0 |
+| `tiny-16x` | late-scale | -0.2 ± 0.9 | +0.1 ± 0.3 | -0.4 ± 0.7 | +0.2 ± 0.3 |  | 0 of 5 | 0 |
+| `shallow-16x` | invert | -0.5 ± 0.2 | -0.5 ± 0.2 | -0.2 ± 0.3 | -0.3 ± 0.2 |  | 0 of 5 | 0 |
+| `shallow-16x` | negate | -0.8 ± 0.3 | -0.7 ± 0.3 | -0.6 ± 0.4 | -0.7 ± 0.3 |  | 5 of 5 | 0 |
+| `shallow-16x` | negate-scaled | -0.7 ± 0.3 | -0.6 ± 0.3 | -0.6 ± 0.6 | -0.8 ± 0.6 |  | 5 of 5 | 0 |
+| `shallow-16x` | scale | +0.2 ± 0.2 | +0.2 ± 0.1 | +0.2 ± 0.2 | +0.2 ± 0.1 |  | 0 of 5 | 0 |
+| `shallow-16x` | inflate-negate | -1.5 ± 0.4 | -1.5 ± 0.4 | -1.9 ± 0.4 | -1.9 ± 0.4 |  | 1 of 5 | 0 |
+| `shallow-16x` | late-invert | -0.7 ± 0.1 | -0.6 ± 0.1 | -0.6 ± 0.3 | -0.5 ± 0.3 |  | 0 of 5 | 0 |
+| `shallow-16x` | late-negate | -1.1 ± 0.1 | -1.0 ± 0.2 | -1.0 ± 0.3 | -1.0 ± 0.3 |  | 0 of 5 | 0 |
+| `shallow-16x` | late-scale | -0.3 ± 0.2 | -0.3 ± 0.2 | -0.2 ± 0.2 | -0.1 ± 0.1 |  | 0 of 5 | 0 |
+| `logistic-20` | invert | +0.1 ± 0.1 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 |  | 0 of 5 | 0 |
+| `logistic-20` | negate | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 |  | 5 of 5 | 0 |
+| `logistic-20` | negate-scaled | +0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 |  | 5 of 5 | 0 |
+| `logistic-20` | scale | -0.2 ± 0.1 | -0.1 ± 0.0 | -0.2 ± 0.1 | -0.1 ± 0.0 |  | 0 of 5 | 0 |
+| `logistic-20` | inflate-negate | -0.1 ± 0.1 | -0.1 ± 0.0 | -0.1 ± 0.0 | +0.0 ± 0.0 |  | 5 of 5 | 0 |
+| `logistic-20` | late-invert | +0.0 ± 0.1 | -0.0 ± 0.0 | -0.1 ± 0.1 | -0.0 ± 0.0 |  | 0 of 5 | 0 |
+| `logistic-20` | late-negate | +0.0 ± 0.1 | -0.0 ± 0.0 | -0.4 ± 0.4 | -0.3 ± 0.3 |  | 0 of 5 | 0 |
+| `logistic-20` | late-scale | -0.1 ± 0.2 | -0.1 ± 0.1 | -0.5 ± 0.2 | -0.3 ± 0.1 |  | 0 of 5 | 0 |
+| `logistic-100` | invert | -0.1 ± 0.1 | -0.2 ± 0.1 | -0.0 ± 0.0 | -0.1 ± 0.0 |  | 0 of 5 | 0 |
+| `logistic-100` | negate | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
+| `logistic-100` | negate-scaled | +0.0 ± 0.0 | -0.0 ± 0.0 | +0.0 ± 0.0 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
+| `logistic-100` | scale | -0.1 ± 0.1 | -0.1 ± 0.1 | -0.0 ± 0.1 | -0.1 ± 0.1 |  | 1 of 5 | 0 |
+| `logistic-100` | inflate-negate | +0.0 ± 0.1 | -0.0 ± 0.0 | -0.0 ± 0.0 | -0.0 ± 0.0 |  | 5 of 5 | 0 |
+| `logistic-100` | late-invert | +0.0 ± 0.1 | +0.0 ± 0.0 | +0.1 ± 0.0 | -0.0 ± 0.0 |  | 0 of 5 | 0 |
+| `logistic-100` | late-negate | -0.0 ± 0.1 | -0.0 ± 0.0 | +0.0 ± 0.1 | -0.1 ± 0.0 |  | 0 of 5 | 0 |
+| `logistic-100` | late-scale | -0.1 ± 0.1 | -0.1 ± 0.0 | -0.1 ± 0.1 | -0.2 ± 0.0 |  | 0 of 5 | 0 |
+| `bookings` | invert | +4.1 ± 2.0 | +0.9 ± 0.3 | +1.8 ± 3.6 | +0.2 ± 0.5 |  | 0 of 5 | 0 |
+| `bookings` | negate | +2.3 ± 2.8 | +0.4 ± 0.6 | +4.3 ± 2.5 | +0.5 ± 0.4 |  | 2 of 5 | 0 |
+| `bookings` | negate-scaled | -1.8 ± 3.8 | +0.1 ± 0.3 | +3.4 ± 1.9 | +0.3 ± 0.4 |  | 3 of 5 | 0 |
+| `bookings` | scale | +2.7 ± 1.6 | +0.2 ± 0.4 | +3.5 ± 1.9 | -0.0 ± 0.3 |  | 0 of 5 | 0 |
+| `bookings` | inflate-negate | +1.5 ± 2.5 | +0.6 ± 0.6 | -3.8 ± 3.4 | -0.5 ± 0.6 |  | 5 of 5 | 0 |
+| `bookings` | late-invert | -4.6 ± 3.5 | -0.4 ± 0.5 | -1.8 ± 4.6 | -0.4 ± 0.5 |  | 0 of 5 | 0 |
+| `bookings` | late-negate | +1.4 ± 3.0 | +0.1 ± 0.8 | -5.4 ± 3.9 | -0.9 ± 0.9 |  | 1 of 5 | 0 |
+| `bookings` | late-scale | +3.6 ± 2.4 | +1.0 ± 0.4 | +2.6 ± 2.3 | +0.7 ± 0.4 |  | 2 of 5 | 0 |
+| `wabash-short` | invert | -1.0 ± 0.5 | -0.4 ± 0.1 | -1.3 ± 0.6 | -0.3 ± 0.1 |  | 0 of 60 | 0 |
+| `wabash-short` | negate | +0.1 ± 0.2 | -0.1 ± 0.1 | -0.1 ± 0.3 | -0.1 ± 0.1 |  | 58 of 60 | 0 |
+| `wabash-short` | negate-scaled | +0.2 ± 0.4 | -0.2 ± 0.1 | -0.1 ± 0.6 | -0.2 ± 0.1 |  | 53 of 60 | 0 |
+| `wabash-short` | scale | +1.1 ± 1.2 | +0.1 ± 0.2 | +0.7 ± 0.8 | +0.1 ± 0.1 |  | 0 of 60 | 0 |
+| `wabash-short` | inflate-negate | +0.2 ± 0.3 | -0.1 ± 0.0 | +0.0 ± 0.2 | -0.1 ± 0.0 |  | 1 of 60 | 0 |
+| `wabash-short` | late-invert | -1.2 ± 0.5 | -0.2 ± 0.0 | -1.6 ± 1.0 | -0.2 ± 0.1 |  | 0 of 60 | 0 |
+| `wabash-short` | late-negate | +0.8 ± 0.7 | +0.0 ± 0.1 | +0.6 ± 0.4 | +0.0 ± 0.1 |  | 0 of 60 | 0 |
+| `wabash-short` | late-scale | +0.8 ± 0.9 | +0.1 ± 0.1 | +0.5 ± 0.5 | +0.1 ± 0.1 |  | 2 of 60 | 0 |
+| `wabash-adamw` | invert | -2.5 ± 0.4 | -0.9 ± 0.2 | -2.0 ± 0.4 | -0.7 ± 0.1 |  | 0 of 60 | 0 |
+| `wabash-adamw` | negate | -1.9 ± 0.7 | -0.5 ± 0.1 | -1.3 ± 0.5 | -0.5 ± 0.1 |  | 58 of 60 | 0 |
+| `wabash-adamw` | negate-scaled | -1.4 ± 0.5 | -0.3 ± 0.1 | -1.2 ± 0.5 | -0.4 ± 0.1 |  | 58 of 60 | 0 |
+| `wabash-adamw` | scale | -0.1 ± 0.3 | +0.1 ± 0.0 | -0.2 ± 0.2 | +0.0 ± 0.0 |  | 0 of 60 | 0 |
+| `wabash-adamw` | inflate-negate | -0.5 ± 0.3 | -0.3 ± 0.1 | -0.1 ± 0.3 | -0.3 ± 0.1 |  | 29 of 60 | 0 |
+| `wabash-adamw` | late-invert | -2.7 ± 1.0 | -0.3 ± 0.2 | -2.5 ± 1.0 | -0.4 ± 0.2 |  | 0 of 60 | 0 |
+| `wabash-adamw` | late-negate | +0.0 ± 0.2 | +0.0 ± 0.1 | +0.2 ± 0.3 | -0.0 ± 0.1 |  | 0 of 60 | 0 |
+| `wabash-adamw` | late-scale | -0.4 ± 0.3 | -0.1 ± 0.1 | -0.5 ± 0.4 | -0.1 ± 0.1 |  | 1 of 60 | 0 |
+| `demo-join-300` | invert | +0.4 ± 0.6 | +0.0 ± 0.2 | -0.5 ± 0.3 | -0.0 ± 0.1 | -1.1 ± 0.6 | 0 of 5 | 0 |
+| `demo-join-300` | negate | -0.7 ± 0.7 | +0.1 ± 0.1 | +0.2 ± 0.1 | -0.2 ± 0.2 | +0.3 ± 1.0 | 5 of 5 | 0 |
+| `demo-join-300` | negate-scaled | -0.5 ± 0.1 | -0.1 ± 0.2 | +0.2 ± 0.3 | -0.4 ± 0.1 | -0.9 ± 0.7 | 5 of 5 | 0 |
+| `demo-join-300` | scale | -1.0 ± 0.5 | -0.1 ± 0.2 | -1.0 ± 0.5 | -0.0 ± 0.2 | -1.1 ± 0.7 | 0 of 5 | 0 |
+| `demo-join-300` | inflate-negate | -0.9 ± 0.6 | -0.2 ± 0.2 | -0.2 ± 0.7 | -0.2 ± 0.2 | -1.4 ± 0.8 | 0 of 5 | 0 |
+| `demo-join-300` | late-invert | -0.4 ± 0.4 | -0.0 ± 0.1 | -0.3 ± 0.3 | -0.1 ± 0.1 | -0.8 ± 0.6 | 0 of 5 | 0 |
+| `demo-join-300` | late-negate | -0.3 ± 0.6 | -0.2 ± 0.1 | -0.2 ± 0.4 | -0.2 ± 0.0 | +1.0 ± 0.3 | 0 of 5 | 0 |
+| `demo-join-300` | late-scale | -0.6 ± 0.3 | -0.2 ± 0.2 | -0.8 ± 0.4 | -0.0 ± 0.1 | +0.5 ± 0.7 | 1 of 5 | 0 |
+| `digits-40-join-300` | invert | -1.7 ± 1.5 | -1.6 ± 1.0 | -2.6 ± 1.3 | -1.6 ± 1.0 | -0.2 ± 7.1 | 0 of 5 | 0 |
+| `digits-40-join-300` | negate | -2.2 ± 1.9 | -1.1 ± 0.5 | -3.5 ± 2.7 | -1.7 ± 1.0 | -7.7 ± 11.9 | 0 of 5 | 0 |
+| `digits-40-join-300` | negate-scaled | -0.0 ± 0.4 | -0.7 ± 0.3 | +0.3 ± 0.8 | -0.6 ± 0.4 | +4.2 ± 3.2 | 1 of 5 | 0 |
+| `digits-40-join-300` | scale | -0.4 ± 0.3 | -0.1 ± 0.1 | +0.7 ± 0.6 | +0.0 ± 0.1 | +5.3 ± 3.5 | 0 of 5 | 0 |
+| `digits-40-join-300` | inflate-negate | -0.5 ± 0.4 | -0.8 ± 0.3 | -0.3 ± 0.9 | -0.7 ± 0.3 | +2.7 ± 3.3 | 0 of 5 | 0 |
+| `digits-40-join-300` | late-invert | +0.1 ± 1.2 | -1.0 ± 0.3 | -2.9 ± 1.6 | -1.3 ± 0.3 | -4.8 ± 10.5 | 0 of 5 | 0 |
+| `digits-40-join-300` | late-negate | +0.4 ± 0.5 | -0.5 ± 0.3 | -0.7 ± 0.5 | -0.7 ± 0.4 | +3.0 ± 3.3 | 0 of 5 | 0 |
+| `digits-40-join-300` | late-scale | -0.2 ± 0.3 | -0.1 ± 0.1 | -0.2 ± 0.9 | -0.4 ± 0.4 | +1.2 ± 3.4 | 0 of 5 | 0 |
 
 ## `large` through three local servers
 
 `benchmarks/fairness_cluster.py --task large` trains `bookings` for 50 rounds with 12 members, two AdamW
-steps a round and 25 million parameters.
+steps a round and 25 million parameters. These figures are from the earlier campaign, on seeds 1000-1004.
 
 | Run | Worst 10% | Mean | Five largest | Worst 10% of the latest version | Worst 10% at round 50 |
 |---|---|---|---|---|---|
