@@ -399,3 +399,24 @@ varies between runs. `layerfair verify` found no violation in their 228 topologi
 
 Only the 16.1 s exceeded the limit. Nine servers of a benchmark shared that VM at the time, and that topology
 took 3.2 s without them.
+
+## Results of release 0.3.0
+
+A model that wrote none of the code listed the promises and wrote a second recorder and checker, which import
+nothing from layerfair. They detected all 26 corruptions of a record. The load was 130 members, 1.2M values and
+`release_interval=2`, under power losses, pauses, partitions, wiped disks and lost majorities. No run had a violation.
+
+| Commit | Checker | Machines | Faults | Requests | Longest stall with a majority |
+|---|---|---|---|---|---|
+| a0f73e4 | Both | 5 | 7 | 149,136 | 7.5 s |
+| 6ddd17c | Both | 5 | 13 | 265,101 | 10.5 s |
+| 7a2e560 | Both | 5 | 7 | 103,961 | 7.7 s |
+| 780b258 | The second | 1 | 3 | 43,952 | 5.8 s |
+| a0f73e4 | The campaign, seeds 9101-9103 | 1 each | 118 | 168,809 | 9.6 s |
+| 6ddd17c | The campaign, seeds 9201-9203 | 1 each | 118 | 154,323 | 9.2 s; 11.2 s for one member |
+
+The first run found two causes of failed attempts, both fixed: a rejoining server that owned no layer got no
+session, and peers reused connections from before a power loss.
+
+In one other campaign (seed 70002, an overloaded machine), `model_replaced_then_fault` went 18.8 s without applying
+an update. That spanned a failover, a restore from a release, an empty round and the replacement.
