@@ -44,8 +44,6 @@ def _add_workload_options(parser: ArgumentParser) -> None:
         ("--parameters", "parameter_count", parse_count, "float32 parameters, such as 25e6"),
         ("--layers", "layer_count", parse_count, "layers of one tensor each"),
         ("--layer-sizes", "layer_sizes", str, "uneven, even, or relative sizes such as 8,1,1"),
-        ("--arrival-seconds", "arrival_seconds", float, "duration of a spread arrival"),
-        ("--first-spread-round", "first_spread_round", parse_count, "earlier rounds are bursts"),
         ("--seed", "seed", int, "seed of the model and all updates"),
     ):
         _add_option(parser, flag, parse, getattr(Workload, field), text, dest=field)
@@ -55,8 +53,8 @@ def _add_workload_options(parser: ArgumentParser) -> None:
     _add_option(
         parser, "--attendance", str, Workload.attendance, text, choices=("fixed", "rotating")
     )
-    text = "all at once, or spread with half in the last minute of --arrival-seconds"
-    _add_option(parser, "--arrival", str, Workload.arrival, text, choices=("burst", "spread"))
+    text = "period of the uploads of round 1, 2, ...; half of them start in its last minute"
+    _add_option(parser, "--arrival-seconds", float, Workload.arrival_seconds, text, nargs="+")
 
 
 def _add_load_options(parser: ArgumentParser) -> None:
@@ -65,8 +63,10 @@ def _add_load_options(parser: ArgumentParser) -> None:
     _add_option(parser, "--processes", parse_count, None, text, dest="process_count")
     _add_option(parser, "--close-delay", float, 0, "seconds from the last update to the close")
     _add_option(parser, "--upload-dtype", str, LoadOptions.upload_dtype, "encoding of updates")
-    choices = ("steps", "whole")
+    choices = ("steps", "whole", "headers")
     _add_option(parser, "--downloads", str, choices[0], "what members request", choices=choices)
+    text = "simultaneous transfers of a member process, to bound its memory (default: no limit)"
+    _add_option(parser, "--transfers", parse_count, None, text, dest="max_transfer_count")
     parser.add_argument(
         "--observer",
         action="store_true",

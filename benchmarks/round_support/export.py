@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from layerfair import Client
@@ -13,16 +14,19 @@ REPORTS_NAME = "reports.jsonl"
 
 
 def export_run(workload: Workload, admin_kit: Path, directory: Path) -> None:
+    def export_model(version: int) -> None:
+        command = [sys.executable, "-m", "layerfair.cli", "model", "export", str(version)]
+        options = ["--kit", admin_kit, "--output", directory / f"{version}.safetensors"]
+        subprocess.run([*command, *options], check=True, stdout=subprocess.DEVNULL)
+
     directory.mkdir(parents=True, exist_ok=True)
     create_output(directory / REPORTS_NAME, workload)
-    for version in range(1, workload.round_count + 1):
-        with Client(admin_kit) as client:
-            report = client.get_report(version)
-        if report is None:
-            raise BenchmarkError(f"round {version} is not committed")
-        del report["members"]
-        append_record(directory / REPORTS_NAME, "report", **report)
-        command = [sys.executable, "-m", "layerfair.cli", "model", "export", str(version)]
-        path = directory / f"{version}.safetensors"
-        options = ["--kit", admin_kit, "--output", path]
-        subprocess.run([*command, *options], check=True, stdout=subprocess.DEVNULL)
+    versions = range(1, workload.round_count + 1)
+    with Client(admin_kit) as client:
+        for version in versions:
+            if (report := client.get_report(version)) is None:
+                raise BenchmarkError(f"round {version} is not committed")
+            del report["members"]
+            append_record(directory / REPORTS_NAME, "report", **report)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(export_model, versions))

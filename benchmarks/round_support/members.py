@@ -8,11 +8,13 @@ each does after its download, so the commit separates the downloads from the nex
 import multiprocessing
 import multiprocessing.connection
 import os
+import threading
 import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +25,7 @@ from threadpoolctl import threadpool_limits
 from layerfair import Client, Model
 from layerfair._support.cpus import count_usable_cpus
 from layerfair.client import TransferProgress, Transport
+from layerfair.client.call import Call
 from layerfair.client.held_model import HeldModel
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.tensors.quantization import MIN_QUANTIZED_SIZE
@@ -31,6 +34,7 @@ from round_support.records import append_record, create_output
 from round_support.workload import Workload
 
 _POLL_SECONDS = 0.2
+_LONG_POLL_SECONDS = 30
 _MAX_SINGLE_MEMBER_PROCESSES = 50
 
 
@@ -50,6 +54,7 @@ class LoadOptions:
     upload_dtype: str = DEFAULT_UPLOAD_ENCODING
     downloads: str = "steps"
     has_observer: bool = False
+    max_transfer_count: int | None = None
 
 
 def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -> Any:
@@ -63,8 +68,15 @@ def poll_until(get_value: Callable[[], Any], description: str, timeout: float) -
 
 
 class _Member:
-    def __init__(self, workload: Workload, options: LoadOptions, index: int) -> None:
+    def __init__(
+        self,
+        workload: Workload,
+        options: LoadOptions,
+        index: int,
+        transfer_slots: threading.Semaphore,
+    ) -> None:
         self.workload, self.options, self.index = workload, options, index
+        self.transfer_slots = transfer_slots
         self.client = Client(
             options.kit_directories[index],
             on_progress=self._record_progress,
@@ -92,8 +104,7 @@ class _Member:
             **fields,
         )
 
-    def upload_update(self, base: Model, start_at: float) -> None:
-        time.sleep(max(0.0, start_at - time.time()))
+    def upload_update(self, base: Model) -> None:
         self.times = {"started_at": time.time()}
         delta = self.workload.generate_delta(self.index, base.version + 1)
         evaluation = self.workload.generate_evaluation(self.index, base.version)
@@ -103,19 +114,45 @@ class _Member:
         )
         self._append_record("upload", receipt.round_number, update_id=receipt.update_id)
 
-    def download_model(self, version: int) -> None:
+    def _wait_for_headers(self, base: Model, timeout: float) -> Model:
+        """Return the next version without its weights, after a long poll like `fetch_model`'s."""
+        version = base.version + 1
+        query = f"after_version={base.version}&held_digest={base.digest}&wait={_LONG_POLL_SECONDS}"
+
+        def request_digest(call: Call) -> str | None:
+            with call.open_response(
+                "HEAD",
+                f"/v1/model?{query}",
+                stall_timeout=2 * _LONG_POLL_SECONDS,
+                is_long_poll=True,
+            ) as connection:
+                connection.read_body()
+                return connection.response.headers.get("Layerfair-Digest")
+
+        request = partial(self.client.transport.execute, "HEAD /v1/model", request_digest, timeout)
+        model = Model(version, poll_until(request, f"version {version}", timeout), {})
+        self.times = {"first_byte_at": time.time(), "byte_count": 0}
+        return model
+
+    def download_model(self, base: Model) -> None:
         self.times = {}
         if self.options.downloads == "whole":
             HeldModel(self.client.transport.state_directory).path.unlink(missing_ok=True)
-        timeout = self.options.timeout + self.workload.arrival_seconds
-        model = self.client.fetch_model(after_version=version - 1, timeout=timeout)
+        timeout = self.options.timeout + max(self.workload.arrival_seconds)
+        if self.options.downloads == "headers" or self.options.max_transfer_count:
+            model = self._wait_for_headers(base, timeout)
+        if self.options.downloads != "headers":
+            with self.transfer_slots:
+                model = self.client.fetch_model(after_version=base.version, timeout=timeout)
         self._append_record("download", model.version, digest=model.digest)
         evaluation = self.workload.generate_evaluation(self.index, model.version)
         self.client.submit_evaluation(model, evaluation, self.options.timeout)
 
     def run_round(self, base: Model, start_at: float) -> None:
-        self.upload_update(base, start_at)
-        self.download_model(base.version + 1)
+        time.sleep(max(0.0, start_at - time.time()))
+        with self.transfer_slots:
+            self.upload_update(base)
+        self.download_model(base)
 
 
 def _hold_initial_model(workload: Workload, digest: str, clients: list[Client]) -> None:
@@ -127,7 +164,8 @@ def _hold_initial_model(workload: Workload, digest: str, clients: list[Client]) 
 
 
 def _run_process(workload: Workload, options: LoadOptions, indices: range, barrier: Any) -> None:
-    members = {index: _Member(workload, options, index) for index in indices}
+    slots = threading.Semaphore(options.max_transfer_count or len(indices))
+    members = {index: _Member(workload, options, index, slots) for index in indices}
     statuses = [member.client.get_status(options.timeout) for member in members.values()]
     digest, client = statuses[0]["digest"], members[indices[0]].client
     # The client sends trained minus base weights. With a zero base it sends the generated values
@@ -135,7 +173,8 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
     zeros = workload.split_layers(np.full(workload.parameter_count, 0, np.float32))
     names = frozenset(name for name, array in zeros.items() if array.size >= MIN_QUANTIZED_SIZE)
 
-    _hold_initial_model(workload, digest, [member.client for member in members.values()])
+    if options.downloads == "steps":
+        _hold_initial_model(workload, digest, [member.client for member in members.values()])
     barrier.wait(options.timeout)
     executor = ThreadPoolExecutor(len(members))
     for round_number in range(1, workload.round_count + 1):
@@ -149,7 +188,7 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
         for future in as_completed(futures):
             future.result()
         if barrier.wait() == 0:  # One process of each machine polls.
-            _wait_for_commit(client, round_number, options.timeout + workload.arrival_seconds)
+            _wait_for_commit(client, round_number, options.timeout + max(workload.arrival_seconds))
         barrier.wait()
         digest = client.get_status(options.timeout)["digest"]
 
@@ -164,7 +203,7 @@ def _wait_for_commit(client: Client, round_number: int, timeout: float) -> None:
 
 def _delay_closes(workload: Workload, options: LoadOptions, admin: Transport) -> None:
     """Keep the rounds paused until `close_delay` seconds after each round's last admission."""
-    timeout = options.timeout + workload.arrival_seconds
+    timeout = options.timeout + max(workload.arrival_seconds)
 
     def wait_for_status(field: str, minimum: int) -> None:
         poll_until(lambda: admin.get_status()[field] >= minimum, f"{field} >= {minimum}", timeout)
@@ -178,7 +217,7 @@ def _delay_closes(workload: Workload, options: LoadOptions, admin: Transport) ->
 
 
 def _download_whole_models(workload: Workload, options: LoadOptions) -> None:
-    timeout = options.timeout + workload.arrival_seconds
+    timeout = options.timeout + max(workload.arrival_seconds)
     with Client(options.admin_kit) as client:
         version = 0
         while version < workload.round_count:

@@ -114,7 +114,7 @@ def summarize_round(run: Run, round_number: int) -> Record:
         "last_ack_to_close": closed_at - last_ack_at,
         "close_to_publish": report["published_at"] - closed_at,
         "close_to_first_byte": first_response_at - closed_at,
-        "close_to_first_download": min(download_times) - closed_at,
+        "close_to_first_download": min(download_times) - closed_at if download_mb else None,
         "close_to_whole_download": min(
             (
                 r["finished_at"] - closed_at

@@ -80,12 +80,12 @@ class Workload:
     layer_sizes: str = "uneven"
     # With "fixed", round 2's members attend all later rounds, and so hold the previous version.
     attendance: Literal["fixed", "rotating"] = "rotating"
-    arrival: Literal["burst", "spread"] = "burst"
-    arrival_seconds: float = 60.0
-    first_spread_round: int = 1
+    # The period over which each round's uploads start. The last value applies to later rounds too.
+    arrival_seconds: tuple[float, ...] = (0.0,)
     seed: int = 0
 
     def __post_init__(self) -> None:
+        object.__setattr__(self, "arrival_seconds", tuple(np.ravel(self.arrival_seconds).tolist()))
         if not 1 <= self.live_count <= self.member_count:
             raise BenchmarkError(
                 f"live_count is {self.live_count}; expected 1 to member_count={self.member_count}"
@@ -188,11 +188,10 @@ class Workload:
         return Evaluation(loss=loss, accuracy=1 / (1 + 0.3 * loss), sample_count=500)
 
     def draw_arrival_delays(self, round_number: int) -> Iterator[tuple[int, float]]:
-        """Yield (member index, seconds). "spread" puts half of them in the last minute."""
+        """Yield (member index, seconds). Half of them are in the last minute."""
         indices = self.list_live_indices(round_number)
         ranks = self._create_generator(_ARRIVALS, round_number).permutation(len(indices))
-        is_spread = self.arrival == "spread" and round_number >= self.first_spread_round
-        duration = self.arrival_seconds if is_spread else 0
+        duration = self.arrival_seconds[:round_number][-1]
         # Under 100 s there is no room for a whole minute, so the last 60% stands for it.
         knots = (0, duration - min(60, 0.6 * duration), duration)
         delays = np.interp((ranks + 1) / len(indices), (0, 0.5, 1), knots)

@@ -58,6 +58,15 @@ def test_observer_times_a_whole_download(tmp_path):
     assert figures["close_to_whole_download"] > figures["close_to_publish"]
 
 
+def test_members_can_request_headers_only(tmp_path):
+    json_path = tmp_path / "figures.json"
+    options = ("--downloads", "headers", "--transfers", 1, "--arrival-seconds", 0, 1)
+    run_script("local", "--servers", 1, *WORKLOAD, *options, "--json", json_path)
+    figures = json.loads(json_path.read_text())["rounds"][-1]
+    assert figures["close_to_first_byte"] > figures["close_to_publish"]
+    assert (figures["download_mb"], figures["close_to_first_download"]) == (0, None)
+
+
 def test_shards_and_monitors_run_against_an_existing_deployment(tmp_path):
     run_script("model", *WORKLOAD, "--output", tmp_path / "model.safetensors")
     weights = load_file(tmp_path / "model.safetensors")

@@ -45,6 +45,6 @@ def test_two_rounds_fill_the_reference_history():
 
 
 def test_spread_arrival_puts_half_in_the_last_minute():
-    workload = Workload(arrival="spread", arrival_seconds=600)
+    workload = Workload(arrival_seconds=(600,))
     delays = [delay for _, delay in workload.draw_arrival_delays(1)]
     assert (sum(delay > 540 for delay in delays), max(delays)) == (25, 600)
