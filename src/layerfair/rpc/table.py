@@ -53,7 +53,7 @@ class PeerTable:
         self._rows = RawArray(_Row, server_count)
         # Each process caches the decoded rows with their write counts, and the latest roles.
         self._decoded = [(0, ServerHealth())] * server_count
-        self._roles: tuple[tuple[int, Reports], Roles] | None = None
+        self._roles: tuple[object, Roles] | None = None
 
     def set_health(self, server_index: int, health: ServerHealth) -> bool:
         """Record a heartbeat, and return whether it changed anything."""
@@ -150,7 +150,10 @@ class PeerTable:
 
     def get_roles(self, own_index: int, own_health: ServerHealth | None = None) -> Roles:
         """Return the result of `assign_roles` for `get_reports`."""
-        reports = self.get_reports(own_index, own_health)
-        if self._roles is None or self._roles[0] != (own_index, reports):
-            self._roles = (own_index, reports), assign_roles(own_index, self.server_count, reports)
+        now = time.monotonic()
+        rows = [(row.is_up, row.write_count, row.backoff.is_active(now)) for row in self._rows]
+        inputs = own_index, own_health or self.get_health(own_index), rows
+        if self._roles is None or self._roles[0] != inputs:
+            reports = self.get_reports(own_index, own_health)
+            self._roles = inputs, assign_roles(own_index, self.server_count, reports)
         return self._roles[1]
