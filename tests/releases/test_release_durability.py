@@ -3,7 +3,10 @@
 from support.backups import restore_cluster
 from support.cluster import wait_until
 from support.commands import run_command
+from support.raw_api import RawApi
 from support.raw_releases import ReleaseDriver, download_weights, put_pair, start_release_cluster
+
+from layerfair.client import Transport
 
 
 def test_release_and_open_candidate_survive_the_loss_of_the_coordinator(tmp_path):
@@ -68,3 +71,15 @@ def test_old_releases_keep_only_their_reports(driver, cluster):
     assert {report["evaluation_count"] for report in reports} == {3}
     assert len(driver.admin.get_json("/v1/candidates")["candidates"]) == 20
     assert driver.fetch_release().digest == digests[-1]
+
+
+def test_restored_backup_skips_more_manual_releases_than_versions(tmp_path):
+    with start_release_cluster(tmp_path) as cluster:
+        admin = RawApi(cluster.admin_kit)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+        with Transport(cluster.admin_kit) as transport:
+            for _ in range(110):
+                lost = transport.request_json("POST", "/v1/admin/releases", body={"version": 0})
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "new", "--last-version", 0):
+        run_command(cluster.admin_kit, "model", "release", 0)
+        assert admin.get_json("/v1/releases/latest")["number"] > lost["number"] >= 110

@@ -3,7 +3,7 @@
 import pytest
 
 from layerfair import Evaluation
-from layerfair._support.serialization import encode_json
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
@@ -12,6 +12,7 @@ from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import Member, Published, RetainedVersion
 from layerfair.rounds.releases import transitions
 from layerfair.rounds.releases.evaluations import record_pair
+from layerfair.rounds.releases.records import Releases
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 MODEL = StoredModel(ObjectReference("model-1", 1), "digest")
@@ -61,3 +62,16 @@ async def test_decision_omits_no_acknowledged_evaluation(store):
     assert await store.commit(await plan_change(store, "close"))
     with pytest.raises(RequestError, match="has been closed"):
         await send_evaluation(store, "b")
+
+
+async def test_no_release_gets_a_number_that_a_restore_would_reuse(store):
+    backup = await store.read(*transitions.CHANGE_RANGES)
+    restore = transitions.renumber_releases(backup, transitions.SKIPPED_VERSION_COUNT, now=0)
+    first_number = decode_json(Releases, restore.puts[keys.RELEASES]).next_release_number
+    releases = Releases(next_release_number=first_number - 2)
+    await store.commit(Transaction(puts={keys.RELEASES: encode_json(releases)}))
+    assert await store.commit(await plan_change(store, "release"))
+    with pytest.raises(RequestError, match=f"could reuse release number {first_number - 1}"):
+        await plan_change(store, "release")
+    await store.commit(Transaction(puts={keys.PUBLISHED: encode_json(Published(10, MODEL, 0))}))
+    assert await store.commit(await plan_change(store, "release"))

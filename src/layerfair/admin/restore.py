@@ -43,10 +43,8 @@ from layerfair.rounds.records import (
     apply_overrides,
     get_record,
 )
+from layerfair.rounds.releases.transitions import SKIPPED_VERSION_COUNT
 from layerfair.tls.certificates import load_authority
-
-# More than any usual max_staleness, so that an update trained on a lost version is stale.
-_VERSION_MARGIN = 100
 
 
 @dataclass(frozen=True)
@@ -86,7 +84,7 @@ def _choose_first_version(
             f"{manifest.published_version}"
         )
     # The access list proves that its version was published, whatever `last_version` is.
-    return max(last_version, access_list.published_version) + _VERSION_MARGIN
+    return max(last_version, access_list.published_version) + SKIPPED_VERSION_COUNT
 
 
 def _write_renumbered_backup(

@@ -15,6 +15,7 @@ from layerfair.aggregation.releases import (
     is_candidate_due,
     reset_comparisons,
 )
+from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
@@ -49,6 +50,16 @@ CHANGE_RANGES: tuple[Range | str, ...] = (
     keys.build_range(keys.CANDIDATE_EVALUATIONS),
     keys.build_range(keys.MEMBERS),
 )
+
+# More than any usual max_staleness, so that an update trained on a lost version is stale.
+SKIPPED_VERSION_COUNT = 100
+"""A restore from a backup continues this far above the highest version that may have existed."""
+_NUMBERS_PER_VERSION = 10
+
+
+def _get_restored_release_number(first_version: int) -> int:
+    """Return the first number of a deployment that a restore starts at `first_version`."""
+    return _NUMBERS_PER_VERSION * first_version + 1
 
 
 def _list_member_ids(snapshot: Snapshot) -> set[str]:
@@ -101,6 +112,15 @@ class ReleaseChange:
     ) -> Release:
         """Make the weights of `source`, which `evaluations` measured, the current release."""
         number, steps = self.releases.next_release_number, self.releases.steps
+        version = get_record(self.snapshot, keys.PUBLISHED, Published).version
+        # One number stays free for a candidate of this version.
+        limit = _get_restored_release_number(version + SKIPPED_VERSION_COUNT) - 1
+        if origin in ("administrator", "rollback") and number >= limit:
+            raise RequestError(
+                "conflict",
+                f"a restore from a backup could reuse release number {number}; each further "
+                f"version allows {_NUMBERS_PER_VERSION} more releases",
+            )
         self.close_candidate("withdrawn", "an administrator changed the release")
         release = Release(number, source.model, source.version, self.now, origin, reason)
         if isinstance(source, Candidate):
@@ -118,7 +138,7 @@ class ReleaseChange:
             steps=steps,
             recommended_candidate=None,
             next_release_number=number + 1,
-            decided_version=get_record(self.snapshot, keys.PUBLISHED, Published).version,
+            decided_version=version,
             restore_round=None,
         )
         self.decision_state = reset_comparisons(self.decision_state)
@@ -249,15 +269,16 @@ def discard_later_versions(
 
 
 def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transaction:
-    """Skip `offset` numbers in a backup's `snapshot`, and give its release the next one.
+    """Skip the numbers that members may hold, and give the backup's release the next one.
 
-    Members may hold later releases and candidates, of which there is at most one a version.
+    The restore skips `offset` versions, each of which had at most one candidate.
     """
+    first_version = get_record(snapshot, keys.PUBLISHED, Published).version + offset
     change, reason = ReleaseChange(snapshot, now), "an administrator restored a backup"
     change.close_candidate("withdrawn", reason)
     previous = change.releases = replace(
         change.releases,
-        next_release_number=change.releases.next_release_number + offset,
+        next_release_number=_get_restored_release_number(first_version),
         next_candidate_number=change.releases.next_candidate_number + offset,
     )
     if current := previous.current:
