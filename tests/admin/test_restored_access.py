@@ -42,6 +42,8 @@ def test_revoked_credentials_stay_revoked(cluster, tmp_path, older_input):
         assert not any(map(is_accepted, revoked))
         for kit in (admin_kit, restored.admin_kit, later_kit, member_kits["member-002"]):
             assert is_accepted(RawApi(kit)), kit
+        if older_input == "backup":
+            assert is_accepted(RawApi(restored.directory / "credentials" / "later"))
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ from layerfair.admin.backup import CopiedSnapshot, ProgressCallback, SnapshotSou
 from layerfair.admin.health import fetch_status
 from layerfair.admin.kits import save_access_list
 from layerfair.admin.session import AdminSession, open_session
-from layerfair.admin.successor import copy_kits, copy_named_kits, write_successor
+from layerfair.admin.successor import copy_kits, write_successor
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest, get_object_name
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
@@ -217,7 +217,6 @@ def finish_move(
             raise _create_timeout_error(error) from None
     with open_session(deployment.admin_kit, timeout) as session:
         save_access_list(session)  # This also waits until the new deployment answers.
-    copy_named_kits(deployment, source)
     return copied
 
 

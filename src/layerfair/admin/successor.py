@@ -73,20 +73,14 @@ def write_successor(
 
 
 def copy_kits(deployment: Deployment, source: Deployment, admin_credential: str) -> None:
-    """Write the administrator kit and the source's member kits, with the new servers' URLs."""
+    """Write the administrator kit and the source's other kits, with the new servers' URLs."""
     urls = [server.url for server in deployment.load_server_configs()[0].servers]
     certificate = load_authority(deployment.authority_directory).certificate_pem
     write_kit(deployment.admin_kit, None, urls, certificate, admin_credential)
     for kit in source.load_member_kits():
         directory = deployment.members_directory / kit.directory.name
         write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
-
-
-def copy_named_kits(deployment: Deployment, source: Deployment) -> None:
-    """Write the source's kits of named credentials that `deployment` lacks, with its URLs."""
-    admin_kit = load_kit(deployment.admin_kit)
-    urls, certificate = admin_kit.server_urls, admin_kit.ca_path.read_bytes()
     for path in source.credentials_directory.glob("*/kit.json"):
         kit, directory = load_kit(path.parent), deployment.credentials_directory / path.parent.name
-        if (name := kit.credential_name) and not (directory / "kit.json").exists():
+        if name := kit.credential_name:
             write_kit(directory, None, urls, certificate, kit.credential, credential_name=name)

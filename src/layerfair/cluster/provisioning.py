@@ -223,6 +223,8 @@ def stage_deployment(deployment: Deployment) -> Iterator[Deployment]:
             yield staged
             with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
                 list(pool.map(sync_path, staged.directory.rglob("*")))
+            if staged.credentials_directory.exists():
+                staged.credentials_directory.rename(deployment.credentials_directory)
             for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
                 staged_part.rename(part)
         sync_path(directory)
