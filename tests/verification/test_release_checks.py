@@ -140,3 +140,12 @@ def test_only_a_restore_may_withdraw_a_released_candidate(recorded_history, has_
     reports = recorded_history.select_events("candidate_report", 200)
     editor.append_event(next(e for e in reports if e.response["number"] == 1), outcome="withdrawn")
     assert ("P5.release_source" in editor.list_checks()) != has_restore
+
+
+def test_release_of_a_losing_candidate_is_detected_during_a_restore(recorded_history):
+    editor = HistoryEditor(recorded_history)
+    editor.remove_events(lambda e: e.kind == "candidate_report")
+    editor.history.faults.append(Fault("backup_restore", 0, editor.time))
+    reports = recorded_history.select_events("candidate_report", 200)
+    editor.append_event(next(e for e in reports if e.response["number"] == 1), outcome="lost")
+    assert "P5.release_source" in editor.list_checks()

@@ -71,11 +71,7 @@ def check_release_sources(history: History) -> Iterator[Violation]:
     """A release has the weights that its origin names, and each winner is released once."""
     release_events = list_whole_reports(history, "release")
     releases = [event.response for event in release_events]
-    # A restore withdraws the backup's open candidate, also if that won after the backup.
-    outcomes = {
-        (event.response["number"], is_undone_by_restore(history, event)): event.response["outcome"]
-        for event in list_whole_reports(history, "candidate")
-    }
+    decisions = list_whole_reports(history, "candidate")
     candidates = {number: digest for _, number, digest in iterate_digests(history, "candidate")}
     versions = {version: digest for _, version, digest in iterate_published_versions(history)}
     counts = Counter(r["candidate_number"] for r in releases if r["origin"] != "backup")
@@ -87,8 +83,10 @@ def check_release_sources(history: History) -> Iterator[Violation]:
         if (number := release["candidate_number"]) is None:
             is_version: bool = versions.get(release["version"], digest) == digest
             return is_version and release["origin"] in ("administrator", "rollback")
-        outcome = outcomes.get((number, is_undone), "won")
-        return (candidates.get(number), outcome, counts[number]) == (digest, "won", 1)
+        # A restore withdraws the backup's open candidate, also if that won after the backup.
+        allowed = {"won", "withdrawn"} if is_undone else {"won"}
+        outcomes = {e.response["outcome"] for e in decisions if e.response["number"] == number}
+        return outcomes <= allowed and (candidates.get(number), counts[number]) == (digest, 1)
 
     for event in release_events:
         if not has_valid_source(release := event.response, is_undone_by_restore(history, event)):
@@ -96,6 +94,7 @@ def check_release_sources(history: History) -> Iterator[Violation]:
             yield Violation("P5.release_source", str({name: release[name] for name in fields}))
     is_automatic = history.header["settings"]["release_approval"] == "automatic"
     if is_automatic and history.select_events("audit", 200):
-        for (number, is_undone), outcome in outcomes.items():
-            if outcome == "won" and not (is_undone or counts[number]):
+        for event in decisions:
+            number, is_undone = event.response["number"], is_undone_by_restore(history, event)
+            if event.response["outcome"] == "won" and not (is_undone or counts[number]):
                 yield Violation("P3.release_lost", f"candidate {number} won, and has no release")
