@@ -19,6 +19,9 @@ from layerfair.storage.reader import read_object
 # Older reports of releases move to the archive, and older reports of candidates are deleted.
 RECENT_REPORT_COUNT = 20
 
+ReportKind = Literal["releases", "candidates"]
+Reporter = ReleaseReporter | CandidateReporter
+
 
 @dataclass(frozen=True)
 class ArchivedRelease:
@@ -41,24 +44,24 @@ class ReleaseLookup:
 
     metadata: MetadataStore
     network: ShardNetwork
-    _releases: dict[int, ReleaseReporter] = field(default_factory=dict)
-    _candidates: dict[int, CandidateReporter] = field(default_factory=dict)
+    _reporters: dict[ReportKind, dict[int, Reporter]] = field(default_factory=dict)
 
-    async def list_recent_numbers(self, prefix: str) -> list[int]:
+    async def list_recent(self, kind: ReportKind) -> list[Reporter]:
+        prefix = keys.RELEASE_RESULTS if kind == "releases" else keys.CANDIDATE_RESULTS
         snapshot = await self.metadata.read(keys.build_range(prefix, keys_only=True))
-        return list_numbers(snapshot, prefix)[-RECENT_REPORT_COUNT:]
+        numbers = list_numbers(snapshot, prefix)[-RECENT_REPORT_COUNT:]
+        return [await self.get_reporter(kind, number) for number in numbers]
 
-    async def get_release(self, number: int) -> ReleaseReporter:
-        reporter = self._releases.get(number) or ReleaseReporter(await self._read_release(number))
-        self._releases[number] = reporter
-        self._releases = dict(sorted(self._releases.items())[-RECENT_REPORT_COUNT:])
-        return reporter
-
-    async def get_candidate(self, number: int) -> CandidateReporter:
-        if (reporter := self._candidates.get(number)) is None:
-            reporter = CandidateReporter(await self._read_candidate(number))
-        self._candidates[number] = reporter
-        self._candidates = dict(sorted(self._candidates.items())[-RECENT_REPORT_COUNT:])
+    async def get_reporter(self, kind: ReportKind, number: int) -> Reporter:
+        cache = self._reporters.setdefault(kind, {})
+        if (reporter := cache.get(number)) is None:
+            reporter = cache[number] = (
+                ReleaseReporter(await self._read_release(number))
+                if kind == "releases"
+                else CandidateReporter(await self._read_candidate(number))
+            )
+            if len(cache) > RECENT_REPORT_COUNT:
+                del cache[min(cache)]
         return reporter
 
     async def _read_release(self, number: int) -> ReleaseResults:

@@ -44,7 +44,7 @@ def _describe_candidate(candidate: Candidate) -> CandidateStatus:
 async def _describe_release(
     node: Node, snapshot: Snapshot, release: Release, reader: Reader
 ) -> CurrentRelease:
-    summary = (await node.releases.get_release(release.number)).summarize(reader)
+    summary = (await node.releases.get_reporter("releases", release.number)).summarize(reader)
     own = find_record(snapshot, _get_own_key(reader.member_id), ReleaseEvaluation)
     return CurrentRelease(
         number=release.number,

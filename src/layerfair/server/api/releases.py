@@ -5,6 +5,7 @@ from collections.abc import Callable
 from aiohttp import web
 from pydantic_core import to_json
 
+from layerfair.archive.release_lookup import ReportKind
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.protocol.release_headers import CANDIDATE_HEADER, RELEASE_HEADER
 from layerfair.rounds import keys
@@ -94,10 +95,15 @@ async def _identify_reader(request: web.Request) -> Reader:
     return Reader(request[CALLER].member_id, await find_restricted_member_id(request) is not None)
 
 
-async def _get_report_number(request: web.Request, is_release: bool) -> int:
+def _get_report_kind(request: web.Request) -> ReportKind:
+    return "releases" if request.path.startswith("/v1/releases") else "candidates"
+
+
+async def _get_report_number(request: web.Request) -> int:
     if (text := request.match_info["number"]) != "latest":
         return parse_integer("number", text)
     releases = get_releases(await request.app[NODE].metadata.read(keys.RELEASES))
+    is_release = _get_report_kind(request) == "releases"
     if latest := releases.current if is_release else releases.last_candidate:
         return latest.number
     cause = "there is no release yet" if is_release else "no candidate has been decided yet"
@@ -109,36 +115,18 @@ def _create_response(document: object) -> web.Response:
 
 
 @routes.get("/v1/releases/{number}")
-async def get_release_report(request: web.Request) -> web.Response:
-    number = await _get_report_number(request, is_release=True)
-    reader = await _identify_reader(request)
-    async with request.app[REPORTS].pace_build():
-        reporter = await request.app[NODE].releases.get_release(number)
-        return _create_response(reporter.build_report(reader))
-
-
 @routes.get("/v1/candidates/{number}")
-async def get_candidate_report(request: web.Request) -> web.Response:
-    number = await _get_report_number(request, is_release=False)
-    reader = await _identify_reader(request)
+async def get_report(request: web.Request) -> web.Response:
+    number, reader = await _get_report_number(request), await _identify_reader(request)
     async with request.app[REPORTS].pace_build():
-        reporter = await request.app[NODE].releases.get_candidate(number)
+        reporter = await request.app[NODE].releases.get_reporter(_get_report_kind(request), number)
         return _create_response(reporter.build_report(reader))
 
 
 @routes.get("/v1/releases")
-async def list_releases(request: web.Request) -> web.Response:
-    lookup, reader = request.app[NODE].releases, await _identify_reader(request)
-    async with request.app[REPORTS].pace_build():
-        numbers = await lookup.list_recent_numbers(keys.RELEASE_RESULTS)
-        summaries = [(await lookup.get_release(number)).summarize(reader) for number in numbers]
-    return _create_response({"releases": summaries})
-
-
 @routes.get("/v1/candidates")
-async def list_candidates(request: web.Request) -> web.Response:
-    lookup, reader = request.app[NODE].releases, await _identify_reader(request)
+async def list_summaries(request: web.Request) -> web.Response:
+    kind, reader = _get_report_kind(request), await _identify_reader(request)
     async with request.app[REPORTS].pace_build():
-        numbers = await lookup.list_recent_numbers(keys.CANDIDATE_RESULTS)
-        summaries = [(await lookup.get_candidate(number)).summarize(reader) for number in numbers]
-    return _create_response({"candidates": summaries})
+        reporters = await request.app[NODE].releases.list_recent(kind)
+        return _create_response({kind: [reporter.summarize(reader) for reporter in reporters]})
