@@ -7,12 +7,17 @@ from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import freeze_inputs, list_close_ranges
 
 
-@pytest.mark.parametrize(("schema_version", "expected"), [(0, ReleaseReference(2, 4)), (9, None)])
-async def test_no_round_restores_the_release_of_a_replaced_model(store, schema_version, expected):
-    """A candidate can lose between the close of a replacement's round and its publication."""
+@pytest.mark.parametrize(
+    ("schema_version", "approval", "expected"),
+    [(0, "automatic", ReleaseReference(2, 4)), (9, "automatic", None), (0, "manual", None)],
+)
+async def test_replacement_or_manual_approval_cancels_a_restore(
+    store, schema_version, approval, expected
+):
+    """Either can take effect between a candidate's loss and the close of the round."""
     release = Release(2, model=None, version=4, released_at=0, origin="comparison", reason="")
     state = RoundState(
-        settings=LiveSettings(),
+        settings=LiveSettings(release_approval=approval),
         open_round=OpenRound(10, opened_at=0, schema_version=schema_version),
         published=Published(9, model=None, published_at=0),
         committed_version=9,

@@ -49,6 +49,8 @@ _REPORTED_SETTINGS = (
     "min_updates",
     "max_staleness",
     "step_encoding",
+    "release_interval",
+    "release_approval",
 )
 
 
@@ -62,7 +64,8 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
     releases, settings, current = state.releases, state.settings, state.releases.current
     release = ReleaseReference(current.number, current.version) if current else None
     # The model may have been replaced since the decision, and the release has the old schema.
-    should_restore = releases.restore_round == state.open_round.number and state.base_release
+    is_automatic = settings.release_approval == "automatic" and state.base_release is not None
+    should_restore = is_automatic and releases.restore_round == state.open_round.number
     member_settings = get_encoded_settings(details).encode()
     return RoundRecord(
         number=state.open_round.number,
@@ -80,8 +83,7 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         },
         restore_version=state.rollback_version,
         restore_release=release if should_restore else None,
-        has_paired_evaluations=settings.release_approval == "automatic"
-        and state.base_release is not None
+        has_paired_evaluations=is_automatic
         and not releases.is_stalled(state.published.version, settings.release_interval),
         removed_member_ids=tuple(
             member.member_id
