@@ -77,6 +77,8 @@ def test_revoked_member_is_rejected_and_returns_with_a_new_credential(cluster, t
     assert "revoked" in run_command(admin_kit, "member", "rotate", "member-001", expected_code=1)
     run_command(admin_kit, "cluster", "resume")
     with Client(cluster.member_kits["member-002"]) as client:
+        assert "round 1 has 0 of the 1 update" in client.get_status()["waiting_reason"]
+        assert client.submit_update(model, perturb_weights(model), EVALUATION).round_number == 1
         client.submit_evaluation(client.fetch_model(after_version=0, timeout=60), EVALUATION)
         assert "member-001" not in wait_until(lambda: client.get_report(1))["members"]
 

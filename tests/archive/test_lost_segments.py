@@ -1,18 +1,21 @@
 """Archive segments and other objects that no server can read."""
 
 import zlib
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from support.backups import restore_cluster
-from support.cluster import start_cluster, wait_until
+from support.cluster import restart_server, start_cluster, wait_until
 from support.commands import run_command
 from support.metadata_cluster import read_metadata
 from support.raw_api import connect_members
 from support.raw_releases import ReleaseDriver, start_release_cluster
 
+from layerfair._support.serialization import encode_json
 from layerfair.archive.frames import find_intact_frames, join_frames
 from layerfair.archive.release_lookup import RECENT_REPORT_COUNT, get_release_archive
+from layerfair.backup.manifest import complete_backup, open_backup
 from layerfair.rounds.records import get_archive
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
@@ -69,6 +72,22 @@ def test_archiving_and_backups_continue(tmp_path, server_count, is_index_lost):
             assert member.get_receipt("based-on-2")["state"] == "committed"
 
 
+def test_backup_that_omits_a_lost_segment_can_be_restored(tmp_path):
+    with start_cluster(tmp_path / "source", **FAST_ROUNDS) as cluster:
+        archive_until(cluster, connect_members(cluster)[0], 8)
+        run_command(cluster.admin_kit, "backup", "create", directory := tmp_path / "backup")
+    # `backup create` omits a lost segment if the source cannot rebuild it, as with a full disk.
+    backup = open_backup(directory)
+    objects = tuple(r for r in backup.manifest.objects if not r.object_id.startswith("archive"))
+    manifest = replace(backup.manifest, objects=objects)
+    complete_backup(directory, encode_json(manifest), dict(list(backup.digests.items())[1:]))
+    with restore_cluster(cluster, directory, tmp_path / "new") as restored:
+        member = connect_members(restored)[0]
+        model = member.fetch_model()
+        wait_until(lambda: member.put_update("new", model).status == 200, timeout=30)
+        assert member.get_json("/v1/status")["lost_rounds"] == [[1, 8]]
+
+
 def test_frames_outside_a_lost_stripe_are_recovered():
     generator = np.random.default_rng(0)
     contents = {number: zlib.compress(generator.bytes(100_000)) for number in range(9, 17)}
@@ -107,3 +126,23 @@ def test_archiving_of_releases_continues(tmp_path):
         assert read_archive().lost_rounds == ((1, 1),)
         assert "archive of releases 1 was damaged" in cluster.servers[0].log_path.read_text()
         assert driver.admin.get_json("/v1/releases/2")["number"] == 2
+
+
+def test_lost_release_is_a_health_problem_until_an_administrator_releases_another(tmp_path):
+    with start_release_cluster(tmp_path) as cluster:
+        driver = ReleaseDriver(cluster)
+        driver.decide_candidate()
+        driver.decide_candidate()
+        flip_bits(cluster, "candidate-*")
+        restart_server(cluster.servers[0])
+        driver.complete_round()
+        version = driver.complete_round().version
+
+        def list_problems():
+            return driver.admin.get_json("/v1/status")["servers"][0]["problems"]
+
+        (problem,) = wait_until(list_problems, timeout=30)
+        assert problem["detail"] == "building candidates keeps failing (ObjectLostError)"
+        run_command(cluster.admin_kit, "model", "release", version)
+        assert driver.decide_candidate()["outcome"] == "won"
+        wait_until(lambda: not list_problems())

@@ -92,10 +92,10 @@ def test_changed_settings_are_marked(page, cluster):
 
 
 def test_rejected_updates_are_marked(page, cluster):
-    member = connect_members(cluster)[2]
     run_command(cluster.admin_kit, "cluster", "pause")
-    assert member.put_update("pending", member.fetch_model()).status == 200
-    run_command(cluster.admin_kit, "member", "revoke", member.member_id)
+    for member in connect_members(cluster)[::2]:
+        assert member.put_update("pending", member.fetch_model()).status == 200
+    run_command(cluster.admin_kit, "member", "revoke", "member-003")
     run_command(cluster.admin_kit, "cluster", "resume")
     commit_requested_version(cluster, 2)
     check_event(page, cluster, 2, ["●", "\N{MULTIPLICATION SIGN}"], ["1 update rejected"])

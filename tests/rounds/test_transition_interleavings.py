@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from contextlib import suppress
+from copy import copy
 
 import pytest
 
@@ -27,7 +28,7 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.reports import build_report
 from layerfair.rounds.schedule import decide_action
-from layerfair.rounds.state import read_round_state
+from layerfair.rounds.state import RoundStateReader
 from layerfair.server.admission import Submission, plan_admission
 from layerfair.storage.layout import ObjectReference, StoredModel
 
@@ -69,7 +70,7 @@ async def act_as_member(store, generator):
 
 
 async def act_as_coordinator(store, generator):
-    state, guard_snapshot = await read_round_state(store)
+    state, guard_snapshot = await RoundStateReader(store).read_state()
     yield None
     match decide_action(state, 1e9, 1e9).action:
         case "close":
@@ -152,15 +153,15 @@ async def test_facts_never_change_and_receipts_match_reports(store, seed):
 
 async def test_the_state_is_independent_of_the_previous_state_passed(store):
     await initialize_deployment(store)
-    generator, states = random.Random(0), {}
+    generator, readers = random.Random(0), {}
     for _ in range(60):
         async for transaction in generator.choice([act_as_member, act_as_coordinator])(
             store, generator
         ):
             if transaction:
                 await store.commit(transaction)
-        expected, _ = await read_round_state(store)
-        states[expected.open_round.number, expected.published.version] = expected
-        for previous in states.values():
-            assert (await read_round_state(store, previous))[0] == expected
+        expected, _ = await (reader := RoundStateReader(store)).read_state()
+        readers[expected.open_round.number, expected.published.version] = reader
+        for previous in readers.values():
+            assert (await copy(previous).read_state())[0] == expected
     assert expected.published.version >= 3

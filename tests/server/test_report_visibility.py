@@ -35,7 +35,7 @@ SECRETS += (":7654321", ",7654321", str(3210 / 4321))
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """Round 1 has every kind of entry, and in round 2 the other members are absent."""
-    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": 4}
+    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": 3}
     with start_cluster(tmp_path_factory.mktemp("names"), member_count=4, **settings) as cluster:
         *members, revoked = connect_members(cluster)
         model = revoked.fetch_model()

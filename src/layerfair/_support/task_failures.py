@@ -3,11 +3,10 @@
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from functools import wraps
 
 NextWork = Awaitable[object] | None
 """A step's result: what to await before the next step. The step has succeeded by then."""
-_Step = Callable[[], Awaitable[NextWork]]
+Step = Callable[[], Awaitable[NextWork]]
 _MIN_FAILURE_SECONDS = 10.0
 
 
@@ -16,10 +15,9 @@ class TaskFailures:
     _first_failure_times: dict[str, float] = field(default_factory=dict)
     _descriptions: dict[str, str] = field(default_factory=dict)
 
-    def track_task(self, name: str, step: _Step) -> _Step:
+    def track_task(self, name: str, step: Step) -> Step:
         """Return `step`, with its consecutive failures recorded under `name`."""
 
-        @wraps(step)
         async def run_step() -> None:
             try:
                 next_work = await step()
@@ -33,6 +31,7 @@ class TaskFailures:
             if next_work:
                 await next_work
 
+        run_step.__qualname__ = name  # For the log of `repeat_forever`.
         return run_step
 
     def list_descriptions(self) -> list[str]:

@@ -6,8 +6,7 @@ others are recorded as lost.
 
 import asyncio
 import logging
-from collections.abc import Iterable
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from layerfair._support.serialization import encode_json
@@ -17,6 +16,7 @@ from layerfair.archive.index import ArchiveIndex
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import Archive, find_record, get_record, get_revisions
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import ObjectReference, create_reference
@@ -29,8 +29,24 @@ logger = logging.getLogger(__name__)
 _NOUN_BY_KEY = {keys.ARCHIVE: "rounds", keys.RELEASE_ARCHIVE: "releases"}
 
 
-async def repair_archive(term: Term, index: ArchiveIndex) -> None:
-    """Replace every segment of which a stripe is unreadable although all servers answer."""
+@dataclass
+class ArchiveRepair:
+    term: Term
+    index: ArchiveIndex
+    _has_checked: bool = False
+
+    async def repair_if_due(self) -> None:
+        """Check once a term, since no server reports a segment that a backup omitted as missing."""
+        table = self.term.network.table
+        missing_counts = (table.get_health(index).missing_shard_count for index in table.list_up())
+        if not self._has_checked or any(missing_counts):
+            self._has_checked = await _repair_archive(self.term, self.index)
+
+
+async def _repair_archive(term: Term, index: ArchiveIndex) -> bool:
+    """Replace every segment with an unreadable stripe, or return False if a server is down."""
+    if len(term.network.list_reachable()) < term.network.table.server_count:
+        return False
     snapshot = await term.metadata.read(*_NOUN_BY_KEY)
     references = {
         segment.reference: key
@@ -38,7 +54,7 @@ async def repair_archive(term: Term, index: ArchiveIndex) -> None:
         for segment in (find_record(snapshot, key, Archive) or Archive()).segments
     }
     if not references:
-        return
+        return True
     object_ids = [reference.object_id for reference in references]
     reader = await open_reader(term.network, object_ids, is_intact_required=True)
     for reference in () if reader.unresponsive_servers else references:
@@ -49,6 +65,7 @@ async def repair_archive(term: Term, index: ArchiveIndex) -> None:
                 key = references[reference]
                 own_index = index if key == keys.ARCHIVE else None
                 await _replace_segment(term, key, own_index, reference, content)
+    return not reader.unresponsive_servers
 
 
 async def _read_remaining_stripes(
@@ -64,16 +81,6 @@ async def _read_remaining_stripes(
         except ObjectLostError:
             is_complete = False
     return bytes(content), is_complete
-
-
-def _merge_ranges(ranges: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
-    merged: list[tuple[int, int]] = []
-    for first, last in sorted(ranges):
-        if merged and first <= merged[-1][1] + 1:
-            merged[-1] = merged[-1][0], max(last, merged[-1][1])
-        else:
-            merged.append((first, last))
-    return tuple(merged)
 
 
 def _recover_frames(
@@ -106,7 +113,7 @@ async def _replace_segment(
     content, lost = await asyncio.to_thread(_recover_frames, index, damaged_content, numbers)
     reference = create_reference("archive", len(content))
     segments[position] = replace(segments[position], reference=reference)
-    repaired = Archive(tuple(segments), _merge_ranges([*archive.lost_rounds, *lost]))
+    repaired = Archive(tuple(segments), join_ranges([*archive.lost_rounds, *lost]))
     puts = {key: encode_json(repaired)}
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))
@@ -117,5 +124,5 @@ async def _replace_segment(
                 "rebuilt; lost: %s",
                 _NOUN_BY_KEY[key],
                 format_ranges([(numbers[0], numbers[-1])]),
-                format_ranges(_merge_ranges(lost)) or "none",
+                format_ranges(join_ranges(lost)) or "none",
             )

@@ -43,12 +43,10 @@ async def archive_rounds(term: Term) -> NextWork:
     """
     input_keys = (keys.ARCHIVE, keys.COMMITTED, *keys.SETTINGS_KEYS)
     guard_snapshot = await term.metadata.read(*input_keys)
-    if not guard_snapshot.get(keys.CONFIGURED_SETTINGS):
-        return None
     archive, settings = get_archive(guard_snapshot), get_settings(guard_snapshot)
     numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
     window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
-    if numbers[-1] + window > (find_record(guard_snapshot, keys.COMMITTED, int) or 0):
+    if numbers[-1] + window > get_record(guard_snapshot, keys.COMMITTED, int):
         return term.metadata.wait_for_change(input_keys, guard_snapshot.revision)
     # Closing the evaluation window first makes the reports final. Version 0 has no round.
     versions = range(archive.watermark, numbers.stop)

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
 
 from layerfair._support.task_failures import NextWork
 from layerfair.compute.disk_reserve import get_reserved_bytes
@@ -12,17 +11,19 @@ from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.records import Published, StoredStep
+from layerfair.rounds.records import Published, StoredStep, get_record
 from layerfair.rounds.releases import transitions
 from layerfair.rounds.releases.records import Release
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.schemas import find_schema_version, read_schema
-from layerfair.rounds.state import read_round_state
+from layerfair.rounds.state import RoundStateReader
 from layerfair.rounds.transitions import STATE_KEYS
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.writer import write_object
 from layerfair.tensors import ModelSchema
+
+_RETRY_SECONDS = 10.0
 
 
 def _get_shapes(schema: ModelSchema) -> dict[str, tuple[int, ...]]:
@@ -61,27 +62,21 @@ async def wait_for_release_change(term: Term, snapshot: Snapshot, *other_keys: s
     await term.metadata.wait_for_change(watched_keys, snapshot.revision)
 
 
-@dataclass
-class CandidateBuilder:
-    average: VersionAverage
-    _state: RoundState | None = None
-    _attempted_version: int | None = None
-    """After a failed build, the next attempt waits for the next version."""
-
-    async def follow_version(self) -> NextWork:
-        """Average the published version, open a candidate if one is due, and wait for a change."""
-        term = self.average.term
-        state, snapshot = await read_round_state(term.metadata, self._state)
-        self._state, release, version = state, state.base_release, state.published.version
-        if release and term.schema_version == state.open_round.schema_version:
+async def follow_version(average: VersionAverage, reader: RoundStateReader) -> NextWork:
+    """Average the published version, open a candidate if one is due, and wait for a change."""
+    state, snapshot = await reader.read_state()
+    term, release = average.term, state.base_release
+    if release and term.schema_version == state.open_round.schema_version and not state.is_sealed:
+        try:
             _check_disk_space(term, release)
-            await self.average.add_version(state.published, state.settings.release_interval)
-            if version != self._attempted_version and transitions.should_open_candidate(
-                state, version
-            ):
-                self._attempted_version = version
-                await _open_candidate(self.average, state, snapshot, release)
-        return wait_for_release_change(term, snapshot)
+            await average.add_version(state.published, state.settings.release_interval)
+            if transitions.should_open_candidate(state, state.published.version):
+                await _open_candidate(average, state, snapshot, release)
+        except Exception:
+            # An attempt writes several copies of the model, so the next one is delayed.
+            await term.metadata.wait_for_change(STATE_KEYS, snapshot.revision, _RETRY_SECONDS)
+            raise
+    return wait_for_release_change(term, snapshot)
 
 
 def _check_disk_space(term: Term, release: Release) -> None:
@@ -100,14 +95,14 @@ async def _open_candidate(
     async with declare_intent(term.metadata, model.reference, step.reference) as intent:
         for file in (model, step):
             await _store_file(average, file)
-        latest, _ = await read_round_state(term.metadata, state)
+        latest = get_record(await term.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
         transaction = transitions.open_candidate(
             snapshot,
             model,
             StoredStep(release.model.digest, model.digest, step),
             release,
             version=state.published.version,
-            published_version=latest.published.version,
+            published_version=latest.version,
             now=time.time(),
         )
         await intent.commit(term.metadata, term.fence_transaction(transaction))

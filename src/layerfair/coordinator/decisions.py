@@ -10,32 +10,28 @@ from layerfair.coordinator.candidates import wait_for_release_change
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.members import MEMBER_COUNT_RANGES, count_members
 from layerfair.rounds.records import get_revisions
 from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange, plan_decision
 from layerfair.rounds.schedule import RoundState
-from layerfair.rounds.state import read_round_state
+from layerfair.rounds.state import RoundStateReader
 
 logger = logging.getLogger(__name__)
 
 _PAIRS = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
-_CREDENTIALS = keys.build_range(keys.CREDENTIALS, count_only=True)
-_NAMED_CREDENTIALS = keys.build_range(keys.NAMED_CREDENTIALS, count_only=True)
 
 
 @dataclass
 class CandidateDecider:
     term: Term
-    _state: RoundState | None = None
+    reader: RoundStateReader
     _checked_version: int | None = None
 
     async def decide_candidate(self) -> NextWork:
         """Try after a publication, or once all members have evaluated. Then wait for a change."""
-        state, snapshot = await read_round_state(
-            self.term.metadata, self._state, _PAIRS, _CREDENTIALS, _NAMED_CREDENTIALS
-        )
-        self._state, version = state, state.published.version
-        member_count = snapshot.count(_CREDENTIALS.key) - snapshot.count(_NAMED_CREDENTIALS.key)
-        is_complete = snapshot.count(_PAIRS.key) >= member_count
+        state, snapshot = await self.reader.read_state(_PAIRS, *MEMBER_COUNT_RANGES)
+        version = state.published.version
+        is_complete = snapshot.count(_PAIRS.key) >= count_members(snapshot)
         is_due = is_complete or version != self._checked_version
         if is_due and state.releases.open_candidate and not state.is_sealed:
             if not await self._try_decision(state, snapshot):

@@ -46,14 +46,7 @@ async def expire_versions(term: Term) -> NextWork:
     """Drop old versions that are not pinned and not needed for a restore, or await a change."""
     guards = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
     snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
-    input_keys = (*guards, keys.PUBLISHED, keys.VERSIONS)
-    published = find_record(snapshot, keys.PUBLISHED, Published)
-    if (
-        published is None
-        or published.format_version < 3
-        or not snapshot.get(keys.CONFIGURED_SETTINGS)
-    ):
-        return term.metadata.wait_for_change(input_keys, snapshot.revision)
+    published = get_record(snapshot, keys.PUBLISHED, Published)
     required_versions = {
         (await term.load_checkpoint(published)).state.last_good_version,
         find_record(snapshot, keys.ROLLBACK, int),
@@ -69,6 +62,7 @@ async def expire_versions(term: Term) -> NextWork:
     ][:_MAX_DELETES]
     if expired:
         await term.commit(Transaction(get_revisions(snapshot, *guards, *expired), deletes=expired))
+    input_keys = (*guards, keys.PUBLISHED, keys.VERSIONS)
     return term.metadata.wait_for_change(input_keys, snapshot.revision)
 
 
@@ -86,8 +80,7 @@ async def release_objects(term: Term) -> NextWork:
         keys.build_range(OBJECT_PREFIX, keys_only=True),
         keys.build_range(OWNER_PREFIX, keys_only=True),
     )
-    if (published := find_record(snapshot, keys.PUBLISHED, Published)) is None:
-        return None
+    published = get_record(snapshot, keys.PUBLISHED, Published)
     references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
     reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
     reachable.update(OBJECT_PREFIX + object_id for object_id in list_owned_object_ids(snapshot))

@@ -31,7 +31,7 @@ from layerfair.errors import LayerfairError, UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.schedule import RoundState, decide_action
-from layerfair.rounds.state import read_round_state
+from layerfair.rounds.state import RoundStateReader
 from layerfair.rpc.succession import ConditionTimer
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SETTLING_SECONDS
 from layerfair.storage.scratch import Scratch
@@ -100,7 +100,7 @@ class Coordinator:
         )
 
         async def run_tasks() -> None:
-            # A restore or a move loads the metadata in many transactions.
+            # They need the whole metadata, in the current format.
             await self._is_loaded.wait()
             await run_maintenance(self.term, self._lookup.index, average, failures)
 
@@ -116,11 +116,11 @@ class Coordinator:
     async def _advance_rounds(self) -> None:
         term = self.term
         await bootstrap_deployment(term)
-        self._is_loaded.set()
         await migrate_metadata(term)
-        state = None
+        self._is_loaded.set()
+        reader = RoundStateReader(term.metadata)
         while True:
-            state, guard_snapshot = await read_round_state(term.metadata, state)
+            state, guard_snapshot = await reader.read_state()
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
             match decide_action(state, *self._measure_ages(state)).action:

@@ -26,7 +26,7 @@ _PUBLICATION_POLL_SECONDS = 0.02
 _COPY_BYTES = 4 << 20
 
 
-def _write_range(path: Path, offset: int, content: bytes) -> None:
+def _write_range(path: Path, offset: int, content: bytes | bytearray) -> None:
     with path.open("r+b") as file:
         file.seek(offset)
         file.write(content)
@@ -86,14 +86,16 @@ class VersionAverage:
                 payloads = await self.pool.run(
                     write_candidate, self._path, release.reference, model_path, batch
                 )
+                start, content = step_size, bytearray()
                 for (_, record), payload in zip(batch, payloads, strict=True):
                     offset = offsets.setdefault(xxh3_128_digest(payload), step_size)
                     if offset == step_size:
-                        await asyncio.to_thread(_write_range, step_path, offset, payload)
+                        content += payload
                         step_size += len(payload)
                     records.append(
                         record._replace(payload_offset=offset, payload_size=len(payload))
                     )
+                await asyncio.to_thread(_write_range, step_path, start, content)
             await asyncio.to_thread(_write_range, step_path, 0, encode_table(records, step_size))
         return (
             await asyncio.to_thread(self._insert_file, model_path, CANDIDATE_KIND),

@@ -10,6 +10,11 @@ from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.records import Identity, Member, find_record, get_record, list_records
 
+MEMBER_COUNT_RANGES = (
+    keys.build_range(keys.CREDENTIALS, count_only=True),
+    keys.build_range(keys.NAMED_CREDENTIALS, count_only=True),
+)
+
 
 @dataclass(frozen=True)
 class Caller:
@@ -28,6 +33,11 @@ def list_member_records(member: Member) -> dict[str, bytes]:
             Identity(member.member_id)
         ),
     }
+
+
+def count_members(snapshot: Snapshot) -> int:
+    """Count the members that are not revoked, in a snapshot of `MEMBER_COUNT_RANGES`."""
+    return snapshot.count(keys.CREDENTIALS) - snapshot.count(keys.NAMED_CREDENTIALS)
 
 
 def create_authentication_error() -> RequestError:

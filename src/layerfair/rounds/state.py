@@ -1,7 +1,10 @@
 """Read the state of the rounds from metadata."""
 
+from dataclasses import dataclass
+
 from layerfair.metadata import MetadataStore, Range, Snapshot
 from layerfair.rounds import keys
+from layerfair.rounds.members import read_revoked_ids
 from layerfair.rounds.records import (
     OpenRound,
     Published,
@@ -9,6 +12,7 @@ from layerfair.rounds.records import (
     RoundRecord,
     find_record,
     get_record,
+    get_revision,
     get_settings,
 )
 from layerfair.rounds.releases.records import get_releases
@@ -23,50 +27,71 @@ def _list_count_ranges(round_number: int, version: int) -> list[Range]:
     ]
 
 
-async def read_round_state(
-    metadata: MetadataStore, previous: RoundState | None = None, *other_ranges: Range | str
-) -> tuple[RoundState, Snapshot]:
-    """Return the state, and the snapshot whose revisions a transition from it must compare.
+@dataclass
+class RoundStateReader:
+    """Needs one read less if at most one round has closed or been published since its last call."""
 
-    The snapshot also has `other_ranges`.
-    This takes one read less if at most one round has closed or been published since `previous`.
-    """
-    prefetched: list[Range] = []
-    if previous:
-        number, version = previous.open_round.number, previous.published.version
-        prefetched += _list_count_ranges(number, version)
-        prefetched += _list_count_ranges(number + 1, version + 1)
-    guard_snapshot = counts = await metadata.read(
-        *STATE_KEYS, keys.SEAL, *prefetched, *other_ranges
-    )
-    open_round = get_record(guard_snapshot, keys.OPEN_ROUND, OpenRound)
-    published = get_record(guard_snapshot, keys.PUBLISHED, Published)
-    committed_version = get_record(guard_snapshot, keys.COMMITTED, int)
-    admissions, evaluations = _list_count_ranges(open_round.number, published.version)
-    if admissions not in prefetched or evaluations not in prefetched:
-        counts = await metadata.read(admissions, evaluations)
-    evaluation_count = counts.count(evaluations.key)
-    # The counts are compared first, because they are far cheaper to read than the member IDs.
-    have_participants_evaluated = (
-        committed_version < published.version
-        and evaluation_count >= published.participant_count
-        and await _have_participants_evaluated(metadata, published.version)
-    )
-    replacement = find_record(guard_snapshot, keys.REPLACEMENT, Replacement)
-    state = RoundState(
-        settings=get_settings(guard_snapshot),
-        open_round=open_round,
-        published=published,
-        committed_version=committed_version,
-        update_count=counts.count(admissions.key),
-        evaluation_count=evaluation_count,
-        have_participants_evaluated=have_participants_evaluated,
-        releases=get_releases(guard_snapshot),
-        rollback_version=find_record(guard_snapshot, keys.ROLLBACK, int),
-        replacement_version=replacement.version if replacement else None,
-        is_sealed=guard_snapshot.get(keys.SEAL) is not None,
-    )
-    return state, guard_snapshot
+    metadata: MetadataStore
+    _prefetched: tuple[Range, ...] = ()
+    _revoked_ids: tuple[int, frozenset[str]] = (0, frozenset())
+    """With the revision of the audit count, which every revocation writes."""
+    _revoked_update_count: tuple[object, int] = (None, 0)
+
+    async def read_state(self, *other_ranges: Range | str) -> tuple[RoundState, Snapshot]:
+        """Return the state, and the snapshot whose revisions a transition from it must compare."""
+        metadata, prefetched = self.metadata, self._prefetched
+        snapshot = counts = await metadata.read(
+            *STATE_KEYS, keys.SEAL, keys.AUDIT_COUNT, *prefetched, *other_ranges
+        )
+        open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
+        published = get_record(snapshot, keys.PUBLISHED, Published)
+        committed_version = get_record(snapshot, keys.COMMITTED, int)
+        number, version = open_round.number, published.version
+        admissions, evaluations = _list_count_ranges(number, version)
+        self._prefetched = (admissions, evaluations, *_list_count_ranges(number + 1, version + 1))
+        if admissions not in prefetched or evaluations not in prefetched:
+            counts = await metadata.read(admissions, evaluations)
+        if update_count := counts.count(admissions.key):
+            revision = get_revision(snapshot, keys.AUDIT_COUNT)
+            update_count -= min(update_count, await self._count_revoked_updates(number, revision))
+        evaluation_count = counts.count(evaluations.key)
+        # The counts are compared first, because they are far cheaper to read than the member IDs.
+        have_participants_evaluated = (
+            committed_version < version
+            and evaluation_count >= published.participant_count
+            and await _have_participants_evaluated(metadata, version)
+        )
+        replacement = find_record(snapshot, keys.REPLACEMENT, Replacement)
+        state = RoundState(
+            settings=get_settings(snapshot),
+            open_round=open_round,
+            published=published,
+            committed_version=committed_version,
+            update_count=update_count,
+            evaluation_count=evaluation_count,
+            have_participants_evaluated=have_participants_evaluated,
+            releases=get_releases(snapshot),
+            rollback_version=find_record(snapshot, keys.ROLLBACK, int),
+            replacement_version=replacement.version if replacement else None,
+            is_sealed=snapshot.get(keys.SEAL) is not None,
+        )
+        return state, snapshot
+
+    async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
+        """A revoked member can send no update, so only the arguments change the result."""
+        cached_revision, revoked_ids = self._revoked_ids
+        if cached_revision != audit_revision:
+            revoked_ids = await read_revoked_ids(self.metadata)
+            self._revoked_ids = audit_revision, revoked_ids
+        if not revoked_ids:
+            return 0
+        cached_inputs, count = self._revoked_update_count
+        if cached_inputs != (inputs := (round_number, audit_revision)):
+            admissions = keys.build_range(keys.ADMISSIONS, round_number, keys_only=True)
+            entries = (await self.metadata.read(admissions)).list(admissions.key)
+            count = sum(keys.parse_last_part(entry.key) in revoked_ids for entry in entries)
+            self._revoked_update_count = inputs, count
+        return count
 
 
 async def _have_participants_evaluated(metadata: MetadataStore, version: int) -> bool:

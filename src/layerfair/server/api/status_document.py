@@ -5,10 +5,11 @@ from collections.abc import Iterator, Sequence
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.text import format_count, format_duration
-from layerfair.metadata import Range, Snapshot
+from layerfair.metadata import Snapshot
 from layerfair.protocol.moves import Move
 from layerfair.protocol.status import PendingRollback, ServerStatus, Status
 from layerfair.rounds import keys
+from layerfair.rounds.members import MEMBER_COUNT_RANGES, count_members
 from layerfair.rounds.records import find_record, get_archive
 from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
@@ -19,20 +20,7 @@ from layerfair.server.node import Node
 _OVERDUE_SECONDS = 60
 # A server's failure during a round causes fewer failed attempts than this.
 _PERSISTENT_FAILURE_COUNT = 5
-_CREDENTIALS = keys.build_range(keys.CREDENTIALS, count_only=True)
-_NAMED_CREDENTIALS = keys.build_range(keys.NAMED_CREDENTIALS, count_only=True)
-STATUS_RANGES: tuple[Range | str, ...] = (
-    keys.TERM,
-    keys.MOVE,
-    keys.ARCHIVE,
-    _CREDENTIALS,
-    _NAMED_CREDENTIALS,
-    *AGREEMENT_KEYS,
-)
-
-
-def count_members(snapshot: Snapshot) -> int:
-    return snapshot.count(_CREDENTIALS.key) - snapshot.count(_NAMED_CREDENTIALS.key)
+STATUS_RANGES = (keys.TERM, keys.MOVE, keys.ARCHIVE, *MEMBER_COUNT_RANGES, *AGREEMENT_KEYS)
 
 
 def _list_storage_reasons(servers: Sequence[ServerStatus]) -> Iterator[str]:
@@ -78,7 +66,7 @@ def _find_pending_rollback(state: RoundState) -> PendingRollback | None:
 
 
 def build_status(
-    node: Node, state: RoundState, snapshot: Snapshot, update_count: int, is_administrator: bool
+    node: Node, state: RoundState, snapshot: Snapshot, is_administrator: bool
 ) -> Status:
     """Describe `state` and a snapshot of `STATUS_RANGES`, without the caller and the releases."""
     coordinator_index, now = find_record(snapshot, keys.TERM, int), time.time()
@@ -101,7 +89,7 @@ def build_status(
         digest=state.published.model.digest,
         committed_version=state.committed_version,
         open_round=state.open_round.number,
-        update_count=update_count,
+        update_count=state.update_count,
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
         discarded_versions=state.published.discarded_versions,

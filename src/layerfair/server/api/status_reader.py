@@ -1,7 +1,7 @@
 """Answer the concurrent status requests of an HTTP worker from one read.
 
 A batch's read starts after all of its requests have arrived, so the status is linearizable. What
-concerns one caller is cached for as long as that read shows the same revisions of `_GUARD_KEYS`.
+concerns one caller is cached for as long as that read shows the same revisions of `_CACHE_KEYS`.
 """
 
 import asyncio
@@ -17,18 +17,17 @@ from layerfair.rounds.members import (
     Caller,
     create_authentication_error,
     is_credential_valid,
-    read_revoked_ids,
 )
-from layerfair.rounds.records import get_revision, get_revisions
+from layerfair.rounds.records import get_revisions
 from layerfair.rounds.schedule import RoundState
-from layerfair.rounds.state import read_round_state
+from layerfair.rounds.state import RoundStateReader
 from layerfair.server.api.release_status import (
     RELEASE_STATUS_KEYS,
     list_release_ranges,
     read_release_status,
     update_release_age,
 )
-from layerfair.server.api.status_document import STATUS_RANGES, build_status, count_members
+from layerfair.server.api.status_document import STATUS_RANGES, build_status
 from layerfair.server.node import Node
 
 # While this many credentials have asked within _RECENT_SECONDS, batches start at intervals.
@@ -36,8 +35,7 @@ _MIN_PACED_CALLER_COUNT = 10
 _RECENT_SECONDS = 2.0
 _BATCH_INTERVAL_SECONDS = 0.2
 # Every change of a credential is audited in its transaction, so a revocation applies at once.
-_GUARD_KEYS = (keys.AUDIT_COUNT, *RELEASE_STATUS_KEYS)
-_SHARED_RANGES = (*STATUS_RANGES, *_GUARD_KEYS, keys.build_range(keys.MEMBERS, count_only=True))
+_CACHE_KEYS = (keys.AUDIT_COUNT, *RELEASE_STATUS_KEYS)
 
 
 @dataclass(frozen=True)
@@ -56,13 +54,13 @@ class StatusReader:
     _started_at: float = 0.0
     _request_times: dict[str, float] = field(default_factory=dict)
     """Of the latest few credentials, oldest first."""
-    _state: RoundState | None = None
     _release_cache: tuple[dict[str, int], dict[Caller, ReleaseStatus]] = field(
         default_factory=lambda: ({}, {})
     )
-    """The revisions of `_GUARD_KEYS`, and the statuses that are valid at them."""
-    _revocation_cache: tuple[int | None, frozenset[str]] = (None, frozenset())
-    _update_count_cache: tuple[object, int] = (None, 0)
+    """The revisions of `_CACHE_KEYS`, and the statuses that are valid at them."""
+
+    def __post_init__(self) -> None:
+        self._rounds = RoundStateReader(self.node.metadata)
 
     async def read_status(self, caller: Caller) -> Status:
         self._request_times.pop(caller.credential_key, None)
@@ -88,11 +86,8 @@ class StatusReader:
         callers, self._next_callers, self._next_batch = self._next_callers, set(), None
         self._started_at = time.monotonic()
         state, snapshot, releases = await self._read_metadata(callers)
-        update_count = await self._count_updates(state, snapshot)
         statuses = {
-            is_administrator: build_status(
-                self.node, state, snapshot, update_count, is_administrator
-            )
+            is_administrator: build_status(self.node, state, snapshot, is_administrator)
             for is_administrator in {caller.member_id is None for caller in callers}
         }
         return _BatchResult(statuses, releases)
@@ -109,11 +104,8 @@ class StatusReader:
                 for caller in uncached
                 for item in (caller.credential_key, *list_release_ranges(caller.member_id))
             }
-            state, snapshot = await read_round_state(
-                self.node.metadata, self._state, *_SHARED_RANGES, *ranges
-            )
-            self._state = state
-            if (revisions := get_revisions(snapshot, *_GUARD_KEYS)) == cached_revisions:
+            state, snapshot = await self._rounds.read_state(*STATUS_RANGES, *_CACHE_KEYS, *ranges)
+            if (revisions := get_revisions(snapshot, *_CACHE_KEYS)) == cached_revisions:
                 break
             cached_revisions, releases = self._release_cache = revisions, {}
             if uncached == callers:
@@ -124,23 +116,6 @@ class StatusReader:
             if is_credential_valid(snapshot, caller.credential_key, member_id):
                 releases[caller] = await read_release_status(self.node, state, snapshot, member_id)
         return state, snapshot, releases
-
-    async def _count_updates(self, state: RoundState, snapshot: Snapshot) -> int:
-        """Count the open round's updates without those of revoked members."""
-        if not state.update_count or snapshot.count(keys.MEMBERS) == count_members(snapshot):
-            return state.update_count
-        audit_revision, revoked_ids = self._revocation_cache
-        if audit_revision != (revision := get_revision(snapshot, keys.AUDIT_COUNT)):
-            revoked_ids = await read_revoked_ids(self.node.metadata)
-            self._revocation_cache = revision, revoked_ids
-        inputs = (state.open_round.number, state.update_count, revision)
-        cached_inputs, count = self._update_count_cache
-        if inputs != cached_inputs:
-            admissions = keys.build_range(keys.ADMISSIONS, state.open_round.number, keys_only=True)
-            entries = (await self.node.metadata.read(admissions)).list(admissions.key)
-            count = sum(keys.parse_last_part(entry.key) not in revoked_ids for entry in entries)
-            self._update_count_cache = inputs, count
-        return count
 
 
 STATUS_READER = web.AppKey("status_reader", StatusReader)
