@@ -1,6 +1,7 @@
 """Runs the local etcd member as a child process."""
 
 import asyncio
+import ctypes
 import hashlib
 import logging
 import os
@@ -11,7 +12,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +31,9 @@ from layerfair.tls.revocation import extend_revocation_list
 
 STOP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.05
+_PR_SET_TIMERSLACK = 29
+# Go's monitor thread polls every 20 microseconds after each wake-up. This halves etcd's wake-ups.
+_TIMER_SLACK_NANOSECONDS = 1_000_000
 
 logger = logging.getLogger("etcd")
 
@@ -199,6 +203,16 @@ async def _kill_when_frozen(process: subprocess.Popen[bytes]) -> None:
             process.kill()
 
 
+def _create_child_hook() -> Callable[[], None]:
+    prctl, request_kill_on_parent_death = ctypes.CDLL(None).prctl, create_parent_death_hook()
+
+    def prepare_child() -> None:
+        request_kill_on_parent_death()
+        prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NANOSECONDS))
+
+    return prepare_child
+
+
 @asynccontextmanager
 async def run_etcd(
     config: ServerConfig, version: EtcdVersion, peer_urls: Mapping[str, str], is_new_cluster: bool
@@ -211,7 +225,7 @@ async def run_etcd(
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         env=_build_environment(config),
-        preexec_fn=create_parent_death_hook(),
+        preexec_fn=_create_child_hook(),
     )
     etcd = EtcdProcess(process)
     reader = threading.Thread(target=_forward_output, args=(process.stdout, etcd), daemon=True)
