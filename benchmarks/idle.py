@@ -33,9 +33,10 @@ from layerfair.protocol.kit import load_kit
 from layerfair.supervisor.stores import open_local_etcd
 from layerfair.tensors.model_file import write_model
 
-PHASES = ("idle", "waiting", "polling", "round", "polled-round", "slow-round")
+PHASES = ("idle", "waiting", "probing", "polling", "round", "polled-round", "slow-round")
 SHAPE = (16, 16)
-# These two are the Python client's.
+# These three are the Python client's. It probes only if it gets no interim responses.
+LONG_POLL_HEADERS = {"Keep-Alive": "layerfair-interim"}
 LONG_POLL_SECONDS = 30
 PROBE_SECONDS = 5
 SETTLING_SECONDS = 8
@@ -75,7 +76,7 @@ class Member:
     async def download_model(self, version: int) -> None:
         query = {"wait": LONG_POLL_SECONDS} | ({"after_version": version - 1} if version else {})
         while self.version < version:
-            reply, _ = await self.send_request("GET", "/v1/model", params=query)
+            reply, _ = await self.send_request("GET", "/v1/model", LONG_POLL_HEADERS, params=query)
             if reply.status == 200:
                 self.version = int(reply.headers["Layerfair-Version"])
                 self.digest = reply.headers["Layerfair-Digest"]
@@ -237,11 +238,11 @@ async def run_phase(cluster: LocalCluster, federation: Federation, name: str, se
     match name:
         case "idle":
             await measure_phase(cluster, name, asyncio.sleep(seconds))
-        case "waiting":
-            version = federation.version + 1
+        case "waiting" | "probing":
+            version, probers = federation.version + 1, members if name == "probing" else []
             async with (
                 run_in_background(members, lambda m: m.download_model(version), LONG_POLL_SECONDS),
-                run_in_background(members, Member.probe_readiness, PROBE_SECONDS),
+                run_in_background(probers, Member.probe_readiness, PROBE_SECONDS),
             ):
                 await measure_phase(cluster, name, asyncio.sleep(seconds))
         case "round":

@@ -10,6 +10,7 @@ from support.cluster import start_cluster, wait_until
 from support.metadata_cluster import connect
 from support.raw_api import RawApi, connect_members
 
+from layerfair import Client, Evaluation
 from layerfair.config import Limits
 from layerfair.server.api.version_watcher import align_timeout
 
@@ -42,6 +43,36 @@ def test_idle_cluster_adds_under_four_raft_entries_a_second(cluster):
         return asyncio.run(read_raft_index(cluster.servers[0])) - first_index
 
     wait_until(lambda: count_entries(4) < 16)
+
+
+def test_waiting_client_probes_only_once_its_server_falls_silent(tmp_path, monkeypatch):
+    with (
+        start_cluster(tmp_path, round_seconds=0.01) as cluster,
+        Client(cluster.member_kits["member-001"]) as client,
+    ):
+        server, pool, probe_times = cluster.servers[0], client.transport.pool, []
+        start_probe = pool.start_probe
+
+        def record_probe(url):
+            probe_times.append(time.monotonic())
+            return start_probe(url)
+
+        monkeypatch.setattr(pool, "start_probe", record_probe)
+        version = client.fetch_model().version
+        with ThreadPoolExecutor(1) as executor:
+            probe_times.clear()
+            download = executor.submit(client.fetch_model, version, 60)
+            time.sleep(7)
+            early_count = len(probe_times)
+            server.pause()
+            try:
+                wait_until(lambda: probe_times, timeout=8)
+            finally:
+                server.resume()
+            model = client.fetch_model()
+            client.submit_update(model, model.weights, Evaluation(1.0, sample_count=1))
+            assert download.result().version == version + 1
+    assert early_count == 0
 
 
 REQUESTS = {

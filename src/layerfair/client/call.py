@@ -20,6 +20,7 @@ from layerfair.client.failover import (
     StallMonitor,
 )
 from layerfair.client.pool import ServerPool
+from layerfair.protocol.long_polls import INTERIM_HEADER, INTERIM_VALUE
 from layerfair.protocol.moves import SERVERS_HEADER
 
 logger = logging.getLogger("layerfair.client")
@@ -153,6 +154,8 @@ class Call:
                 raise RetryableError(f"no response for {time.monotonic() - active_at:.0f} s")
 
         headers = {"Authorization": f"Bearer {self.credential}", **(headers or {})}
+        if is_long_poll:
+            headers[INTERIM_HEADER] = INTERIM_VALUE
         connect_timeout = min(_CONNECT_TIMEOUT_SECONDS, self.get_remaining_seconds())
         with self._pool.open_connection(self.url, connect_timeout) as connection:
             connection.send_request(method, target, headers, iterate_body(), check_stall)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 
 from layerfair._support.concurrency import get_seconds_until_tick
+from layerfair.protocol.long_polls import INTERIM_HEADER, INTERIM_VALUE
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.server.api.server_states import is_peer_table_current
@@ -19,6 +20,8 @@ _MAX_READ_AGE_SECONDS = 10.0
 # share Raft entries.
 _EXPIRY_INTERVAL_SECONDS = 5.0
 _MIN_ALIGNED_WAIT_SECONDS = 20.0
+# With the next check, this is below the silence after which a client probes the server's readiness.
+_INTERIM_SECONDS = 3.5
 
 
 def align_timeout(timeout: float, now: float) -> float:
@@ -36,6 +39,7 @@ class VersionWatcher:
     """The latest version that was read."""
     _waiters: dict[asyncio.Future[None], tuple[web.Request, int]] = field(default_factory=dict)
     _task: asyncio.Task[None] | None = None
+    _interim_sent_at: float = 0.0
 
     async def wait_for_version(
         self, request: web.Request, after_version: int, timeout: float
@@ -75,6 +79,15 @@ class VersionWatcher:
                 or not is_peer_table_current(node)
             ):
                 return
+            self._send_interim_responses()
+
+    def _send_interim_responses(self) -> None:
+        if time.monotonic() - self._interim_sent_at < _INTERIM_SECONDS:
+            return
+        self._interim_sent_at = time.monotonic()
+        for request, _ in self._waiters.values():
+            if request.transport and request.headers.get(INTERIM_HEADER) == INTERIM_VALUE:
+                request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def _release_waiters(self) -> None:
         for waiter, (request, after_version) in list(self._waiters.items()):
