@@ -66,9 +66,9 @@ API_MODULES = (
     metrics,
     openapi,
 )
-_INGEST_SLOT_COUNT = 1
 _MIN_SLOT_BYTES = 4 << 20
-_MAX_SLOT_COUNT = 64
+# Each slot needs a connection to every server, whose handshake costs more than a small upload.
+_MAX_SLOT_COUNT = 8
 _DISK_THREAD_COUNT = 32
 _API_READ_BUFFER_BYTES = 256 * 1024
 # Whatever is buffered when a member has sent its last byte still delays its receipt.
@@ -95,9 +95,7 @@ def create_api_application(node: Node, memory: SharedMemory, worker_index: int) 
     application[COUNTERS] = RequestCounters(memory.counters, worker_index)
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
     application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
-    application[updates.INGEST_SLOTS] = PrioritySemaphore(
-        min(_MAX_SLOT_COUNT, _INGEST_SLOT_COUNT * batch_ratio)
-    )
+    application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
     application[STATUS_READER] = StatusReader(node)
     application[WATCHER] = VersionWatcher(node)
     application[downloads.SEND_LOCK] = asyncio.Lock()

@@ -39,6 +39,8 @@ _QUEUED_READ_INTERVAL_SECONDS = 2.0
 
 async def ensure_disk_space(node: Node, size: int) -> None:
     """Evict abandoned uploads if necessary, and raise unless `size` bytes then fit."""
+    if node.network.local.get_free_bytes() >= 2 * node.reserved_bytes + size:
+        return
     await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
     if node.network.local.get_free_bytes() < node.reserved_bytes + size:
         raise RequestError(

@@ -1,6 +1,7 @@
 """Listen on one of a server's TLS ports."""
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -64,6 +65,8 @@ async def start_listener(
     limit_retransmission_timeout(listener)  # Accepted connections inherit the options.
     if tls.verify_mode == ssl.CERT_REQUIRED:
         configure_peer_socket(listener)
+        # The other servers' probes of this port send no byte, and then do not wake the process.
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
     if receive_buffer_bytes:
         limit_receive_buffer(listener, receive_buffer_bytes)
     listener.listen(_BACKLOG)

@@ -131,8 +131,10 @@ def open_spool(
 
 
 def _open_named(path: Path) -> BinaryIO:
+    # A glob would compile a pattern for each member.
+    prefix, names = f"{path.stem}.", set(os.listdir(path.parent)) - {path.name}
     with suppress(FileNotFoundError):
-        others = [other for other in path.parent.glob(f"{path.stem}.*") if other != path]
+        others = [path.with_name(name) for name in names if name.startswith(prefix)]
         others.sort(key=lambda other: other.stat().st_mtime, reverse=True)
         for other in others[_PARTIAL_UPLOADS_PER_MEMBER - 1 :]:
             other.unlink()

@@ -91,6 +91,7 @@ def create_supervisor_context(config: ServerConfig) -> ssl.SSLContext:
     """Require a server's certificate. The request handler must call `is_peer_revoked`."""
     context = _create_context(config, ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
+    context.num_tickets = 0  # No server resumes a session.
     return context
 
 

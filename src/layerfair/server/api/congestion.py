@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.sockets import reset_connection
 from layerfair.errors import UnavailableError
 from layerfair.rpc.succession import ConditionTimer
@@ -46,7 +47,7 @@ class MemberConnections:
         """Also idle connections are reset, since a response can still be in the socket's buffer."""
         timer = ConditionTimer()
         while self._protocols:
-            await asyncio.sleep(HEARTBEAT_SECONDS)
+            await sleep_until_tick(HEARTBEAT_SECONDS)
             transports = {item: item.transport for item in self._protocols if item.transport}
             self._protocols = set(transports)
             # Slow metadata alone delays new requests, but no running transfer.
