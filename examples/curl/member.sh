@@ -20,7 +20,8 @@ headers=$work_directory/headers
 model=$work_directory/model.safetensors
 # A header file keeps the credential out of the process list.
 echo "Authorization: Bearer $(cat "$kit_directory/credential")" > "$work_directory/authorization"
-server_urls=$(grep -o 'https://[^"]*' "$kit_directory/kit.json" | sort -R)
+server_urls=$(tr -d '[:space:]' < "$kit_directory/kit.json" |
+  grep -oE '"server_urls":\[("[^"]*",?)*' | grep -o 'https://[^"]*[^"/]' | sort -R)
 
 # send_request PATH [CURL_OPTION...] prints the HTTP status. Every request is safe to repeat.
 send_request() {
