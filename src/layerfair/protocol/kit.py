@@ -138,6 +138,8 @@ def load_kit(directory: str | os.PathLike[str]) -> Kit:
     try:
         settings = json.loads(settings_path.read_bytes())
         credential = (directory / "credential").read_text(encoding="utf-8-sig").strip()
+    except json.JSONDecodeError as error:
+        raise ConfigurationError(f"{settings_path} is not valid JSON: {error}") from error
     except (OSError, ValueError) as error:
         raise ConfigurationError(f"cannot read the kit in {directory}: {error}") from error
     format_version = settings.get("format_version") if isinstance(settings, dict) else None
