@@ -39,6 +39,7 @@ def test_read_only_credentials_change_nothing_and_download_no_model_or_update(cl
     for command in ("status", "report", "audit", "member list", "model list", "credential list"):
         assert run_command(auditor_kit, *command.split())
     assert "max_staleness" in run_command(auditor_kit, "cluster", "set")
+    assert read_json(auditor_kit, "member", "settings") == {}
     assert "has the role auditor" in run_command(auditor_kit, "cluster", "pause", expected_code=1)
 
 

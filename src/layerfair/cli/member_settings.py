@@ -44,7 +44,8 @@ def set_member_settings(
     """Change the settings that members receive with each download, and show all of them."""
     patch = {name: _parse_value(text) for name, text in parse_assignments(assignments).items()}
     with connect(kit, timeout) as session:
-        settings = session.apply("PATCH", "/v1/admin/member-settings", patch)
+        path = "/v1/admin/member-settings"
+        settings = session.apply("PATCH", path, patch) if patch else session.get(path)
     if as_json:
         print_json(settings)
     else:

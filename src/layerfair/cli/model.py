@@ -47,11 +47,12 @@ def list_versions(
         if as_json:
             print_json(versions)
             return
-        releases = session.get("/v1/status")["releases"]
+        status = session.get("/v1/status")
     from layerfair.protocol.status import ReleaseStatus
 
-    print_versions(versions)
-    typer.echo("\n" + format_release_status(ReleaseStatus.model_validate(releases)), nl=False)
+    print_versions(versions, status["discarded_versions"])
+    releases = ReleaseStatus.model_validate(status["releases"])
+    typer.echo("\n" + format_release_status(releases), nl=False)
 
 
 def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:
@@ -227,7 +228,13 @@ def roll_back_model(
     """Publish an earlier version's weights as a new version, rejecting the open round's updates."""
     with connect(kit, timeout) as session:
         session.apply("POST", "/v1/admin/rollback", {"version": version})
+        release = session.get("/v1/status")["releases"]["current"]
     typer.echo(
         f"The open round closes now, and will publish the weights of version {version} as a new "
-        "version. `layerfair status` shows its progress, and the release that members deploy."
+        "version. `layerfair status` shows its progress."
     )
+    if release and release["version"] > version:
+        typer.echo(
+            f"Members still deploy release {release['number']} (version {release['version']}). "
+            f"To replace it, run `layerfair model release {version}`."
+        )

@@ -67,6 +67,7 @@ def format_release_status(status: "ReleaseStatus") -> str:
         )
     if number := status.recommended_candidate:
         rows.append(("Awaiting approval", f"`layerfair model release --candidate {number}`"))
+        rows.append(("Its comparison", f"`layerfair report --candidate {number}`"))
     if status.is_stalled:
         rows.append(
             (

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection
 from typing import TYPE_CHECKING
 
 import typer
@@ -11,6 +12,7 @@ from layerfair.cli.output import format_percentage, format_score, format_time, p
 from layerfair.protocol.report_columns import list_metric_names
 
 if TYPE_CHECKING:  # Importing pydantic would slow down every command.
+    from layerfair.protocol.releases import CandidateReport, ReleaseReport
     from layerfair.protocol.report import MemberResult, Metric, Report, Score
 
 
@@ -18,8 +20,7 @@ def format_score_name(name: str) -> str:
     return name.replace("_", " ").capitalize()
 
 
-def print_summary(report: Report) -> None:
-    """Print the headline, the round's events, and the statistics of every score."""
+def print_round_report(report: Report, member_limit: int | None) -> None:
     typer.echo(
         f"Round {report['round_number']}, revision {report['revision']}, committed "
         f"{format_time(report['committed_at'])} (SHA-256 {report['digest'][:12]})"
@@ -40,6 +41,34 @@ def print_summary(report: Report) -> None:
     )
     for line in _list_events(report):
         typer.echo(line)
+    _print_statistics(report)
+    participant_ids = {update["member_id"] for update in report["updates"]}
+    _print_members(report, member_limit, participant_ids, set(report["behind_member_ids"]))
+
+
+def print_release_report(
+    report: ReleaseReport | CandidateReport, member_limit: int | None, noun: str = "Release"
+) -> None:
+    typer.echo(
+        f"{noun} {report['number']} (version {report['version']}, "
+        f"SHA-256 {report['digest'][:12]}), "
+        f"evaluated by {format_count(report['evaluation_count'], 'member')}\n"
+        f"{str(report.get('outcome', 'released')).capitalize()}: {report['reason']}"
+    )
+    _print_statistics(report)
+    _print_members(report, member_limit)
+
+
+def print_candidate_report(report: CandidateReport, member_limit: int | None) -> None:
+    print_release_report(report, member_limit, "Candidate")
+    if release := report["release"]:
+        typer.echo(f"\nRelease {report['release_number']}, on the same rows")
+        report = {**report, **release, "members": report["release_members"], "other_accuracies": []}
+        _print_statistics(report)
+        _print_members(report, member_limit)
+
+
+def _print_statistics(report: Report | ReleaseReport | CandidateReport) -> None:
     if report["scores"]:
         typer.echo()
         print_table(
@@ -129,7 +158,18 @@ def _describe_last_known(member: MemberResult, is_balanced: bool) -> str:
     return "; ".join(parts)
 
 
-def print_members(report: Report, limit: int | None) -> None:
+def _format_interval(member: MemberResult) -> str | None:
+    """Return the 95% interval of the member's headline value."""
+    interval = member.get("balanced_confidence_interval") or member.get("confidence_interval", ())
+    return " to ".join(map(format_percentage, interval)) or None
+
+
+def _print_members(
+    report: Report | ReleaseReport | CandidateReport,
+    limit: int | None,
+    participant_ids: Collection[str] | None = None,
+    behind_ids: Collection[str] = (),
+) -> None:
     """Print the `limit` members with the lowest headline value, absent ones included."""
 
     def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
@@ -137,29 +177,30 @@ def print_members(report: Report, limit: int | None) -> None:
         return item[1].get("state") != "failed", value is None, value or 0, -(loss or 0)
 
     members = sorted(report["members"].items(), key=get_sort_key)
-    participant_ids = {update["member_id"] for update in report["updates"]}
-    behind_ids = set(report["behind_member_ids"])
+    is_round = participant_ids is not None
     is_balanced = "balanced_accuracy" in report["scores"]
     metric_names = list_metric_names(report)
     headers = [
         "Member",
-        *[">Balanced accuracy"] * is_balanced,
-        *(">Accuracy", ">95% interval"),
+        *(">Balanced accuracy" if is_balanced else ">Accuracy", ">95% interval"),
+        *[">Accuracy"] * is_balanced,
         *(f">{name}" for name in metric_names),
-        *(">Loss", ">Samples", "Update", "State", "Last known"),
+        *(">Loss", ">Samples", *["Update"] * is_round, "State", *["Last known"] * is_round),
     ]
     rows = [
         [
             member_id,
-            *[format_percentage(member.get("balanced_accuracy"))] * is_balanced,
-            format_percentage(member["accuracy"]),
-            " to ".join(map(format_percentage, member.get("confidence_interval", ()))) or None,
+            format_percentage(
+                member.get("balanced_accuracy") if is_balanced else member["accuracy"]
+            ),
+            _format_interval(member),
+            *[format_percentage(member["accuracy"])] * is_balanced,
             *(format_score(member.get("metrics", {}).get(name)) for name in metric_names),
             format_score(member.get("loss")),
             member.get("sample_count"),
-            "yes" if member_id in participant_ids else "no",
+            *["yes" if member_id in (participant_ids or ()) else "no"] * is_round,
             _describe_state(member, member_id in behind_ids),
-            _describe_last_known(member, is_balanced),
+            *[_describe_last_known(member, is_balanced)] * is_round,
         ]
         for member_id, member in members[:limit]
     ]

@@ -28,7 +28,14 @@ def _describe_evaluations(count: int | None, failed_count: int | None) -> object
     return f"{count}, {failed_count} failed" if failed_count else count
 
 
-def print_versions(versions: Sequence[dict[str, Any]]) -> None:
+def print_versions(
+    versions: Sequence[dict[str, Any]], discarded_ranges: Sequence[tuple[int, int]]
+) -> None:
+    def describe_rank(version: dict[str, Any]) -> str:
+        if any(first <= version["version"] <= last for first, last in discarded_ranges):
+            return "discarded"
+        return "yes" if version["is_best"] else ""
+
     metric_names = sorted({name for version in versions for name in version["metrics"]})
     headers = [">Version", "Published", ">Size", "SHA-256", "Pinned", "Best", ">Evaluated"]
     headers += [">Worst 10%", ">Mean", ">Gap", *(f">Mean {name}" for name in metric_names)]
@@ -39,7 +46,7 @@ def print_versions(versions: Sequence[dict[str, Any]]) -> None:
             format_size(version["size_bytes"]),
             version["digest"][:12],
             "yes" if version["is_pinned"] else "",
-            "yes" if version["is_best"] else "",
+            describe_rank(version),
             _describe_evaluations(version["evaluation_count"], version["failed_evaluation_count"]),
             *_list_score_cells(version, metric_names),
         ]
