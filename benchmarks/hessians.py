@@ -19,10 +19,11 @@ from round_support.workload import Workload
 from threadpoolctl import threadpool_limits
 
 from layerfair import Encodings, aggregation
+from layerfair.aggregation.kernels import create_products
 from layerfair.compute import compiled_kernels
-from layerfair.compute.gram_task import GramRows, allocate_block
-from layerfair.compute.piece_rows import CompiledRowGroup, multiply_rows, sum_rows
-from layerfair.compute.triangles import get_squared_norms, unpack_triangle
+from layerfair.compute.gram_task import GramRows, get_block_width
+from layerfair.compute.growing_gram import GrowingGram
+from layerfair.compute.piece_rows import CompiledRowGroup, allocate_matrix, multiply_rows, sum_rows
 from layerfair.in_process.round_solver import solve_round
 from layerfair.simulation import SCENARIOS, build_federation
 from layerfair.simulation.fair import AggregatorStrategy
@@ -55,12 +56,14 @@ class EncodedRows:
 
     def compute_grams(self, sketch_widths):
         start_time, row_count, (width,) = time.process_time(), len(self.records), sketch_widths
-        gram_rows = GramRows(allocate_block(row_count, row_count, width), row_count, width)
+        block = allocate_matrix(row_count, get_block_width(row_count, row_count, width))
+        gram_rows = GramRows(block, row_count, width)
         for piece, groups in self.iterate_pieces():
             gram_rows.add_piece(piece, groups)
-        triangle, order = gram_rows.pack_triangle(), range(row_count)
+        gram, row_ids = GrowingGram(), tuple(map(str, range(row_count)))
+        gram.replace_rows(row_ids, (), [gram_rows.pack_entries()])
         self.seconds["gram"] += time.process_time() - start_time
-        return [unpack_triangle(triangle, order)], [get_squared_norms(triangle, order)]
+        return [np.asarray(gram.get_matrix(row_ids))], [gram.get_squared_norms(row_ids)]
 
     def run_pass(self, layer_sums, direction, round_direction):
         start_time, layer_sum, products = time.process_time(), layer_sums[0], 0
@@ -72,7 +75,9 @@ class EncodedRows:
                     sums[-1], layer_sum.bit_count, layer_sum.max_scale, "nearest"
                 )
                 self.unrounded[columns], direction[columns] = sums[-1], quantized
-            products = products + multiply_rows(groups, layer_sum.select_measured(sums, quantized))
+            vectors = layer_sum.select_measured(sums, quantized)
+            products = products + create_products(vectors, len(self.records))
+            products[:, :-1] += multiply_rows(groups, vectors)
         self.seconds["passes"] += time.process_time() - start_time
         self.pass_count += 1
         return {0: products}

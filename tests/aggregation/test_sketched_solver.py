@@ -163,7 +163,7 @@ def test_secants_give_a_positive_semidefinite_matrix_the_exact_products():
     rows, vectors = generator.standard_normal((30, 200)), generator.standard_normal((4, 30))
     vectors[0] = vectors[3]
     gram, products = rows[:, :20] @ rows[:, :20].T, vectors @ rows @ rows.T
-    assert apply_secants(gram, vectors, products)
+    gram = apply_secants(gram, vectors, products)
     np.testing.assert_allclose(vectors @ gram, products, atol=1e-9)
     assert np.linalg.eigvalsh(gram).min() > -1e-9
 

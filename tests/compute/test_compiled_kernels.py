@@ -55,7 +55,7 @@ def test_kernels_match_float64(is_compiled, row_count, count):
     coefficients = generator.standard_normal((3, row_count), np.float32)
     sums = sum_rows(groups, coefficients, count)
     np.testing.assert_allclose(sums, coefficients @ decoded, atol=1e-5)
-    expected = np.column_stack([sums @ decoded.T, (sums.astype(np.float64) ** 2).sum(axis=1)])
+    expected = sums @ decoded.T
     np.testing.assert_allclose(multiply_rows(groups, sums), expected, atol=3e-6 * count)
 
     block, start = np.full((row_count, count + 2), 7, np.float32), count // 128 * 64

@@ -1,5 +1,7 @@
 """Packed Gram matrices, and their computation in passes of bounded size."""
 
+import asyncio
+import pickle
 from itertools import pairwise
 from types import SimpleNamespace
 
@@ -13,13 +15,8 @@ from layerfair import Client, FairAggregator, MemberUpdate
 from layerfair.compute import messages
 from layerfair.compute.gram_driver import GramMemory, split_passes
 from layerfair.compute.gram_service import GramService
-from layerfair.compute.triangles import (
-    GrowingTriangle,
-    get_squared_norms,
-    get_triangle_size,
-    pack_rows,
-    unpack_triangle,
-)
+from layerfair.compute.growing_gram import GrowingGram, count_new_entries, narrow_entries
+from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
 from layerfair.tensors.quantization import round_values
 
@@ -28,17 +25,20 @@ from layerfair.tensors.quantization import round_values
 def test_triangle_equals_the_dense_matrix_as_rows_are_replaced(late_scale):
     """Entries with `late_scale` overflow float32. All entries are exact in their dtype."""
     generator = np.random.default_rng(0)
-    vectors, triangle = np.empty((0, 5)), GrowingTriangle()
-    for number, new_count in enumerate((0, 1, 64, 700, 0, 130, 1)):
+    vectors, triangle = np.empty((0, 5)), GrowingGram()
+    for number, new_count in enumerate((0, 1, 64, 1300, 0, 130, 1)):
         kept = np.flatnonzero(generator.random(len(vectors)) < 0.9).tolist()
         new = generator.integers(-9, 9, (new_count, 5)) * (late_scale if number == 5 else 1)
         vectors = np.vstack([vectors[kept], new])
         gram = vectors @ vectors.T
-        rows = np.column_stack([vectors[:, 0], gram])[len(kept) :]
-        triangle.replace_rows(("row",) * len(gram), tuple(kept), [pack_rows(rows)])
+        ids, new_pairs = np.arange(len(gram)).astype(str), new @ new.T
+        rows = [vectors[: len(kept)] @ new.T, new_pairs[np.tril_indices(new_count)], new[:, 0]]
+        triangle.replace_rows(tuple(ids), kept, [narrow_entries(np.concatenate(rows, axis=None))])
+        (resumed := GrowingGram()).replace_rows(tuple(ids), (), [triangle.export_rows()])
         order = generator.permutation(len(vectors))
-        assert np.array_equal(unpack_triangle(triangle.entries, order), gram[np.ix_(order, order)])
-        assert np.array_equal(get_squared_norms(triangle.entries, order), vectors[order, 0])
+        for copy in (triangle, resumed, pickle.loads(pickle.dumps(triangle))):
+            assert np.array_equal(copy.get_matrix(ids[order]), gram[np.ix_(order, order)])
+            assert np.array_equal(copy.get_squared_norms(ids[order]), vectors[order, 0])
 
 
 @pytest.mark.parametrize("layer_count", [1, 40, 1000])
@@ -47,7 +47,7 @@ def test_partial_sums_of_a_pass_take_at_most_400_megabytes(kept_count, layer_cou
     counts = split_passes(kept_count, 5000, layer_count)
     assert counts[-1] == 5000
     for start, stop in pairwise([kept_count, *counts]):
-        assert 0 <= 4 * layer_count * (get_triangle_size(stop) - get_triangle_size(start)) <= 4e8
+        assert 0 <= 4 * layer_count * count_new_entries(start, stop) <= 4e8
 
 
 async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():
@@ -75,6 +75,21 @@ async def test_server_that_rejoins_and_owns_no_layer_receives_the_session():
     session = await run_job(0, 1, 2)
     assert session.layer_owners == (1,)
     assert await run_job(0, 1, 2) == session
+
+
+async def test_new_session_cancels_the_queued_tasks_of_the_previous_one():
+    schema = FairAggregator({"layer.weight": np.zeros(50_000, np.float32)}).schema
+    queued = asyncio.Future()
+    pool = SimpleNamespace(task_count=2, run=lambda *_: queued)
+    service = GramService(schema, 0, SimpleNamespace(table=PeerTable(3)), pool)
+    await service.resume_session(session := messages.GramSession("first", (0,), (0,)))
+    request = messages.GramRequest(session, ("update-int4-1",), (), (0, 1), (0,))
+    stage = asyncio.create_task(service.compute_partials(request))
+    await asyncio.sleep(0.01)
+    await service.resume_session(messages.GramSession("second", (0,), (0,)))
+    with pytest.raises(UnavailableError, match="first was replaced"):
+        await asyncio.wait_for(stage, 10)
+    assert queued.cancelled()
 
 
 def test_step_conflicts_with_no_update_after_many_passes_and_a_retry(tmp_path, monkeypatch):

@@ -14,12 +14,22 @@ from layerfair.verification.steps import bound_rounding_errors, measure_step_err
 
 SIZES = {"a.weight": 530_001, "b.weight": 20_000, "c.weight": 300}
 LIVE_COUNT = 8
+# What rounds with thousands of rows use.
+MANY_ROWS = {
+    "aggregation.packed_matrix._MAX_DENSE_ROW_COUNT": 0,
+    "compute.growing_gram._MIN_SHARED_BYTES": 1,
+    "compute.gram_service._MAX_BLOCK_BYTES": 100_000,
+    "compute.gram_driver._MAX_PASS_LAYER_ENTRIES": 20,
+    "compute.tasks._MAX_BLOCK_BYTES": 200_000,
+}
+ONE_PASS = {"aggregation.passes.planning._MAX_PASS_COUNT": 1}
 
 
-@pytest.mark.parametrize(("server_count", "max_pass_count"), [(1, 12), (3, 12), (3, 1)])
-def test_steps_match_a_replay(tmp_path, monkeypatch, server_count, max_pass_count):
+@pytest.mark.parametrize(
+    ("server_count", "constants"), [(1, {}), (3, {}), (3, ONE_PASS), (3, MANY_ROWS)]
+)
+def test_steps_match_a_replay(tmp_path, monkeypatch, server_count, constants):
     """The second round has history, and one of three servers is down."""
-    constants = {"aggregation.passes.planning._MAX_PASS_COUNT": max_pass_count}
     force_sketches(tmp_path, monkeypatch, constants)
     weights = {name: np.zeros(size, np.float32) for name, size in SIZES.items()}
     generator, aggregator = np.random.default_rng(0), FairAggregator(weights, encodings=Encodings())
@@ -57,4 +67,4 @@ def test_steps_match_a_replay(tmp_path, monkeypatch, server_count, max_pass_coun
                 assert compute_cosines(rows, step).min() >= -1e-6
         logs = "".join(server.log_path.read_text() for server in cluster.servers)
     assert "'replan'" in logs
-    assert ("using exact Gram matrices" in logs) == (max_pass_count == 1)
+    assert ("using exact Gram matrices" in logs) == (constants == ONE_PASS)

@@ -58,7 +58,7 @@ async def test_object_survives_any_minority_after_failures_in_any_batches(networ
     expected = encode_stripes(reference.object_id, layout, stripes, CONTENT, set().union(*holdings))
     for store, shard_indexes in zip(network.stores, holdings, strict=True):
         for shard_index in shard_indexes:
-            addresses = [RecordAddress(reference, shard_index, index) for index in stripes]
+            addresses = [RecordAddress(reference, shard_index, tuple(stripes))]
             assert store.read_records(addresses) == expected[shard_index]
     for survivors in itertools.combinations(holdings, MAJORITY_COUNT):
         assert len(set().union(*survivors)) >= MAJORITY_COUNT

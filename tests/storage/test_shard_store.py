@@ -33,7 +33,7 @@ def test_late_duplicates_do_not_replace_a_sealed_shard(store):
     batches = encode_batches()
     for write, records in [*batches, batches[0], batches[-1]]:
         store.append(write, records)
-    addresses = [RecordAddress(REFERENCE, 1, index) for index in range(LAYOUT.stripe_count)]
+    addresses = [RecordAddress(REFERENCE, 1, tuple(range(LAYOUT.stripe_count)))]
     assert store.read_records(addresses) == b"".join(records for _, records in batches)
     assert store.list_intact_shards() == {REFERENCE.object_id: [1]}
 
@@ -56,5 +56,5 @@ def test_transient_read_error_is_not_taken_for_damage(store, monkeypatch):
 
     monkeypatch.setattr(os, "preadv", raise_error)
     with pytest.raises(OSError, match="allocate"):
-        store.read_records([RecordAddress(REFERENCE, 1, 0)])
+        store.read_records([RecordAddress(REFERENCE, 1, (0,))])
     assert store.list_damaged_shards() == set()

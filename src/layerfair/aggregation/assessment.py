@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_length, invert_norms, is_negligible
+from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.aggregation.policies.blocking import select_blocking_members
 from layerfair.aggregation.policies.contradictions import update_suspects
 from layerfair.aggregation.policies.history import compute_decay_weight
@@ -32,7 +33,7 @@ def summarize_layers(layers: Sequence[LayerShape], grams: Sequence[FloatArray]) 
     return summary
 
 
-def assess_round(plan: RoundPlan, summary: FloatArray) -> Assessment:
+def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     """Weight the rows of `plan`, given the sum of `summarize_layers` over all partitions."""
     settings, state = plan.settings, plan.state
     if not plan.rows:

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from layerfair.aggregation.packed_matrix import PackedMatrix, SymmetricMatrix
 from layerfair.aggregation.records import BoolArray, FloatArray
 
 # Products of float32 values lose precision below 1e-38, so a smaller mean square counts as zero.
@@ -23,12 +24,16 @@ def invert_norms(norms: FloatArray) -> FloatArray:
 
 
 def compute_cosines(
-    gram: FloatArray, norms: FloatArray, out: FloatArray | None = None
-) -> FloatArray:
+    gram: SymmetricMatrix, norms: FloatArray, is_overwritten: bool = False
+) -> SymmetricMatrix:
     """Return the Gram matrix of the unit rows. A zero row has cosine 0 with every row."""
     inverse_norms = invert_norms(norms)
+    if isinstance(gram, PackedMatrix):
+        return gram.scale_rows_and_columns(inverse_norms)
     with np.errstate(invalid="ignore"):
-        cosines: FloatArray = np.multiply(gram, inverse_norms, out=out)
+        cosines: SymmetricMatrix = np.multiply(
+            gram, inverse_norms, out=gram if is_overwritten else None
+        )
     cosines *= inverse_norms[:, None]
     cosines[norms == 0] = 0.0
     cosines[:, norms == 0] = 0.0
@@ -45,12 +50,12 @@ def clip_norms(norms: FloatArray, is_reference: BoolArray, max_ratio: float) -> 
     return np.minimum(norms, limit)
 
 
-def compute_length(cosines: FloatArray, coefficients: FloatArray) -> float:
+def compute_length(cosines: SymmetricMatrix, coefficients: FloatArray) -> float:
     """Return the norm of `coefficients @ unit rows`."""
     return math.sqrt(max(0.0, float(coefficients @ cosines @ coefficients)))
 
 
-def compare_with_others(cosines: FloatArray, weights: FloatArray | BoolArray) -> FloatArray:
+def compare_with_others(cosines: SymmetricMatrix, weights: FloatArray | BoolArray) -> FloatArray:
     """Return each row's cosine with the other unit rows' weighted sum, or 0 if they cancel."""
     own_products = weights * cosines.diagonal()
     products = cosines @ weights
@@ -59,7 +64,7 @@ def compare_with_others(cosines: FloatArray, weights: FloatArray | BoolArray) ->
     return np.asarray((products - own_products) * invert_norms(np.sqrt(squares * is_nonzero)))
 
 
-def is_negligible(cosines: FloatArray, coefficients: FloatArray) -> bool:
+def is_negligible(cosines: SymmetricMatrix, coefficients: FloatArray) -> bool:
     """Return whether the rows cancel, so that the direction cannot be told from zero."""
     length = compute_length(cosines, coefficients)
     return not length > NEGLIGIBLE_RATIO * float(np.linalg.norm(coefficients))

@@ -7,6 +7,7 @@ from typing import Self
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_cosines, compute_norms, invert_norms
+from layerfair.aggregation.packed_matrix import PackedMatrix, SymmetricMatrix
 from layerfair.aggregation.records import FloatArray, LayerShape
 
 
@@ -16,7 +17,7 @@ class Geometry:
 
     layers: tuple[LayerShape, ...]
     norms: FloatArray
-    cosines: FloatArray
+    cosines: SymmetricMatrix
     is_sketched: bool
 
     @property
@@ -33,7 +34,7 @@ class PartitionGrams:
 
     layers: Mapping[int, LayerShape]
     squared_norms: Mapping[int, FloatArray]
-    read_gram: Callable[[int], FloatArray]
+    read_gram: Callable[[int], SymmetricMatrix]
     sketched_indexes: frozenset[int] = frozenset()
     _cache: dict[tuple[int, ...], Geometry] = field(default_factory=dict)
 
@@ -54,11 +55,11 @@ class PartitionGrams:
     def compute_geometry(self, indexes: Sequence[int]) -> Geometry:
         norms, gram = self.compute_norms(indexes), self.read_gram(indexes[0])
         for index in indexes[1:]:
-            gram += self.read_gram(index)
+            gram = gram + self.read_gram(index)
         return Geometry(
             tuple(self.layers[index] for index in indexes),
             norms,
-            compute_cosines(gram, norms, out=gram),
+            compute_cosines(gram, norms, is_overwritten=True),
             not self.sketched_indexes.isdisjoint(indexes),
         )
 
@@ -70,11 +71,18 @@ class PartitionGrams:
         return self._cache[key]
 
 
-def rescale_gram(gram: FloatArray, squared_norms: FloatArray) -> FloatArray:
-    """Give a sketched matrix the exact diagonal, in place. It stays positive semidefinite."""
-    if not np.array_equal(gram.diagonal(), squared_norms):
-        factors = compute_norms(squared_norms, 1) * invert_norms(compute_norms(gram.diagonal(), 1))
-        gram *= factors
-        gram *= factors[:, None]
-        np.fill_diagonal(gram, squared_norms)  # A nonzero row can have a zero sketch.
+def rescale_gram(gram: SymmetricMatrix, squared_norms: FloatArray) -> SymmetricMatrix:
+    """Give a sketched matrix the exact diagonal. It stays positive semidefinite.
+
+    A dense `gram` is overwritten.
+    """
+    if np.array_equal(diagonal := gram.diagonal(), squared_norms):
+        return gram
+    factors = compute_norms(squared_norms, 1) * invert_norms(compute_norms(diagonal, 1))
+    if isinstance(gram, PackedMatrix) and not squared_norms[factors == 0].any():
+        return gram.scale_rows_and_columns(factors)
+    gram = np.asarray(gram)
+    gram *= factors
+    gram *= factors[:, None]
+    np.fill_diagonal(gram, squared_norms)  # A nonzero row can have a zero sketch.
     return gram

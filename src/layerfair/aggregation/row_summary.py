@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_cosines, compute_norms
+from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.aggregation.policies.losses import LossScale
 from layerfair.aggregation.ranks import compute_outlier_limit, compute_relaxed_limit
 from layerfair.aggregation.records import BoolArray, FloatArray, MemberLoss, RoundPlan
@@ -17,7 +18,7 @@ class RowSummary:
     """Each sequence has one entry per row of the plan."""
 
     norms: FloatArray
-    cosines: FloatArray
+    cosines: SymmetricMatrix
     # On the scale of `LossScale.to_positive`. A member that measured none has the median one's.
     losses: list[MemberLoss]
     is_update: BoolArray
@@ -32,7 +33,7 @@ class RowSummary:
     probe_pairs: list[tuple[int, int]]
 
 
-def summarize_rows(plan: RoundPlan, gram: FloatArray) -> RowSummary:
+def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
     state = plan.state
     live_indices = {update.member_id: index for index, update in enumerate(plan.updates)}
     scale = LossScale.from_losses(state.losses)

@@ -14,22 +14,17 @@ import safetensors.numpy
 from layerfair._support.serialization import decode_json
 from layerfair._support.text import format_count
 from layerfair.aggregation.grams import rescale_gram
-from layerfair.aggregation.records import FloatArray
+from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.compute import messages
 from layerfair.compute.assignment import assign_layers
-from layerfair.compute.triangles import (
-    GrowingTriangle,
-    get_squared_norms,
-    get_triangle_size,
-    unpack_triangle,
-)
+from layerfair.compute.growing_gram import GrowingGram, count_new_entries
 from layerfair.rpc import PeerClient
 from layerfair.tensors import ModelSchema
 
 logger = logging.getLogger(__name__)
 
 # A pass's new entries, for one layer and for all, bound the memory of workers and of partial sums.
-_MAX_PASS_LAYER_ENTRIES = get_triangle_size(2048)
+_MAX_PASS_LAYER_ENTRIES = count_new_entries(0, 2048)
 _MAX_PASS_ENTRIES = 50_000_000
 
 
@@ -50,7 +45,7 @@ class _LayerSet:
     """Layers whose matrices have the same rows. `summary` is the sum of the trainable ones."""
 
     layer_indexes: tuple[int, ...]
-    summary: GrowingTriangle = field(default_factory=GrowingTriangle)
+    summary: GrowingGram = field(default_factory=GrowingGram)
 
 
 @dataclass
@@ -82,16 +77,16 @@ class GramMemory:
             row_ids = layer_set.summary.row_ids
         if len(self._layer_sets) > 1:
             held, recomputed = self._layer_sets
-            await asyncio.to_thread(held.summary.add_entries, recomputed.summary.entries)
+            parts = [await asyncio.to_thread(s.summary.export_rows) for s in (held, recomputed)]
+            await asyncio.to_thread(held.summary.replace_rows, held.summary.row_ids, (), parts)
             self._layer_sets = [_LayerSet(tuple(range(len(owners))), held.summary)]
         self.session = session
         return session
 
-    def unpack_summary(self, row_ids: Sequence[str]) -> FloatArray:
+    def get_summary(self, row_ids: Sequence[str]) -> SymmetricMatrix:
         """Return the argument of `assess_round`, after `update_rows`."""
         summary = self._layer_sets[0].summary
-        entries, order = summary.entries, summary.find_rows(row_ids)
-        return rescale_gram(unpack_triangle(entries, order), get_squared_norms(entries, order))
+        return rescale_gram(summary.get_matrix(row_ids), summary.get_squared_norms(row_ids))
 
     async def _resume_session(self, job: Job, session: messages.GramSession) -> None:
         """Keep the matrices that outlasted a failure or an earlier coordinator."""
@@ -139,7 +134,7 @@ def split_passes(kept_count: int, row_count: int, layer_count: int) -> list[int]
     max_entry_count = min(_MAX_PASS_LAYER_ENTRIES, _MAX_PASS_ENTRIES // max(1, layer_count))
     counts: list[int] = []
     while not counts or kept_count < row_count:
-        max_size = get_triangle_size(kept_count) + max_entry_count
+        max_size = count_new_entries(0, kept_count) + max_entry_count
         kept_count = min(row_count, max(kept_count + 1, (math.isqrt(8 * max_size + 9) - 3) // 2))
         counts.append(kept_count)
     return counts

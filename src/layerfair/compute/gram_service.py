@@ -6,44 +6,59 @@ Nothing here is agreed state: any coordinator may resume a session, and losing a
 """
 
 import asyncio
+import itertools
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NoReturn
 
 import numpy as np
 import safetensors.numpy
 
-from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.concurrency import gather_or_cancel, get_first_result
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import partition_layers
+from layerfair.aggregation.packed_matrix import Entries
 from layerfair.aggregation.passes.records import LayerStep, MeasuredStep
 from layerfair.compute import messages, tasks
 from layerfair.compute.assignment import assign_chunks, list_layer_shapes, split_share
 from layerfair.compute.gram_task import compute_gram_rows
+from layerfair.compute.growing_gram import GrowingGram, count_new_entries, sum_entries
 from layerfair.compute.messages import GramSession
-from layerfair.compute.row_objects import get_tile_layout
-from layerfair.compute.tile_loader import fetch_absent_tiles
-from layerfair.compute.triangles import GrowingTriangle, Triangle, sum_triangles
+from layerfair.compute.row_objects import get_tile_layout, split_row_blocks
+from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
 from layerfair.tensors import ModelSchema
 
-# A solve holds the cosines in float64, the free variables' rows of them, and the packed triangle.
-_SOLVE_BYTES_PER_ENTRY = 14
+# With more bytes in a tile of the kept rows, tasks divide the rows as well as the tiles.
+_MAX_BLOCK_BYTES = 20 << 20
+# Running tasks cannot be cancelled, so they are short: those of a failed job delay the next job.
+_FETCH_TASK_BYTES = 12 << 20
+# A solve holds the free variables' matrix and its factor, of up to half the rows, in float64.
+_SOLVE_BYTES_PER_ENTRY = 4
 _MAX_CONCURRENT_SOLVE_BYTES = 1024 << 20
 
 
 @dataclass
 class _SessionState:
-    """All triangles are by layer index."""
+    """All matrices are by layer index."""
 
     session: GramSession
-    totals: dict[int, GrowingTriangle]
+    totals: dict[int, GrowingGram]
     """Those of this server's layers, except while a pass changes them."""
     request: messages.GramRequest | None = None
-    partials: dict[int, Triangle] = field(default_factory=dict)
-    row_ids: tuple[str, ...] = ()
-    solve_request: bytes = b""
+    partials: dict[int, Entries] = field(default_factory=dict)
+    solve_request: messages.SolveRequest | None = None
+    is_replaced: asyncio.Event = field(default_factory=asyncio.Event)
+
+    async def raise_when_replaced(self) -> NoReturn:
+        await self.is_replaced.wait()
+        raise UnavailableError(f"session {self.session.session_id} was replaced")
+
+
+def _count_rows(totals: dict[int, GrowingGram]) -> int:
+    return max((len(total.row_ids) for total in totals.values()), default=0)
 
 
 class GramService:
@@ -64,6 +79,7 @@ class GramService:
         """Keep the matrices that `session` can use. Earlier sessions' requests fail from now on."""
         previous, totals = self._state, {}
         if previous:
+            previous.is_replaced.set()
             totals = {
                 index: total
                 for index, total in previous.totals.items()
@@ -74,25 +90,16 @@ class GramService:
         totals = {i: total for i, total in totals.items() if row_ids and total.row_ids == row_ids}
         self._state = _SessionState(session, totals)
         held = np.frombuffer(encode_json(messages.HeldLayers(row_ids, tuple(totals))), np.uint8)
-        entries = {index: total.entries for index, total in totals.items()}
-        summary = await asyncio.to_thread(self._summarize_layers, entries)
+        summary = await asyncio.to_thread(self._export_summary, totals)
         return safetensors.numpy.save({"held": held, "summary": summary})
 
     async def compute_partials(self, request: messages.GramRequest) -> bytes:
-        state, kept_count = self._get_state(request.session), len(request.kept_indexes)
+        """A later session cancels the remaining tasks, which would delay its own."""
+        state = self._get_state(request.session)
         state.request, state.partials = request, {}
-        widths = {index: request.session.sketch_widths[index] for index in request.layer_indexes}
-        if kept_count == len(request.row_ids):
-            return b""
-        share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
-        await self._fetch_substitutes(request.row_ids, share.substitute)
-        for part in await gather_or_cancel(
-            self._pool.run(compute_gram_rows, request.row_ids, kept_count, widths, run)
-            for run in split_share(self._schema, self._layout, share, widths, self._pool.task_count)
-        ):
-            for index, triangle in part.items():
-                previous = state.partials.get(index)
-                state.partials[index] = triangle if previous is None else previous + triangle
+        state.partials = await get_first_result(
+            [self._compute_new_rows(request), state.raise_when_replaced()]
+        )
         return b""
 
     async def get_partials(self, request: messages.PartialsRequest) -> bytes:
@@ -111,7 +118,7 @@ class GramService:
         if not indexes:
             return b""
 
-        async def fetch_partials(owner: int) -> dict[int, Triangle]:
+        async def fetch_partials(owner: int) -> dict[int, Entries]:
             if owner == self._server_index:
                 return state.partials
             body = encode_json(messages.PartialsRequest(session, indexes))
@@ -130,17 +137,16 @@ class GramService:
             return safetensors.numpy.save({"summary": self._summarize_layers(new_rows)})
 
         parts = await gather_or_cancel(map(fetch_partials, request.owner_indexes))
-        self._get_state(session)  # A later session may have taken over the triangles.
-        totals = {index: state.totals.pop(index, GrowingTriangle()) for index in indexes}
+        self._get_state(session)  # A later session may have taken over the matrices.
+        totals = {index: state.totals.pop(index, GrowingGram()) for index in indexes}
         summary = await asyncio.to_thread(extend_totals)
         state.totals |= totals
         return summary
 
     async def solve_layers(self, request: messages.SolveRequest) -> bytes:
         state = self._get_state(request.session)
-        state.partials, state.row_ids = {}, request.row_ids
-        state.solve_request = encode_json(request)
-        partitions = partition_layers(self._layers, len(request.row_ids))
+        state.partials, state.solve_request = {}, request
+        partitions = partition_layers(self._layers, _count_rows(state.totals))
         return await self._run_solves(
             state, [(indexes, None) for indexes in partitions if indexes.start in state.totals]
         )
@@ -149,46 +155,82 @@ class GramService:
         state = self._get_state(request.session)
         return await self._run_solves(state, [(s.layer_indexes, s) for s in request.steps])
 
+    async def _compute_new_rows(self, request: messages.GramRequest) -> dict[int, Entries]:
+        share = assign_chunks(self._layout, request.owner_indexes)[self._server_index]
+        await self._fetch_substitutes(request.row_ids, share.substitute)
+        kept_count, pool = len(request.kept_indexes), self._pool
+        kept_ids, new_ids = request.row_ids[:kept_count], request.row_ids[kept_count:]
+        if not new_ids:
+            return {}
+        widths = {index: request.session.sketch_widths[index] for index in request.layer_indexes}
+        blocks = split_row_blocks(self._schema, kept_ids, _MAX_BLOCK_BYTES)
+        run_count = -(-pool.task_count // len(blocks))
+        runs = split_share(self._schema, self._layout, share, widths, run_count)
+        pairs = list(itertools.product(sorted(runs, key=len, reverse=True), blocks))
+        results = await gather_or_cancel(
+            pool.run(compute_gram_rows, kept_ids[rows], new_ids, rows == blocks[-1], widths, run)
+            for run, rows in pairs
+        )
+        entry_count = count_new_entries(kept_count, len(request.row_ids))
+        partials: dict[int, Entries] = {}
+        for (_, rows), result in zip(pairs, results, strict=True):
+            for index, part in result.items():
+                if index not in partials and len(part) == entry_count:
+                    partials[index] = part
+                    continue
+                total = partials[index] if index in partials else np.zeros(entry_count, part.dtype)
+                partials[index] = total.astype(np.result_type(total, part), copy=False)
+                partials[index][rows.start * len(new_ids) :][: len(part)] += part
+        return partials
+
     async def _fetch_substitutes(self, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
         """Fetch the tiles of absent servers, for the rows that no earlier pass has fetched."""
         fetched_ids = self._fetched[1] if self._fetched[0] == tile_indexes else set()
-        new_ids = [row_id for row_id in row_ids if tile_indexes and row_id not in fetched_ids]
-        # Short tasks, since those of a job that has failed delay the next job.
-        task_count = min(2 * self._pool.task_count, len(new_ids))
-        await gather_or_cancel(
-            self._pool.run(fetch_absent_tiles, new_ids[start::task_count], tile_indexes)
-            for start in range(task_count)
-        )
+        if new_ids := [row_id for row_id in row_ids if tile_indexes and row_id not in fetched_ids]:
+            holders, unresponsive = await self._pool.run(list_holders, new_ids)
+            data_count = self._layout.data_count
+            fragment_count = data_count * len({index // data_count for index in tile_indexes})
+            blocks = split_row_blocks(
+                self._schema, new_ids, _FETCH_TASK_BYTES // fragment_count + 1
+            )
+            await gather_or_cancel(
+                self._pool.run(save_absent_tiles, block_holders, unresponsive, tile_indexes)
+                for block_holders in ({key: holders[key] for key in new_ids[b]} for b in blocks)
+            )
         self._fetched = tile_indexes, set(row_ids)
 
     async def _run_solves(
         self, state: _SessionState, solves: Iterable[tuple[Sequence[int], MeasuredStep | None]]
     ) -> bytes:
         """Run as many solves at a time as the memory limit allows."""
-        solve_bytes = _SOLVE_BYTES_PER_ENTRY * max(1, len(state.row_ids)) ** 2
+        request = state.solve_request
+        assert request is not None  # For the type checker: a session's stages run in order.
+        solve_bytes = _SOLVE_BYTES_PER_ENTRY * max(1, _count_rows(state.totals)) ** 2
         semaphore = asyncio.Semaphore(max(1, _MAX_CONCURRENT_SOLVE_BYTES // solve_bytes))
 
         async def run_solve(
             indexes: Sequence[int], measured: MeasuredStep | None
         ) -> dict[int, LayerStep | None]:
-            partition = tasks.Partition(
-                {index: self._layers[index] for index in indexes},
-                {index: state.totals[index].entries for index in indexes},
-                state.totals[indexes[0]].find_rows(state.row_ids),
-            )
+            matrices = {index: state.totals[index] for index in indexes}
             async with semaphore:
-                return await self._pool.run(
-                    tasks.solve_partition, partition, state.solve_request, measured
-                )
+                return await self._pool.run(tasks.solve_partition, matrices, request, measured)
 
         results = await gather_or_cancel(run_solve(*solve) for solve in solves)
-        self._get_state(state.session)  # A later session may have changed the triangles.
+        self._get_state(state.session)  # A later session may have changed the matrices.
         steps = {index: step for result in results for index, step in result.items()}
         return encode_json(messages.PlannedSteps(steps))
 
-    def _summarize_layers(self, triangles: dict[int, Triangle]) -> Triangle:
-        parts = [item for i, item in sorted(triangles.items()) if not self._layers[i].is_buffer]
-        return sum_triangles(parts, max(map(len, triangles.values()), default=0))
+    def _summarize_layers(self, rows: dict[int, Entries]) -> Entries:
+        parts = [item for i, item in sorted(rows.items()) if not self._layers[i].is_buffer]
+        return sum_entries(parts, max(map(len, rows.values()), default=0))
+
+    def _export_summary(self, totals: dict[int, GrowingGram]) -> Entries:
+        """Like `_summarize_layers` for all rows, with one exported layer in memory at a time."""
+        summary = sum_entries([], count_new_entries(0, _count_rows(totals)))
+        for index in sorted(totals):
+            if not self._layers[index].is_buffer:
+                summary = sum_entries([summary, totals[index].export_rows()], len(summary))
+        return summary
 
     def _get_state(self, session: GramSession) -> _SessionState:
         if self._state is None or self._state.session != session:

@@ -5,10 +5,12 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from layerfair.aggregation import accumulate_gram
-from layerfair.compute.piece_rows import Matrix, RowGroup, allocate_matrix
+from layerfair.aggregation.packed_matrix import Entries
+from layerfair.compute.growing_gram import narrow_entries
+from layerfair.compute.piece_rows import Matrix, RowGroup
 from layerfair.compute.tile_loader import TileLoader
-from layerfair.compute.triangles import Triangle, pack_rows
 from layerfair.compute.worker import Worker
+from layerfair.tensors.quantization import get_encoded_size
 from layerfair.tensors.sketches import get_signs
 from layerfair.tensors.tiles import Piece
 
@@ -19,12 +21,17 @@ _MAX_BLOCK_VALUE_COUNT = 5 << 20
 
 
 class GramRows:
-    """Sums one layer's new Gram rows. Columns wait in `block` until it is full."""
+    """Sums one layer's products of all rows with the last `new_count`, which are the new ones.
 
-    def __init__(self, block: Matrix, new_count: int, sketch_width: int) -> None:
+    Columns wait in `block` until it is full. Without `has_new_pairs`, only kept rows are summed.
+    """
+
+    def __init__(
+        self, block: Matrix, new_count: int, sketch_width: int, has_new_pairs: bool = True
+    ) -> None:
         self._block, self._column_count = block, 0
         self._sketch_width = sketch_width
-        self._entries = np.zeros((1 + len(block), new_count))
+        self._entries = np.zeros((len(block) - new_count * (not has_new_pairs), new_count))
         self._squared_norms = np.zeros(len(block))
 
     def add_piece(self, piece: Piece, groups: Sequence[RowGroup]) -> None:
@@ -43,16 +50,22 @@ class GramRows:
                 group.decode_columns(start, stop, self._block, column)
 
     def flush_block(self) -> None:
-        if self._column_count:
-            accumulate_gram(self._entries[1:], self._block[:, : self._column_count])
-        self._column_count = 0
+        block, self._column_count = self._block[:, : self._column_count], 0
+        if len(self._entries) == len(block):
+            accumulate_gram(self._entries, block)
+        else:
+            self._entries += block[: len(self._entries)] @ block[len(self._entries) :].T
 
-    def pack_triangle(self) -> Triangle:
+    def pack_entries(self) -> Entries:
+        """Return this part of the vector that `GrowingGram.replace_rows` takes."""
         self.flush_block()
         new_count = self._entries.shape[1]
-        diagonal = self._entries[-new_count:].diagonal()
-        self._entries[0] = self._squared_norms[-new_count:] if self._sketch_width else diagonal
-        return pack_rows(self._entries.T)
+        kept, new = np.split(self._entries, [len(self._block) - new_count])
+        parts = [kept.ravel()]
+        if len(new):
+            norms = self._squared_norms[-new_count:] if self._sketch_width else new.diagonal()
+            parts += new[np.tri(new_count, dtype=np.bool_)], norms
+        return narrow_entries(np.concatenate(parts))
 
     def _reserve_columns(self, count: int) -> int:
         if self._column_count + count > self._block.shape[1]:
@@ -66,34 +79,41 @@ def _get_column_count(row_count: int, new_count: int) -> int:
     return max(1, count // _MIN_COLUMNS) * _MIN_COLUMNS if row_count > 128 else _MAX_COLUMNS
 
 
-def allocate_block(row_count: int, new_count: int, max_sketch_width: int) -> Matrix:
+def get_block_width(row_count: int, new_count: int, max_sketch_width: int) -> int:
     """Give each row an odd number of cache lines, so that rows use different cache sets."""
     column_count = max(_get_column_count(row_count, new_count), max_sketch_width)
-    return allocate_matrix(row_count, 16 * (column_count // 16 + 1 | 1))
+    return 16 * (column_count // 16 + 1 | 1)
 
 
 async def compute_gram_rows(
     worker: Worker,
-    row_ids: Sequence[str],
-    first_new_row: int,
+    kept_ids: Sequence[str],
+    new_ids: Sequence[str],
+    has_new_pairs: bool,
     sketch_widths: Mapping[int, int],
     tile_indexes: Sequence[int],
-) -> dict[int, Triangle]:
-    """Return the packed rows from `first_new_row` on, for each layer in `sketch_widths`."""
-    tiles, new_count = worker.tiling.tiles, len(row_ids) - first_new_row
+) -> dict[int, Entries]:
+    """Return `GramRows.pack_entries` for each layer in `sketch_widths`."""
+    tiles, row_ids = worker.tiling.tiles, [*kept_ids, *new_ids]
     last_pieces = {piece.tensor.layer_index: piece for i in tile_indexes for piece in tiles[i]}
     max_width = max(sketch_widths.get(index, 0) for index in last_pieces)
-    block = allocate_block(len(row_ids), new_count, max_width)
+    value_count = len(row_ids) * get_block_width(len(row_ids), len(new_ids), max_width)
+    memory = worker.reserve_buffer("columns", get_encoded_size(value_count, "float32"))
+    block = memory.view(np.float32).reshape(len(row_ids), -1)
     grams: dict[int, GramRows] = {}
-    triangles, current = {}, None
+    entries, current = {}, None
     with TileLoader(worker, row_ids, tile_indexes) as loader:
-        async for piece, groups in loader.iterate_pieces(sketch_widths):
-            if (index := piece.tensor.layer_index) not in grams:
-                grams[index] = GramRows(block, new_count, sketch_widths[index])
-            if current and current is not grams[index]:
-                current.flush_block()
-            current = grams[index]
-            current.add_piece(piece, groups)
-            if piece is last_pieces[index]:
-                triangles[index], current = grams.pop(index).pack_triangle(), None
-    return triangles
+        for tile_index in tile_indexes:
+            await loader.load_tile(tile_index)
+            for piece in (p for p in tiles[tile_index] if p.tensor.layer_index in sketch_widths):
+                if (index := piece.tensor.layer_index) not in grams:
+                    grams[index] = GramRows(
+                        block, len(new_ids), sketch_widths[index], has_new_pairs
+                    )
+                if current and current is not grams[index]:
+                    current.flush_block()
+                current = grams[index]
+                current.add_piece(piece, loader.list_groups(piece))
+                if piece is last_pieces[index]:
+                    entries[index], current = grams.pop(index).pack_entries(), None
+    return entries

@@ -64,13 +64,19 @@ class PartialsRequest:
 
 
 @dataclass(frozen=True)
-class SolveRequest:
-    session: GramSession
+class SolveInputs:
     row_ids: tuple[str, ...]
     """In the order of the plan's rows."""
     plan: RoundPlan
     assessment: Assessment
     bit_counts: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class SolveRequest:
+    session: GramSession
+    inputs: bytes
+    """The JSON of `SolveInputs`, which only the workers decode."""
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,6 @@ from layerfair.aggregation.kernels import (
     MAX_BLOCK_COLUMNS,
     accumulate_products,
     combine_rows,
-    create_products,
     sum_squares,
 )
 from layerfair.aggregation.records import FloatArray
@@ -31,12 +30,17 @@ _BLOCK_VALUE_COUNT = 1 << 18
 _CACHE_LINE_BYTES = 64
 
 
+def allocate_bytes(size: int) -> NDArray[np.uint8]:
+    """Return memory that begins at a cache line. A vector store across two lines is slower."""
+    memory = np.empty(size + _CACHE_LINE_BYTES, np.uint8)
+    return memory[-memory.ctypes.data % _CACHE_LINE_BYTES :][:size]
+
+
 def allocate_matrix(row_count: int, column_count: int) -> Matrix:
-    """Return zeros that begin at a cache line. A vector store across two lines is slower."""
-    byte_count = get_encoded_size(row_count * column_count, "float32")
-    memory = np.zeros(byte_count + _CACHE_LINE_BYTES, np.uint8)
-    start = -memory.ctypes.data % _CACHE_LINE_BYTES
-    return memory[start : start + byte_count].view(np.float32).reshape(row_count, column_count)
+    """Return aligned zeros."""
+    memory = allocate_bytes(get_encoded_size(row_count * column_count, "float32"))
+    memory.fill(0)
+    return memory.view(np.float32).reshape(row_count, column_count)
 
 
 @dataclass(frozen=True)
@@ -117,8 +121,8 @@ def sum_rows(groups: Sequence[RowGroup], coefficients: Matrix, value_count: int)
 
 
 def multiply_rows(groups: Sequence[RowGroup], vectors: Matrix) -> FloatArray:
-    """Return each vector's products with every row, then with itself."""
-    products = create_products(vectors, sum(len(group.records) for group in groups))
+    """Return each vector's products with every row."""
+    products = np.empty((len(vectors), sum(len(group.records) for group in groups)))
     aligned = allocate_matrix(*vectors.shape)
     aligned[:] = vectors
     for group in groups:

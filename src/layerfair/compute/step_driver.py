@@ -5,7 +5,7 @@ import logging
 import time
 from collections.abc import Mapping, Sequence
 
-from layerfair._support.serialization import decode_json
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import Assessment, RoundOutcome, RoundPlan, assess_round, finish_round
 from layerfair.aggregation.passes.verification import RoundPasses
 from layerfair.compute import messages
@@ -24,11 +24,9 @@ async def solve_round(
     while True:
         session = await grams.update_rows(job, row_ids, widths, len(row_ids))
         assessment = await _assess_round(job, grams, plan, row_ids)
-        request = messages.SolveRequest(
-            session, tuple(row_ids), plan, assessment, tuple(bit_counts)
-        )
+        inputs = messages.SolveInputs(tuple(row_ids), plan, assessment, tuple(bit_counts))
         passes = RoundPasses(plan.settings.max_history_share)
-        payloads = await _run_passes(job, request, passes)
+        payloads = await _run_passes(job, session, inputs, passes)
         if not passes.unsolved_indexes:
             outcome = finish_round(plan, assessment, passes.solutions)
             return outcome, messages.StepDescription(payloads, outcome.steps, outcome.state.version)
@@ -42,13 +40,13 @@ async def _assess_round(
     job: Job, grams: GramMemory, plan: RoundPlan, row_ids: Sequence[str]
 ) -> Assessment:
     started_at = time.monotonic()
-    assessment = await asyncio.to_thread(lambda: assess_round(plan, grams.unpack_summary(row_ids)))
+    assessment = await asyncio.to_thread(lambda: assess_round(plan, grams.get_summary(row_ids)))
     job.timings["assess"] = job.timings.get("assess", 0.0) + time.monotonic() - started_at
     return assessment
 
 
 async def _run_passes(
-    job: Job, request: messages.SolveRequest, passes: RoundPasses
+    job: Job, session: messages.GramSession, inputs: messages.SolveInputs, passes: RoundPasses
 ) -> dict[int, messages.Payload]:
     """Return the nonzero payloads of the verified direction, unless a layer is left unsolved."""
 
@@ -56,12 +54,11 @@ async def _run_passes(
         for response in await job.run_stage(path, stage_request):
             passes.add_steps(decode_json(messages.PlannedSteps, response).steps)
 
-    session = request.session
     payloads: dict[int, messages.Payload | None] = {}
-    await plan_steps(messages.SOLVE_PATH, request)
+    await plan_steps(messages.SOLVE_PATH, messages.SolveRequest(session, encode_json(inputs)))
     while passes.pending and not passes.unsolved_indexes:
         sums = messages.CombineRequest(
-            job.job_id, job.owner_indexes, request.row_ids, passes.pending
+            job.job_id, job.owner_indexes, inputs.row_ids, passes.pending
         )
         responses = await job.run_stage(messages.COMBINE_PATH, sums)
         result = merge_results([decode_json(messages.CombineResult, body) for body in responses])

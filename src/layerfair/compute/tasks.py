@@ -1,7 +1,7 @@
-"""The worker tasks that solve layers and run passes. A pass holds one tile of every row."""
+"""The worker tasks that solve layers and run passes. A pass holds one tile of many rows."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from contextlib import ExitStack
 from functools import lru_cache
 
 import numpy as np
@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
 from layerfair._support.serialization import decode_json
-from layerfair.aggregation import LayerShape, PartitionGrams
+from layerfair.aggregation import PartitionGrams
+from layerfair.aggregation.kernels import create_products
 from layerfair.aggregation.passes.planning import plan_steps, replan_step
 from layerfair.aggregation.passes.records import (
     EXACT_BIT_COUNT,
@@ -18,44 +19,42 @@ from layerfair.aggregation.passes.records import (
     MeasuredStep,
 )
 from layerfair.compute.assembly import get_job_path, get_payload_offset
-from layerfair.compute.messages import CombineResult, Payload, SolveRequest
+from layerfair.compute.assignment import list_layer_shapes
+from layerfair.compute.growing_gram import GrowingGram
+from layerfair.compute.messages import CombineResult, Payload, SolveInputs, SolveRequest
 from layerfair.compute.piece_rows import multiply_rows, sum_rows
+from layerfair.compute.row_objects import split_row_blocks
 from layerfair.compute.tile_loader import TileLoader
-from layerfair.compute.triangles import Triangle, get_squared_norms, unpack_triangle
 from layerfair.compute.worker import Worker
 from layerfair.tensors.step_file import PayloadEncoder
 from layerfair.tensors.tiles import Piece
 
-
-@dataclass(frozen=True)
-class Partition:
-    """Layers and their Gram matrices by index. `row_order` finds the plan's rows in those."""
-
-    layers: dict[int, LayerShape]
-    triangles: dict[int, Triangle]
-    row_order: list[int]
+# With more bytes in a tile of all rows, a pass reads each block of rows but the last twice.
+_MAX_BLOCK_BYTES = 40 << 20
 
 
 @lru_cache(maxsize=1)
-def _decode_solve_request(encoded: bytes) -> SolveRequest:
-    return decode_json(SolveRequest, encoded)
+def _decode_solve_inputs(encoded: bytes) -> SolveInputs:
+    return decode_json(SolveInputs, encoded)
 
 
 async def solve_partition(
-    worker: Worker, partition: Partition, encoded_request: bytes, measured: MeasuredStep | None
+    worker: Worker,
+    matrices: Mapping[int, GrowingGram],
+    request: SolveRequest,
+    measured: MeasuredStep | None,
 ) -> dict[int, LayerStep | None]:
-    """Plan the first pass, or the one after `measured`. All tasks share one encoded request."""
-    request = _decode_solve_request(encoded_request)
-    triangles, order = partition.triangles, partition.row_order
+    """Plan the first pass of the layers in `matrices`, or the one after `measured`."""
+    inputs, shapes = _decode_solve_inputs(request.inputs), list_layer_shapes(worker.schema)
     grams = PartitionGrams(
-        partition.layers,
-        {index: get_squared_norms(triangle, order) for index, triangle in triangles.items()},
-        lambda index: unpack_triangle(triangles[index], order),
-        frozenset(index for index in triangles if request.session.sketch_widths[index]),
+        {index: shapes[index] for index in matrices},
+        {index: gram.get_squared_norms(inputs.row_ids) for index, gram in matrices.items()},
+        lambda index: matrices[index].get_matrix(inputs.row_ids),
+        frozenset(index for index in matrices if request.session.sketch_widths[index]),
     )
     if measured:
-        return replan_step(request.plan, request.assessment, grams, measured)
-    return plan_steps(request.plan, request.assessment, grams, request.bit_counts)
+        return replan_step(inputs.plan, inputs.assessment, grams, measured)
+    return plan_steps(inputs.plan, inputs.assessment, grams, inputs.bit_counts)
 
 
 async def combine_tiles(
@@ -84,17 +83,36 @@ async def combine_tiles(
             payloads[piece.index] = Payload(server_index, bit_count, len(content), digest)
         return direction
 
-    with (
-        TileLoader(worker, row_ids, tile_indexes) as loader,
-        get_job_path(worker.scratch, job_id, "payloads").open("r+b") as file,
-    ):
-        async for piece, groups in loader.iterate_pieces(steps):
-            step = steps[index := piece.tensor.layer_index]
-            sums = sum_rows(groups, step.coefficients, piece.size)
-            quantized = write_payload(piece, step, sums[-1]) if step.is_candidate else None
+    async def combine_tile(tile_index: int) -> None:
+        pieces = [p for p in worker.tiling.tiles[tile_index] if p.tensor.layer_index in steps]
+        sums: dict[int, NDArray[np.float32]] = {}
+        for rows, loader in zip(blocks, loaders, strict=True):
+            await loader.load_tile(tile_index)
+            for piece in pieces:
+                coefficients = steps[piece.tensor.layer_index].coefficients[:, rows]
+                part = sum_rows(loader.list_groups(piece), coefficients, piece.size)
+                sums[piece.index] = sums[piece.index] + part if rows.start else part
+        measured = []
+        for piece in pieces:
+            step, totals = steps[index := piece.tensor.layer_index], sums[piece.index]
+            quantized = write_payload(piece, step, totals[-1]) if step.is_candidate else None
             if step.measured_count:
-                vectors = step.select_measured(sums, quantized)
-                products[index] = multiply_rows(groups, vectors) + products.get(index, 0.0)
+                measured.append((piece, vectors := step.select_measured(totals, quantized)))
+                products[index] = create_products(vectors, len(row_ids)) + products.get(index, 0.0)
+        for rows, loader in zip(blocks[::-1], loaders[::-1], strict=True):
+            if measured and loader is not loaders[-1]:
+                await loader.load_tile(tile_index)
+            for piece, vectors in measured:
+                groups = loader.list_groups(piece)
+                products[piece.tensor.layer_index][:, rows] += multiply_rows(groups, vectors)
+
+    blocks = split_row_blocks(worker.schema, row_ids, _MAX_BLOCK_BYTES)
+    with ExitStack() as stack, get_job_path(worker.scratch, job_id, "payloads").open("r+b") as file:
+        loaders = [
+            stack.enter_context(TileLoader(worker, row_ids[b], tile_indexes)) for b in blocks
+        ]
+        for tile_index in tile_indexes:
+            await combine_tile(tile_index)
     return CombineResult(payloads, products)
 
 

@@ -1,40 +1,157 @@
-"""Fetch the tiles that this server does not hold, from the servers that do."""
+"""Fetch the tiles that this server does not hold, and save them for later passes.
+
+A row's saved tiles are records in one sparse file. A hole fails its checksum, and reads as absent.
+Measurements: journal/lost-tiles.md.
+"""
 
 import itertools
-from collections.abc import Sequence
+import os
+import shutil
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.compute.worker import Worker
-from layerfair.storage.codec import Buffer
-from layerfair.storage.layout import CODEC_HEADER_BYTES, ObjectReference
-from layerfair.storage.reader import FragmentRequest, ObjectReader
+from layerfair.storage.codec import Buffer, compute_checksum
+from layerfair.storage.layout import (
+    CHECKSUM_BYTES,
+    CODEC_HEADER_BYTES,
+    RECORD_PREFIX_BYTES,
+    ObjectReference,
+)
+from layerfair.storage.reader import FragmentRequest, Holders, ObjectReader, open_reader
+from layerfair.storage.shards import merge_ranges
 from layerfair.tensors.quantization import get_encoded_size
+
+# From all sources together. All workers fetch at once, and more overflows the network's queues.
+_BATCH_BYTES = 3 << 20
+_EMPTY_CODEC_HEADER = bytes(CODEC_HEADER_BYTES)
+
+
+def get_record_size(worker: Worker, row_id: str) -> int:
+    return RECORD_PREFIX_BYTES + worker.tiling.tile_sizes[get_row_encoding(row_id) or "float32"]
+
+
+def locate_saved_tile(worker: Worker, tile_index: int) -> int:
+    """Return the index of its record. Each shard's tiles are adjacent, and so share pages."""
+    shard_index, _, record_index = worker.layout.locate_chunk(tile_index)
+    return shard_index * worker.layout.stripe_count + record_index
+
+
+def can_save_tiles(worker: Worker, row_ids: Iterable[str], tile_count: int) -> bool:
+    required_bytes = tile_count * sum(get_record_size(worker, row_id) for row_id in row_ids)
+    return shutil.disk_usage(worker.scratch.tiles).free > 2 * worker.reserved_bytes + required_bytes
+
+
+def save_tiles(worker: Worker, row_id: str, tiles: Mapping[int, Buffer]) -> None:
+    size, records = get_record_size(worker, row_id), {}
+    for index, tile in tiles.items():
+        shard_index, stripe_index, _ = worker.layout.locate_chunk(index)
+        checksum = compute_checksum(row_id, shard_index, stripe_index, _EMPTY_CODEC_HEADER, tile)
+        records[locate_saved_tile(worker, index) * size] = checksum + _EMPTY_CODEC_HEADER, tile
+    path, flags = worker.scratch.tiles / row_id, os.O_WRONLY | os.O_CREAT
+    with suppress(OSError), open(os.open(path, flags, 0o600), "wb", buffering=0) as file:
+        for span in merge_ranges(records, size):
+            parts = [part for offset in span[::size] for part in records[offset]]
+            os.pwritev(file.fileno(), parts, span.start)
+
+
+async def list_holders(worker: Worker, row_ids: Sequence[str]) -> tuple[Holders, set[int]]:
+    """A worker task. Return the rows' holders, and the servers that did not answer."""
+    reader = await open_reader(worker.network, row_ids)
+    return {key: reader.holders.get(key, []) for key in row_ids}, reader.unresponsive_servers
+
+
+async def save_absent_tiles(
+    worker: Worker, holders: Holders, unresponsive_servers: set[int], tile_indexes: Sequence[int]
+) -> None:
+    """A worker task. Save these tiles of the rows in `holders`, unless the disk is too full."""
+    layout, own_index, tiles_by_row = worker.layout, worker.network.server_index, {}
+    stripes = sorted({index // layout.data_count for index in tile_indexes})
+    all_tiles = range(layout.chunk_count)
+    stripe_tiles = [
+        i for s in stripes for i in all_tiles[s * layout.data_count :][: layout.data_count]
+    ]
+    has_space_for_stripes = can_save_tiles(worker, holders, len(stripe_tiles))
+    for row_id, pairs in holders.items():
+        local_shards = {shard for server, shard in pairs if server == own_index}
+        absent = _list_absent_tiles(worker, row_id, local_shards, tile_indexes)
+        # After two failures another is likely, and decoding has fetched the whole stripe anyway.
+        shard_count = len({shard for _, shard in pairs})
+        is_decoded = {i % layout.server_count for i in absent} - {shard for _, shard in pairs}
+        if (
+            has_space_for_stripes
+            and is_decoded
+            and layout.data_count < shard_count < layout.server_count - 1
+        ):
+            fetched = {index // layout.data_count for index in absent}
+            indexes = [index for index in stripe_tiles if index // layout.data_count in fetched]
+            absent = _list_absent_tiles(worker, row_id, local_shards, indexes)
+        tiles_by_row[row_id] = absent
+    if can_save_tiles(worker, holders, len(tile_indexes)):
+        reader = ObjectReader(worker.network, holders, unresponsive_servers)
+        await fetch_tiles(worker, reader, tiles_by_row, lambda *row: save_tiles(worker, *row))
+
+
+def _list_absent_tiles(
+    worker: Worker, row_id: str, local_shards: set[int], tile_indexes: Sequence[int]
+) -> Sequence[int]:
+    """Omit the tiles in `local_shards` and the saved ones. Only `TileLoader` verifies those."""
+    if get_row_encoding(row_id):
+        server_count = worker.layout.server_count
+        tile_indexes = [index for index in tile_indexes if index % server_count not in local_shards]
+    with suppress(OSError), (worker.scratch.tiles / row_id).open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        size = get_record_size(worker, row_id)
+        offsets = {index: locate_saved_tile(worker, index) * size for index in tile_indexes}
+        return [i for i in offsets if not any(os.pread(file.fileno(), CHECKSUM_BYTES, offsets[i]))]
+    return tile_indexes
 
 
 async def fetch_tiles(
-    worker: Worker, reader: ObjectReader, row_tiles: Sequence[tuple[str, Sequence[int]]]
-) -> list[list[Buffer]]:
-    """Return the encoded tiles of each (row ID, ascending tile indexes) pair."""
-    plans = [_plan_fetch(worker, row_id, tile_indexes) for row_id, tile_indexes in row_tiles]
-    requests = [request for row_requests, _ in plans for request in row_requests]
-    stripes, results = iter(await reader.read_fragments(requests)), []
-    for row_requests, byte_ranges in plans:
-        chunks: list[Buffer] = [
-            memoryview(fragment)[CODEC_HEADER_BYTES:]
-            for fragments in itertools.islice(stripes, len(row_requests))
-            for fragment in fragments
+    worker: Worker,
+    reader: ObjectReader,
+    tiles_by_row: Mapping[str, Sequence[int]],
+    receive_tiles: Callable[[str, dict[int, Buffer]], None],
+) -> None:
+    """Pass each row's tiles to `receive_tiles`, in one or more calls. Indexes must be ascending."""
+    data_count, pending = worker.layout.data_count, deque[tuple[str, list[int], int]]()
+    for row_id, indexes in tiles_by_row.items():
+        stripes = [
+            list(group) for _, group in itertools.groupby(indexes, lambda i: i // data_count)
         ]
-        if byte_ranges:
-            content, tile_size = b"".join(chunks), worker.tiling.tile_sizes["float32"]
-            chunks = [content[byte_range].ljust(tile_size, b"\0") for byte_range in byte_ranges]
-        results.append(chunks)
-    return results
+        stripe_bytes = data_count * get_record_size(worker, row_id)
+        length = max(1, _BATCH_BYTES // stripe_bytes)
+        for run in (stripes[start : start + length] for start in range(0, len(stripes), length)):
+            pending.append((row_id, list(itertools.chain(*run)), len(run) * stripe_bytes))
+
+    async def fetch_pending() -> None:
+        while pending:
+            batch = [pending.popleft()]
+            remaining_bytes = _BATCH_BYTES - batch[0][2]
+            while pending and (remaining_bytes := remaining_bytes - pending[0][2]) >= 0:
+                batch.append(pending.popleft())
+            plans = [_plan_fetch(worker, row_id, indexes) for row_id, indexes, _ in batch]
+            results = await reader.read_fragments([request for request, _ in plans])
+            for (row_id, indexes, _), (_, spans), fragments in zip(
+                batch, plans, results, strict=True
+            ):
+                tiles: list[Buffer] = [memoryview(item)[CODEC_HEADER_BYTES:] for item in fragments]
+                if spans:
+                    content, tile_size = b"".join(tiles), worker.tiling.tile_sizes["float32"]
+                    tiles = [content[span].ljust(tile_size, b"\0") for span in spans]
+                receive_tiles(row_id, dict(zip(indexes, tiles, strict=True)))
+
+    # Two batches at a time, so that one is transferred while the other is decoded.
+    await gather_or_cancel(fetch_pending() for _ in range(2))
 
 
 def _plan_fetch(
     worker: Worker, row_id: str, tile_indexes: Sequence[int]
-) -> tuple[list[FragmentRequest], list[slice]]:
-    """Return the requests and, for a row of format 1, each tile's bytes within their chunks."""
+) -> tuple[FragmentRequest, list[slice]]:
+    """Return the request and, for a row of format 1, each tile's bytes within its chunks."""
     tiling, chunk_indexes, byte_ranges = worker.tiling, tile_indexes, []
     if encoding := get_row_encoding(row_id):
         reference = ObjectReference(row_id, len(tiling.tiles) * tiling.tile_sizes[encoding])
@@ -48,10 +165,7 @@ def _plan_fetch(
         chunk_indexes = range(starts[0] // chunk_size, -(-stops[-1] // chunk_size))
         offset = chunk_indexes[0] * chunk_size
         byte_ranges = [slice(a - offset, b - offset) for a, b in zip(starts, stops, strict=True)]
-    layout = worker.layout
-    stripes = itertools.groupby(chunk_indexes, lambda index: index // layout.data_count)
-    requests = [
-        FragmentRequest(reference, stripe_index, tuple(i % layout.server_count for i in indexes))
-        for stripe_index, indexes in stripes
-    ]
-    return requests, byte_ranges
+    shards_by_stripe = defaultdict(list)
+    for shard_index, stripe_index, _ in map(worker.layout.locate_chunk, chunk_indexes):
+        shards_by_stripe[stripe_index].append(shard_index)
+    return FragmentRequest(reference, shards_by_stripe), byte_ranges

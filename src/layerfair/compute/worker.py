@@ -4,16 +4,20 @@ import asyncio
 import os
 import traceback
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 from types import ModuleType
 from typing import Any, Concatenate, NoReturn, ParamSpec, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.kernel_loading import load_kernels
 from layerfair.compute.messages import STAGE_TIMEOUT_SECONDS
+from layerfair.compute.piece_rows import allocate_bytes
 from layerfair.compute.row_objects import get_tile_layout
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
@@ -40,6 +44,13 @@ class Worker:
     network: ShardNetwork
     scratch: Scratch
     kernels: ModuleType | None = None
+    _buffers: dict[str, NDArray[np.uint8]] = field(default_factory=dict)
+
+    def reserve_buffer(self, name: str, size: int) -> NDArray[np.uint8]:
+        """Return memory that later tasks reuse. In a VM, new pages can take 4 s per GB."""
+        if name not in self._buffers or len(self._buffers[name]) < size:
+            self._buffers[name] = allocate_bytes(2 * size)  # Only used pages are allocated.
+        return self._buffers[name][:size]
 
     @cached_property
     def tiling(self) -> Tiling:

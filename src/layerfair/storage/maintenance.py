@@ -164,7 +164,7 @@ class ShardMaintainer:
             if (reference := self.objects.get(object_id)) is None:
                 continue
             for stripes in self.network.get_layout(reference).list_batches():
-                addresses = [RecordAddress(reference, i, s) for i in shard_indexes for s in stripes]
+                addresses = [RecordAddress(reference, i, tuple(stripes)) for i in shard_indexes]
                 records = await asyncio.to_thread(local.read_records, addresses)
                 await asyncio.sleep(len(records) / _SCRUB_BYTES_PER_SECOND)
 
@@ -181,11 +181,10 @@ class ShardMaintainer:
             await self._throttle(
                 len(stripes) * (layout.chunk_size if is_copy else layout.stripe_size)
             )
-            requests = [FragmentRequest(reference, index, (shard_index,)) for index in stripes]
+            request = FragmentRequest(reference, dict.fromkeys(stripes, (shard_index,)))
+            (fragments,) = await reader.read_fragments([request])
             parts: list[Buffer] = []
-            for index, (fragment,) in zip(
-                stripes, await reader.read_fragments(requests), strict=True
-            ):
+            for index, fragment in zip(stripes, fragments, strict=True):
                 checksum = compute_fragment_checksum(object_id, shard_index, index, fragment)
                 parts += (checksum, fragment)
             await self.network.append(

@@ -1,9 +1,10 @@
 """Read fragments from whichever servers hold them, decoding those that no server holds."""
 
 import asyncio
+import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
@@ -15,10 +16,9 @@ from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.shards import RecordAddress
 
 _PREFETCH_BATCH_COUNT = 4
-# This many consecutive stripes prefer the same servers, which then read ranges of their parity.
-_RUN_STRIPE_COUNT = 64
 
-_Reads = list[tuple[int, RecordAddress]]  # (Request index, address) pairs for one server.
+_Holder = tuple[int, int]  # (Server index, shard index)
+Holders = dict[str, list[_Holder]]
 
 
 class ObjectLostError(UnavailableError):
@@ -35,8 +35,20 @@ class ObjectLostError(UnavailableError):
 @dataclass(frozen=True)
 class FragmentRequest:
     reference: ObjectReference
-    stripe_index: int
-    shard_indexes: tuple[int, ...]
+    shards_by_stripe: Mapping[int, Sequence[int]]
+
+
+@dataclass
+class _RequestState:
+    request: FragmentRequest
+    holders: list[_Holder]
+    """The best first."""
+    fragments: dict[int, dict[int, Buffer]] = field(default_factory=lambda: defaultdict(dict))
+    """By stripe and shard."""
+    requested_stripes: dict[_Holder, set[int]] = field(default_factory=dict)
+
+
+_Reads = list[tuple[_RequestState, RecordAddress]]  # From one server.
 
 
 @dataclass(frozen=True)
@@ -44,29 +56,26 @@ class ObjectReader:
     """`holders` maps an object ID to its (server index, shard index) pairs when it was opened."""
 
     network: ShardNetwork
-    holders: dict[str, list[tuple[int, int]]]
+    holders: Holders
     unresponsive_servers: set[int]
     """The servers that have failed to answer a listing or a read."""
 
     async def read_fragments(self, requests: Sequence[FragmentRequest]) -> list[list[Buffer]]:
-        """Return the verified fragments of each request, or raise UnavailableError.
+        """Return the verified fragments of each request in its order, or raise UnavailableError.
 
         When a read exceeds the hedge time, other servers are asked too. It stays pending, since it
         may still finish first or be the only source.
         """
-        fragments: list[dict[int, Buffer]] = [{} for _ in requests]
         table, reachable = self.network.table, set(self.network.list_reachable())
         self.unresponsive_servers.update(set(range(table.server_count)) - reachable)
         avoided = reachable.difference(self.network.list_preferred())
-        candidates = [self._rank_holders(request, reachable, avoided) for request in requests]
+        states = self._rank_holders(requests, reachable, avoided)
         pending: dict[int, tuple[asyncio.Task[Buffer], _Reads]] = {}
         failed_servers: set[int] = set()
         try:
             while True:
                 try:
-                    reads = self._plan_reads(
-                        requests, fragments, candidates, failed_servers | pending.keys(), avoided
-                    )
+                    reads = self._plan_reads(states, failed_servers | pending.keys(), avoided)
                 except UnavailableError:
                     if not pending:
                         raise
@@ -87,27 +96,21 @@ class ObjectReader:
                 for index in [index for index, (task, _) in pending.items() if task.done()]:
                     task, server_reads = pending.pop(index)
                     try:
-                        self._unwrap_records(server_reads, memoryview(task.result()), fragments)
+                        self._unwrap_records(server_reads, memoryview(task.result()))
                     except (UnavailableError, OSError):
                         failed_servers.add(index)
                         self.unresponsive_servers.add(index)
         finally:
             for task, _ in pending.values():
                 task.cancel()
-        return [
-            recover_fragments(
-                self.network.get_layout(r.reference), r.stripe_index, available, r.shard_indexes
-            )
-            for r, available in zip(requests, fragments, strict=True)
-        ]
+        return list(map(self._recover_fragments, states))
 
     async def read_stripes(self, reference: ObjectReference, stripes: range) -> bytes:
         layout = self.network.get_layout(reference)
-        fragments = await self.read_fragments(
-            [FragmentRequest(reference, index, layout.list_data_shards(index)) for index in stripes]
-        )
+        request = FragmentRequest(reference, {i: layout.list_data_shards(i) for i in stripes})
+        (fragments,) = await self.read_fragments([request])
         start, stop = layout.get_byte_range(stripes)
-        chunks = (memoryview(f)[CODEC_HEADER_BYTES:] for stripe in fragments for f in stripe)
+        chunks = (memoryview(fragment)[CODEC_HEADER_BYTES:] for fragment in fragments)
         return b"".join(chunks)[: stop - start]
 
     async def stream_object(self, reference: ObjectReference) -> AsyncIterator[bytes]:
@@ -118,100 +121,111 @@ class ObjectReader:
                 yield content
 
     def _rank_holders(
-        self, request: FragmentRequest, reachable: set[int], avoided: set[int]
-    ) -> list[tuple[int, int]]:
-        """Prefer eligible servers, then local shards, then chunks, which are in the page cache."""
-        table, layout = self.network.table, self.network.get_layout(request.reference)
-        rotation = hash((request.reference.object_id, request.stripe_index // _RUN_STRIPE_COUNT))
-        return sorted(
-            (h for h in self.holders.get(request.reference.object_id, ()) if h[0] in reachable),
-            key=lambda holder: (
-                holder[0] in avoided,
-                holder[0] != self.network.server_index,
-                layout.get_fragment_index(holder[1], request.stripe_index) >= layout.data_count,
-                (holder[0] + rotation) % table.server_count,
-            ),
-        )
+        self, requests: Sequence[FragmentRequest], reachable: set[int], avoided: set[int]
+    ) -> list[_RequestState]:
+        """Prefer eligible servers, then local shards. Each call prefers other remote servers."""
+        own_index, unresponsive = self.network.server_index, self.unresponsive_servers
+        ranks = {
+            index: (index in avoided, index in unresponsive, index != own_index, random.random())
+            for index in reachable
+        }
+        states = []
+        for request in requests:
+            holders = (
+                h for h in self.holders.get(request.reference.object_id, ()) if h[0] in ranks
+            )
+            states.append(_RequestState(request, sorted(holders, key=lambda h: ranks[h[0]])))
+        return states
 
     def _plan_reads(
-        self,
-        requests: Sequence[FragmentRequest],
-        fragments: list[dict[int, Buffer]],
-        candidates: list[list[tuple[int, int]]],
-        unusable_servers: set[int],
-        avoided: set[int],
+        self, states: Sequence[_RequestState], unusable_servers: set[int], avoided: set[int]
     ) -> dict[int, _Reads]:
-        """Return the next reads by server, and remove them from `candidates` unless this raises."""
-        choices = [
-            self._choose_reads(
-                request, available, [h for h in holders if h[0] not in unusable_servers], avoided
-            )
-            for request, available, holders in zip(requests, fragments, candidates, strict=True)
-        ]
+        """Return the next reads by server, and record them in `states` unless this raises.
+
+        A request's stripes share their first sources. After a failure, each stripe has its own.
+        """
+        choices = []
+        for state in states:
+            stripes, requested = state.request.shards_by_stripe, state.requested_stripes
+            incomplete = [
+                index
+                for index, shards in stripes.items()
+                if len(available := state.fragments[index]) < self.network.table.majority_count
+                and not available.keys() >= set(shards)
+            ]
+            for group in [[index] for index in incomplete] if requested else [incomplete]:
+                candidates = [
+                    holder
+                    for holder in state.holders
+                    if holder[0] not in unusable_servers
+                    and group[0] not in requested.get(holder, ())
+                ]
+                choices.append((state, self._choose_reads(state, group, candidates, avoided)))
         reads: dict[int, _Reads] = defaultdict(list)
-        for request_index, (request, holders) in enumerate(zip(requests, choices, strict=True)):
-            for server_index, shard_index in holders:
-                candidates[request_index].remove((server_index, shard_index))
-                address = RecordAddress(request.reference, shard_index, request.stripe_index)
-                reads[server_index].append((request_index, address))
+        for state, choice in choices:
+            for holder, indexes in choice.items():
+                state.requested_stripes.setdefault(holder, set()).update(indexes)
+                address = RecordAddress(state.request.reference, holder[1], tuple(indexes))
+                reads[holder[0]].append((state, address))
         return reads
 
     def _choose_reads(
-        self,
-        request: FragmentRequest,
-        available: dict[int, Buffer],
-        candidates: list[tuple[int, int]],
-        avoided: set[int],
-    ) -> list[tuple[int, int]]:
-        """Choose between the requested shards and any k shards, by the cost of reading them."""
-        missing = [index for index in request.shard_indexes if index not in available]
-        data_count = self.network.get_layout(request.reference).data_count
-        required_count = data_count - len(available)
-        if not missing or required_count <= 0:
-            return []
-        best_holders: dict[int, tuple[int, int]] = {}
+        self, state: _RequestState, stripes: list[int], candidates: list[_Holder], avoided: set[int]
+    ) -> Mapping[_Holder, list[int]]:
+        """Choose between the requested shards and any k shards, by the cost of reading them.
+
+        All `stripes` have fragments of the same shards so far.
+        """
+        request, available = state.request, state.fragments[stripes[0]]
+        data_count, own_index = self.network.table.majority_count, self.network.server_index
+        best_holders: dict[int, _Holder] = {}
         for holder in candidates:
             if holder[1] not in available:
                 best_holders.setdefault(holder[1], holder)
-        options = []
-        if all(index in best_holders for index in missing):
-            options.append([best_holders[index] for index in missing])
-        if len(best_holders) >= required_count:
-            options.append(list(best_holders.values())[:required_count])
+        missing = defaultdict(list)
+        for stripe_index in stripes:
+            for shard_index in request.shards_by_stripe[stripe_index]:
+                if shard_index not in available:
+                    missing[shard_index].append(stripe_index)
+        options = []  # Decoding a stripe costs as much as transferring one more record.
+        if missing.keys() <= best_holders.keys():
+            options.append(({best_holders[shard]: item for shard, item in missing.items()}, 0))
+        if len(best_holders) >= (required_count := data_count - len(available)):
+            holders = list(best_holders.values())[:required_count]
+            options.append((dict.fromkeys(holders, stripes), len(stripes)))
         if not options and not self.unresponsive_servers:
             raise ObjectLostError(request.reference.object_id)
         if not options:
             raise UnavailableError(
-                f"stripe {request.stripe_index} of object {request.reference.object_id} has "
+                f"stripe {stripes[0]} of object {request.reference.object_id} has "
                 f"{len(available) + len(best_holders)} of the {data_count} readable fragments "
                 "that it needs"
             )
         return min(
             options,
-            key=lambda holders: (
-                any(index in avoided for index, _ in holders),
-                sum(index != self.network.server_index for index, _ in holders),
+            key=lambda option: (
+                any(index in avoided for index, _ in option[0]),
+                option[1] + sum(len(item) for h, item in option[0].items() if h[0] != own_index),
             ),
-        )
+        )[0]
 
-    def _unwrap_records(
-        self,
-        reads: _Reads,
-        records: memoryview,
-        fragments: list[dict[int, Buffer]],
-    ) -> None:
+    def _unwrap_records(self, reads: _Reads, records: memoryview) -> None:
         offset = 0
-        for request_index, address in reads:
-            stop = offset + self.network.get_layout(address.reference).record_size
-            fragment = unwrap_record(
-                address.reference.object_id,
-                address.shard_index,
-                address.stripe_index,
-                records[offset:stop],
-            )
-            if fragment is not None:
-                fragments[request_index][address.shard_index] = fragment
-            offset = stop
+        for state, address in reads:
+            object_id, shard_index = address.reference.object_id, address.shard_index
+            size = self.network.get_layout(address.reference).record_size
+            for stripe_index in address.stripe_indexes:
+                record, offset = records[offset : offset + size], offset + size
+                if fragment := unwrap_record(object_id, shard_index, stripe_index, record):
+                    state.fragments[stripe_index][shard_index] = fragment
+
+    def _recover_fragments(self, state: _RequestState) -> list[Buffer]:
+        layout = self.network.get_layout(state.request.reference)
+        return [
+            fragment
+            for index, shards in state.request.shards_by_stripe.items()
+            for fragment in recover_fragments(layout, index, state.fragments[index], shards)
+        ]
 
 
 async def open_reader(
@@ -245,7 +259,7 @@ async def _query_holders(
         required_count=network.table.majority_count - len(slow_indexes),
         min_hedge_seconds=TRANSFER_HEDGE_SECONDS,
     )
-    holders: dict[str, list[tuple[int, int]]] = defaultdict(list)
+    holders: Holders = defaultdict(list)
     for server_index, listing in listings.items():
         for object_id, shard_indexes in listing.items():
             holders[object_id] += [(server_index, shard_index) for shard_index in shard_indexes]

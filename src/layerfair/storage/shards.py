@@ -1,7 +1,6 @@
 """One server's shard files. Every method blocks, and is safe across threads and processes."""
 
 import errno
-import itertools
 import logging
 import os
 import shutil
@@ -19,6 +18,8 @@ from layerfair.storage.layout import Layout, ObjectReference
 logger = logging.getLogger(__name__)
 _WRITEBACK_BYTES = 4 << 20
 _ABANDONED_SECONDS = 3600
+# Reading a shorter gap between records takes less time than another request to the disk.
+_MAX_GAP_BYTES = 128 * 1024
 # Other errors, such as too many open files, say nothing about the data.
 _DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
@@ -41,9 +42,11 @@ class ShardWrite:
 
 @dataclass(frozen=True)
 class RecordAddress:
+    """The records of some stripes in one shard."""
+
     reference: ObjectReference
     shard_index: int
-    stripe_index: int
+    stripe_indexes: tuple[int, ...]
 
 
 class ShardStore:
@@ -110,47 +113,42 @@ class ShardStore:
 
     def read_records(self, addresses: Sequence[RecordAddress]) -> bytearray:
         """Concatenate the records. One that is missing or corrupt fails its checksum."""
-        shards = [
-            (reference, shard_index, [address.stripe_index for address in group])
-            for (reference, shard_index), group in itertools.groupby(
-                addresses, lambda address: (address.reference, address.shard_index)
-            )
-        ]
         sizes = [
-            reference.get_layout(self._server_count).record_size * len(stripe_indexes)
-            for reference, _, stripe_indexes in shards
+            address.reference.get_layout(self._server_count).record_size
+            * len(address.stripe_indexes)
+            for address in addresses
         ]
         remaining = memoryview(records := bytearray(sum(sizes)))
-        for shard, size in zip(shards, sizes, strict=True):
+        for address, size in zip(addresses, sizes, strict=True):
             with suppress(FileNotFoundError):
-                self._read_shard(*shard, remaining[:size])
+                self._read_shard(address, remaining[:size])
             remaining = remaining[size:]
         return records
 
-    def _read_shard(
-        self,
-        reference: ObjectReference,
-        shard_index: int,
-        stripe_indexes: Sequence[int],
-        records: memoryview,
-    ) -> None:
-        layout, object_id = reference.get_layout(self._server_count), reference.object_id
-        offsets = [layout.get_record_offset(shard_index, index) for index in stripe_indexes]
-        parity_offset, size = layout.get_parity_offset(shard_index), layout.record_size
+    def _read_shard(self, address: RecordAddress, content: memoryview) -> None:
+        layout, shard_index = address.reference.get_layout(self._server_count), address.shard_index
+        object_id, size = address.reference.object_id, layout.record_size
+        offsets = [layout.get_record_offset(shard_index, i) for i in address.stripe_indexes]
+        records = {offset: content[i * size : (i + 1) * size] for i, offset in enumerate(offsets)}
+        parity_offset = layout.get_parity_offset(shard_index)
+        parity = merge_ranges((i for i in offsets if i >= parity_offset), size, _MAX_GAP_BYTES)
         with (
             self._record_damage(object_id, shard_index),
             open(self.get_path(object_id, shard_index), "rb", buffering=0) as file,
         ):
-            # Parity is not in the page cache. This reads all of it with one request to the disk.
-            if parity := [offset for offset in offsets if offset >= parity_offset]:
-                length = max(parity) + size - min(parity)
-                os.posix_fadvise(file.fileno(), min(parity), length, os.POSIX_FADV_WILLNEED)
-            for stripe_index, offset in zip(stripe_indexes, offsets, strict=True):
-                record, records = records[:size], records[size:]
-                with self._record_damage(object_id, shard_index):
-                    os.preadv(file.fileno(), [record], offset)
-                if unwrap_record(object_id, shard_index, stripe_index, record) is None:
-                    self.mark_damaged(object_id, shard_index)
+            for span in parity:
+                os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_WILLNEED)
+            for span in merge_ranges(offsets, size):
+                with suppress(OSError):  # Its records are then read one at a time.
+                    os.preadv(file.fileno(), [records[i] for i in span[::size]], span.start)
+            for stripe_index, offset in zip(address.stripe_indexes, offsets, strict=True):
+                if not unwrap_record(object_id, shard_index, stripe_index, records[offset]):
+                    with self._record_damage(object_id, shard_index):
+                        os.preadv(file.fileno(), [records[offset]], offset)
+                    if not unwrap_record(object_id, shard_index, stripe_index, records[offset]):
+                        self.mark_damaged(object_id, shard_index)
+            for span in parity:  # It would evict chunks from the page cache.
+                os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_DONTNEED)
 
     @contextmanager
     def _record_damage(self, object_id: str, shard_index: int) -> Iterator[None]:
@@ -207,6 +205,15 @@ class ShardStore:
         """Return (directory, name) pairs. Building a path for each would dominate the cost."""
         directories = (self._sealed, self._incoming, self._damaged)
         return [(directory, name) for directory in directories for name in os.listdir(directory)]
+
+
+def merge_ranges(offsets: Iterable[int], size: int, max_gap: int = 0) -> list[range]:
+    """Return the fewest ranges that cover `size` bytes at each offset, and no longer gap."""
+    ranges: list[range] = []
+    for offset in sorted(offsets):
+        is_merged = ranges and offset <= ranges[-1].stop + max_gap
+        ranges.append(range(ranges.pop().start if is_merged else offset, offset + size))
+    return ranges
 
 
 def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:

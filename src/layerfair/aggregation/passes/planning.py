@@ -71,8 +71,9 @@ def replan_step(
     if geometry.is_sketched:
         vectors = measured.coefficients * geometry.norms
         products = measured.products * invert_norms(geometry.norms)
-        if not apply_secants(geometry.cosines, vectors, products):
+        if (cosines := apply_secants(geometry.cosines, vectors, products)) is None:
             return dict.fromkeys(measured.layer_indexes)
+        geometry = replace(geometry, cosines=cosines)
         solution = solve_trainable(plan, assessment, geometry, solution.sketched_parts)
     rounding = plan_rounding(plan, geometry, solution, rounding.min_bit_count, rounding.min_margin)
     step = _plan_refinement(geometry, LayerStep(solution, rounding), measured)

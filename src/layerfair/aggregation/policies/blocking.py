@@ -9,6 +9,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from layerfair.aggregation.geometry import compare_with_others, compute_length
+from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER
 from layerfair.aggregation.records import (
@@ -85,7 +86,7 @@ def _detect_protected_rows(rows: RowSummary) -> BoolArray:
 
 
 def detect_blocking_rows(
-    cosines: FloatArray,
+    cosines: SymmetricMatrix,
     is_constraint: BoolArray,
     max_count: int,
     is_suspect: BoolArray | bool = False,
@@ -132,7 +133,7 @@ def detect_blocking_rows(
 
 
 def _measure_progress(
-    cosines: FloatArray, is_kept: BoolArray, initial: FloatArray
+    cosines: SymmetricMatrix, is_kept: BoolArray, initial: FloatArray
 ) -> tuple[float, FloatArray]:
     """Return the share of the mean unit update that constraints leave, and their multipliers."""
     target = is_kept / max(1, is_kept.sum())

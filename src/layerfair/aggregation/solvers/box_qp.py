@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from layerfair.aggregation.packed_matrix import PackedMatrix, SymmetricMatrix
 from layerfair.aggregation.records import BoolArray, FloatArray
 from layerfair.aggregation.solvers.subsystems import SubsystemSolver, extract_submatrix
 
@@ -35,7 +36,7 @@ _DAQP_INFINITY = 1e30
 class BoxProblem:
     """Minimize x (hessian + ridge I) x / 2 + linear x over 0 <= x <= upper_bounds."""
 
-    hessian: FloatArray
+    hessian: SymmetricMatrix
     linear: FloatArray
     upper_bounds: FloatArray
     ridge: float
@@ -44,7 +45,8 @@ class BoxProblem:
 
     def multiply_hessian(self, values: FloatArray) -> FloatArray:
         (rows,) = values.nonzero()
-        if len(rows) > _MAX_GATHERED_FRACTION * len(values):
+        is_packed = isinstance(self.hessian, PackedMatrix)
+        if len(rows) > (0 if is_packed else _MAX_GATHERED_FRACTION * len(values)):
             return self.hessian @ values
         return values[rows] @ self.hessian[rows]
 

@@ -7,6 +7,7 @@ the errors measured in journal/rounding-margin.md.
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_length, is_negligible
+from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.aggregation.records import BoolArray, FloatArray
 
 MIN_COSINE = -1e-6
@@ -32,7 +33,7 @@ def estimate_squared_length_error(coefficients: FloatArray, size: int) -> float:
 
 
 def verify_direction(
-    cosines: FloatArray,
+    cosines: SymmetricMatrix,
     size: int,
     is_constraint: BoolArray,
     coefficients: FloatArray,

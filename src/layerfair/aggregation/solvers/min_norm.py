@@ -9,6 +9,7 @@ member's right-hand side and multiplier bound are proportional to its decay weig
 import numpy as np
 
 from layerfair.aggregation.geometry import compute_length, is_negligible
+from layerfair.aggregation.packed_matrix import PackedMatrix
 from layerfair.aggregation.records import FloatArray
 from layerfair.aggregation.solvers.box_qp import BoxProblem, BoxSolution, solve_box_qp
 from layerfair.aggregation.solvers.problem import Direction, LayerProblem
@@ -64,7 +65,12 @@ def _solve_dual(
 ) -> BoxSolution:
     """Return one multiplier per row, then that of `fairness_row`."""
     products = problem.cosines @ fairness_row
-    hessian = np.block([[problem.cosines, products[:, None]], [products, products @ fairness_row]])
+    last_row = np.append(products, products @ fairness_row)
+    hessian = (
+        problem.cosines.append_row(last_row)
+        if isinstance(problem.cosines, PackedMatrix)
+        else np.block([[problem.cosines, products[:, None]], [last_row]])
+    )
     initial = live_direction.multipliers if live_direction else np.zeros(len(hessian))
     upper_bounds = np.append(
         problem.compute_multiplier_bounds(history_budget=initial.sum()),

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.aggregation.records import BoolArray, FloatArray
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.aggregation.solvers.conflict_check import verify_direction
@@ -15,7 +16,7 @@ class LayerProblem:
 
     settings: AggregationSettings
     size: int
-    cosines: FloatArray
+    cosines: SymmetricMatrix
     clipped_norms: FloatArray
     loss_ratios: FloatArray
     priorities: FloatArray

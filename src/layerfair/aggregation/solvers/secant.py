@@ -3,6 +3,7 @@
 import numpy as np
 
 from layerfair.aggregation.geometry import NEGLIGIBLE_RATIO
+from layerfair.aggregation.packed_matrix import PackedMatrix, SymmetricMatrix
 from layerfair.aggregation.records import FloatArray
 
 # A vector that differs less from the later ones would add mostly float32 rounding errors.
@@ -10,11 +11,13 @@ _MIN_RELATIVE_RESIDUAL = 3e-5
 _STRIP_ROW_COUNT = 64
 
 
-def apply_secants(gram: FloatArray, vectors: FloatArray, products: FloatArray) -> bool:
-    """Change `gram` in place so that `vectors @ gram == products`, the last row most precisely.
+def apply_secants(
+    gram: SymmetricMatrix, vectors: FloatArray, products: FloatArray
+) -> SymmetricMatrix | None:
+    """Return `gram` changed so that `vectors @ gram == products`, the last row most precisely.
 
-    The result is positive semidefinite. Returns False, with `gram` unchanged, if the last vector
-    has no length according to `gram` or to its products.
+    The result is positive semidefinite. A dense `gram` is overwritten. Returns None if the last
+    vector has no length according to `gram` or to its products.
     """
     basis, sketched, exact, added = np.empty((4, 0, len(gram)))
     for vector, estimate, product in zip(
@@ -36,9 +39,11 @@ def apply_secants(gram: FloatArray, vectors: FloatArray, products: FloatArray) -
             )
             added = np.vstack([added, residual / np.sqrt(exact_square)])
         elif not len(basis):
-            return False
+            return None
     left, right = np.vstack([added, sketched]).T, np.vstack([added, -sketched])
+    if isinstance(gram, PackedMatrix):
+        return gram.add_product(left, right.T)
     for start in range(0, len(gram), _STRIP_ROW_COUNT):
         strip = slice(start, start + _STRIP_ROW_COUNT)
         gram[strip] += left[strip] @ right
-    return True
+    return gram

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
+from layerfair.aggregation.packed_matrix import Indexes, PackedMatrix, SymmetricMatrix
 from layerfair.aggregation.records import BoolArray, FloatArray
 
 # Smaller systems take less time than importing SciPy would save.
@@ -19,13 +20,19 @@ _MAX_BORDER_FRACTION = 0.2
 _STRIP_ROW_COUNT = 16
 
 
-def extract_submatrix(matrix: FloatArray, mask: BoolArray, ridge: float) -> FloatArray:
-    """Return the rows and columns in `mask`, with `ridge` added to the diagonal."""
-    indexes = np.flatnonzero(mask)
-    submatrix = np.empty((len(indexes), len(indexes)))
-    for start in range(0, len(indexes), _STRIP_ROW_COUNT):
+def _extract_block(matrix: SymmetricMatrix, rows: Indexes, columns: Indexes) -> FloatArray:
+    if isinstance(matrix, PackedMatrix):
+        return matrix[np.ix_(rows, columns)]
+    block = np.empty((len(rows), len(columns)))
+    for start in range(0, len(rows), _STRIP_ROW_COUNT):
         strip = slice(start, start + _STRIP_ROW_COUNT)
-        matrix[indexes[strip]].take(indexes, axis=1, out=submatrix[strip], mode="clip")
+        matrix[rows[strip]].take(columns, axis=1, out=block[strip], mode="clip")
+    return block
+
+
+def extract_submatrix(matrix: SymmetricMatrix, mask: BoolArray, ridge: float) -> FloatArray:
+    """Return the rows and columns in `mask`, with `ridge` added to the diagonal."""
+    submatrix = _extract_block(matrix, np.flatnonzero(mask), np.flatnonzero(mask))
     submatrix.flat[:: len(submatrix) + 1] += ridge
     return submatrix
 
@@ -42,7 +49,7 @@ def _load_lapack() -> tuple[Any, Any]:
 class SubsystemSolver:
     """Solves subsystems of the symmetric `matrix` + `ridge` I."""
 
-    matrix: FloatArray
+    matrix: SymmetricMatrix
     ridge: float
     _factor: tuple[BoolArray, FloatArray] | None = None
 
@@ -74,7 +81,9 @@ class SubsystemSolver:
         is_added, removed = mask & ~is_factored, np.flatnonzero(~mask[is_factored])
         added_count = np.count_nonzero(is_added)
         border = np.zeros((added_count + len(removed) + 1, len(lower)))
-        border[:added_count] = self.matrix[is_added].compress(is_factored, axis=1)
+        border[:added_count] = _extract_block(
+            self.matrix, np.flatnonzero(is_added), np.flatnonzero(is_factored)
+        )
         border[added_count + np.arange(len(removed)), removed] = 1
         border[-1] = right_side[is_factored]
         border = lapack.dtrtrs(lower, border.T, lower=1, overwrite_b=1)[0].T

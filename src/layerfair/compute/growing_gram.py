@@ -1,0 +1,140 @@
+"""A Gram matrix whose rows are replaced as updates arrive, in memory that workers can map.
+
+Servers exchange new rows as one vector: each kept row's products with the new rows, the new rows'
+lower triangle, and their exact squared norms, which a sketch's diagonal only estimates.
+"""
+
+import itertools
+import mmap
+import os
+import weakref
+from collections.abc import Iterator, Sequence
+from multiprocessing import reduction
+from typing import Any
+
+import numpy as np
+
+from layerfair.aggregation.packed_matrix import (
+    Entries,
+    Indexes,
+    PackedMatrix,
+    SymmetricMatrix,
+    count_packed_entries,
+    split_rows,
+    unpack_if_small,
+)
+from layerfair.aggregation.records import FloatArray
+
+# Leaves room for sums of many partial entries.
+_MAX_FLOAT32_ENTRY = 1e35
+# Pickling a smaller matrix is faster than passing its file descriptor.
+_MIN_SHARED_BYTES = 2 << 20
+
+
+def count_new_entries(kept_count: int, row_count: int) -> int:
+    return (row_count - kept_count) * (row_count + kept_count + 3) // 2
+
+
+def narrow_entries(entries: Entries) -> Entries:
+    """Convert to float32 if they fit. Its rounding is no worse than that of the summed products."""
+    magnitude = max(entries.max(initial=0), -entries.min(initial=0))
+    return entries.astype(np.float32, copy=False) if magnitude < _MAX_FLOAT32_ENTRY else entries
+
+
+def sum_entries(parts: Sequence[Entries], entry_count: int) -> Entries:
+    """Sum in float64 and in order, so that the result does not depend on timing."""
+    total: Entries = np.empty(entry_count, np.float32)
+    for batch in split_rows(entry_count, 1):
+        sums = np.zeros(batch.stop - batch.start)
+        for part in parts:
+            sums += part[batch]
+        total = total.astype(np.result_type(total, narrow_entries(sums)), copy=False)
+        total[batch] = sums
+    return total
+
+
+class _SharedEntries:
+    """Zeros at first. Unpickling a large one maps the same memory, read-only."""
+
+    def __init__(self, count: int, dtype: np.dtype[Any]) -> None:
+        self._descriptor: int | None = None
+        self.values: Entries = np.zeros(count, dtype)
+        if self.values.nbytes >= _MIN_SHARED_BYTES:
+            self._descriptor = os.memfd_create("gram")
+            weakref.finalize(self, os.close, self._descriptor)
+            os.ftruncate(self._descriptor, self.values.nbytes)
+            self.values = np.frombuffer(mmap.mmap(self._descriptor, 0), dtype)
+
+    def __getstate__(self) -> tuple[Any, Entries]:
+        if self._descriptor is None:
+            return None, self.values
+        return reduction.DupFd(self._descriptor), self.values[:0]
+
+    def __setstate__(self, state: tuple[Any, Entries]) -> None:
+        handle, self.values = state
+        if handle:
+            with open(handle.detach(), "rb") as file:
+                memory = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            self.values = np.frombuffer(memory, self.values.dtype)
+
+
+class GrowingGram:
+    """A new row takes the slot of a removed one. Unused capacity takes no physical memory."""
+
+    def __init__(self) -> None:
+        self.row_ids: tuple[str, ...] = ()
+        self._slots: Indexes = np.empty(0, np.intp)
+        self._squared_norms: FloatArray = np.empty(0)
+        self._entries = _SharedEntries(0, np.dtype(np.float32))
+
+    def get_matrix(self, row_ids: Sequence[str]) -> SymmetricMatrix:
+        """Return the matrix of these rows, which is valid until the next change."""
+        slots = self._slots[self._find_rows(row_ids)]
+        return unpack_if_small(PackedMatrix.from_entries(self._entries.values, slots))
+
+    def get_squared_norms(self, row_ids: Sequence[str]) -> FloatArray:
+        return self._squared_norms[self._find_rows(row_ids)]
+
+    def export_rows(self) -> Entries:
+        """Return all rows as new rows."""
+        values = self._entries.values
+        batches = (values[indexes] for indexes in self._locate_new_entries(0))
+        return np.concatenate([*batches, self._squared_norms], dtype=values.dtype)
+
+    def replace_rows(
+        self, row_ids: tuple[str, ...], kept_indexes: Sequence[int], parts: Sequence[Entries]
+    ) -> Entries:
+        """Keep the rows with these indexes. Append and return the sum of the new rows `parts`."""
+        kept, new_count = list(kept_indexes), len(row_ids) - len(kept_indexes)
+        new_rows = remaining = sum_entries(parts, count_new_entries(len(kept), len(row_ids)))
+        free_slots = np.setdiff1d(np.arange(len(row_ids)), self._slots[kept])
+        self._reserve_slots(len(row_ids), new_rows.dtype)
+        self._slots = np.concatenate([self._slots[kept], free_slots[:new_count]])
+        for indexes in self._locate_new_entries(len(kept)):
+            # Only a row whose norm overflowed has such products, and it counts as zero.
+            batch, remaining = remaining[: len(indexes)], remaining[len(indexes) :]
+            self._entries.values[indexes] = np.where(np.isfinite(batch), batch, 0)
+        self._squared_norms = np.concatenate([self._squared_norms[kept], remaining])
+        self.row_ids = row_ids
+        return new_rows
+
+    def _find_rows(self, row_ids: Sequence[str]) -> list[int]:
+        index_by_id = dict(zip(self.row_ids, itertools.count()))
+        return [index_by_id[row_id] for row_id in row_ids]
+
+    def _reserve_slots(self, slot_count: int, dtype: np.dtype[Any]) -> None:
+        previous, entry_count = self._entries.values, count_packed_entries(slot_count)
+        if entry_count > len(previous) or dtype.itemsize > previous.itemsize:
+            previous = previous[: count_packed_entries(self._slots.max(initial=-1) + 1)]
+            capacity = 2 * max(entry_count, len(previous))
+            self._entries = _SharedEntries(capacity, np.result_type(previous, dtype))
+            self._entries.values[: len(previous)] = previous
+
+    def _locate_new_entries(self, kept_count: int) -> Iterator[Indexes]:
+        matrix = PackedMatrix.from_entries(self._entries.values, self._slots)
+        kept, new = np.split(np.arange(len(matrix)), [kept_count])
+        for batch in split_rows(len(kept), len(new)):
+            yield matrix.locate_entries(kept[batch, None], new).ravel()
+        for batch in split_rows(len(new), len(new)):
+            rows, columns = new[batch, None], new[: batch.stop]
+            yield matrix.locate_entries(rows, columns)[rows >= columns]
