@@ -401,3 +401,8 @@ def test_a_serialized_model_beside_float_arrays_is_refused(tmp_path):
         train_one_version(tmp_path, client)
     result = run_message_strategy([client, client], initial)
     assert result.train_metrics_clientapp[1]["rejected_count"] == 2
+
+
+def test_an_object_that_is_no_client_is_refused(tmp_path):
+    with pytest.raises(TypeError, match="NumPyClient, Client or ClientApp"):
+        adapter.run_member(tmp_path, lambda context: None)

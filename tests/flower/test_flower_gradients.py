@@ -66,6 +66,18 @@ def test_a_client_app_sends_its_gradient(run_rounds, caplog, published_dtype, lo
     assert "sending the weight change" not in caplog.text
 
 
+def test_equal_parameters_that_training_leaves_unchanged_cause_no_fallback(run_rounds):
+    def create_module():
+        model = create_model().extend([torch.nn.LayerNorm(2), torch.nn.LayerNorm(2)])
+        for norm in model[3:]:  # Steps are rounded away, as for bfloat16 ones at a usual rate.
+            torch.nn.init.constant_(norm.weight, 2.0**22)
+        return model
+
+    upload = run_rounds(TorchClient(create_module), create_module())[0]
+    assert upload.direction == "gradient"
+    assert not upload["3.weight"].any()
+
+
 def test_update_direction_selects_the_weight_change(run_rounds):
     uploads = run_rounds(client := TorchClient(), create_model(), update_direction="weights")
     client.references[1].check_change(uploads[1])

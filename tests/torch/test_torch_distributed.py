@@ -15,6 +15,7 @@ import sys, pytest
 from support.gradients import *
 from support.torch_models import *
 from torch.distributed import fsdp
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from layerfair import LayerfairError
 
 kit, rendezvous_path, rank = *sys.argv[1:3], int(sys.argv[3])
@@ -31,16 +32,24 @@ with pytest.raises(LayerfairError, match="does not match the published model"):
 reference, uploads = Reference(create_model()), capture_uploads(pytest.MonkeyPatch())
 reference.train_epoch(torch.optim.Adam(reference.model.parameters()))
 model = nn.parallel.DistributedDataParallel(create_model(), gradient_as_bucket_view=True)
-optimizer = torch.optim.Adam(model.parameters())
-options = {"distributed": True, "once": True, "upload_dtype": "float32"}
-for _ in adapter.iterate_rounds(kit, model, evaluate, **options):
+
+def train_partition(optimizer):
     for features, labels in BATCHES:
         optimizer.zero_grad()
         compute_loss(model, (features[rank::2], labels[rank::2])).backward()
         optimizer.step()
+
+options = {"distributed": True, "once": True, "upload_dtype": "float32"}
+for _ in adapter.iterate_rounds(kit, model, evaluate, **options):
+    train_partition(torch.optim.Adam(model.parameters()))
 assert len(uploads) == (rank == 0)
 for upload in uploads:
     reference.check_gradient(upload)
+
+model = nn.parallel.DistributedDataParallel(create_model())
+with adapter.record_update(model) as update:
+    train_partition(ZeroRedundancyOptimizer(model.parameters(), torch.optim.Adam))
+reference.check_gradient(update.delta)
 torch.distributed.destroy_process_group()
 """
 

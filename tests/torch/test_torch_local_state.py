@@ -51,6 +51,20 @@ def test_local_tensors_are_not_sent_and_survive_a_restart(tmp_path, omitted_patt
     assert report["members"]["a"]["uses_local_tensors"] is True
 
 
+@pytest.mark.parametrize("omitted_patterns", [["head.*"], []], ids=["omitted", "published"])
+def test_a_recorded_delta_without_local_tensors_is_accepted(tmp_path, omitted_patterns):
+    cluster = create_cluster(tmp_path, Network(), omitted_patterns)
+    with cluster, Client(cluster.member_kits["a"]) as client:
+        base, model = client.fetch_model(), create_member_model()
+        with adapter.record_update(model, **LOCAL) as update:
+            train(model)
+        client.submit_delta(base, update.delta, evaluate(model))
+        published = client.fetch_model(base.version).weights
+    changed_names = [n for n in published if not np.array_equal(published[n], base.weights[n])]
+    assert "encoder.weight" in changed_names
+    assert "head.weight" not in changed_names
+
+
 @pytest.mark.parametrize(
     ("pattern", "message"), [("haed.*", "matches no tensor"), ("decoder.*", "all or none")]
 )

@@ -187,6 +187,9 @@ def test_user_errors_name_the_tensor(cluster):
         adapter.run_member(kit_directory, model, lambda m: m.head.bias.data.div_(0), evaluate)
     with pytest.raises(InvalidUpdateError, match=r"'frozen\.\w+' is declared frozen"):
         adapter.run_member(kit_directory, model.requires_grad_(), train, evaluate, once=True)
+    normalize_weight = nn.utils.parametrizations.weight_norm
+    with pytest.raises(InvalidUpdateError, match=r"removed tensor 'head\.weight'"):
+        adapter.run_member(kit_directory, model, lambda m: normalize_weight(m.head), evaluate)
     model.head = nn.Linear(8, 3)
     with pytest.raises(InvalidModelError, match=r"head\.bias.*\(2,\).*\(3,\)"):
         adapter.run_member(kit_directory, model, train, evaluate)

@@ -11,6 +11,7 @@ from support.torch_models import Network, adapter, nn, torch
 
 from layerfair import FairAggregator, InvalidUpdateError, MemberUpdate
 
+pytestmark = pytest.mark.usefixtures("tensor_size_class")
 optim = torch.optim
 OPTIMIZERS = {
     "nesterov_foreach": partial(optim.SGD, momentum=0.9, nesterov=True, foreach=True),
@@ -201,4 +202,13 @@ def test_a_parameter_that_is_resized_between_steps_does_not_stop_training():
             model[0].data = torch.ones(size)
             model[0].grad = torch.ones(size)
             optim.Adam(model.parameters()).step()
+    reference.check_change(update.delta)
+
+
+def test_a_step_that_a_cuda_graph_captures_is_not_recorded(monkeypatch):
+    reference = Reference(model := create_model())
+    monkeypatch.setattr(torch.cuda, "is_initialized", lambda: True)
+    monkeypatch.setattr(torch.cuda, "is_current_stream_capturing", lambda: True)
+    with adapter.record_update(model) as update:
+        reference.train_epoch(optim.SGD(model.parameters(), 0.1))
     reference.check_change(update.delta)

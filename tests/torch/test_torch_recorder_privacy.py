@@ -1,11 +1,13 @@
 """The recorder never discloses what the member's program withheld."""
 
 import functools
+from types import FunctionType
 
 import pytest
 from support.gradients import BATCHES, Reference, compute_loss, create_model
 from support.torch_models import FEATURES, LABELS, adapter, torch
 
+pytestmark = pytest.mark.usefixtures("tensor_size_class")
 optim = torch.optim
 
 
@@ -109,6 +111,62 @@ def test_an_optimizer_that_adds_noise_in_its_step_sends_the_change(optimizer_cla
     reference = Reference(model := create_model())
     with adapter.record_update(model) as update:
         reference.train_epoch(optimizer_class(model.parameters()))
+    reference.check_change(update.delta)
+
+
+@pytest.mark.parametrize("is_base_hooked", [False, True])
+def test_a_subclass_contributes_the_gradients_that_it_passes_to_its_base(
+    is_base_hooked, monkeypatch
+):
+    class PrivateAdam(optim.Adam):
+        def step(self):
+            reference.add_gradients(-1)
+            add_noise(parameter.grad for parameter in model.parameters())
+            reference.add_gradients()
+            super().step()
+
+    reference = Reference(model := create_model())
+    optim.Adam(model.parameters())
+    if not is_base_hooked:  # As in a program that has created no instance of the base.
+        monkeypatch.setattr(optim.Adam, "step", optim.Adam.step.__wrapped__)
+    with adapter.record_update(model) as update:
+        reference.train_epoch(PrivateAdam(model.parameters()))
+    reference.check_gradient(update.delta)
+
+
+def create_sign_optimizer(model, module_name):
+    """Return an optimizer like Lion, whose step is a function of the module `module_name`."""
+
+    def step(self):
+        if self.inner_optimizers:
+            self.inner_optimizers[0].step()
+            return
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data.mul_(0.999).sub_(0.01 * parameter.grad.sign())
+
+    namespace = {"step": FunctionType(step.__code__, {"__name__": module_name})}
+    optimizer_class = type("Lion", (optim.Optimizer,), namespace)
+    optimizer = optimizer_class(model.parameters(), {"lr": 0.01, "weight_decay": 0.1})
+    optimizer.inner_optimizers = []
+    return optimizer
+
+
+@pytest.mark.parametrize("module_name", ["lion_pytorch.lion_pytorch", "own_program"])
+def test_a_known_package_or_the_members_consent_allows_recording(module_name):
+    reference = Reference(model := create_model())
+    optimizer = create_sign_optimizer(model, module_name)
+    optimizer.layerfair_record_gradients = module_name == "own_program"
+    with adapter.record_update(model) as update:
+        reference.train_epoch(optimizer)
+    reference.check_gradient(update.delta)
+
+
+def test_a_known_wrapper_around_a_noisy_optimizer_sends_the_change():
+    reference = Reference(model := create_model())
+    optimizer = create_sign_optimizer(model, "timm.optim.wrapper")
+    optimizer.inner_optimizers = [LangevinOptimizer(model.parameters())]
+    with adapter.record_update(model) as update:
+        reference.train_epoch(optimizer)
     reference.check_change(update.delta)
 
 

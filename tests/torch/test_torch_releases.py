@@ -15,6 +15,7 @@ from layerfair import Client
 from layerfair.client import NoReleaseError
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
+from layerfair.errors import InvalidModelError
 
 
 def create_cluster(directory, model):
@@ -142,3 +143,13 @@ def test_every_rank_evaluates_the_candidate_and_the_release(tmp_path):
     first_biases, second_biases = (json.loads(output.splitlines()[-1]) for output in outputs)
     assert first_biases == second_biases
     assert model.bias.item() in second_biases
+
+
+def test_a_release_of_the_replaced_model_is_named_as_such(tmp_path):
+    adapter.save_initial_model(replacement := torch.nn.Linear(8, 2), path := tmp_path / "new")
+    with create_cluster(tmp_path, Network()) as cluster:
+        run_command(cluster.admin_kit, "model", "release", 0)
+        run_command(cluster.admin_kit, "model", "replace", path)
+        with pytest.raises(InvalidModelError, match=r"release 1 .* replacement in version 1"):
+            adapter.load_released_model(cluster.member_kits["a"], replacement)
+        assert adapter.load_released_model(cluster.member_kits["a"], Network()) == 1

@@ -216,9 +216,9 @@ class Client:
             raise InvalidUpdateError(
                 f"delta must map names to arrays, received {type(delta).__name__}"
             )
-        if update_direction is None:
-            update_direction = delta.direction if isinstance(delta, Delta) else "weights"
-        delta = Delta(delta, parse_update_direction(update_direction))
+        delta = delta if isinstance(delta, Delta) else Delta(delta)
+        if update_direction is not None:
+            delta = Delta(delta, parse_update_direction(update_direction), delta.local_names)
         return self.submit_update(model, delta, evaluation, update_id, timeout)
 
     def submit_file(

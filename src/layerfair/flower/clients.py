@@ -63,6 +63,11 @@ def create_trainer(
         if client._call is None:
             return MessageTrainer(client, context, loss_key, has_order)
         client = _ClientFunctionApp(client, context)
+    if not (hasattr(client, "fit") and hasattr(client, "evaluate")) or isinstance(client, type):
+        raise TypeError(
+            "client must be an instance of Flower's NumPyClient, Client or ClientApp, "
+            f"received {client!r:.80}"
+        )
     return _ClientTrainer(client) if isinstance(client, Client) else _NumPyTrainer(client)
 
 

@@ -11,24 +11,27 @@ from layerfair.protocol.update_direction import UpdateDirection
 
 
 class Delta(dict[str, NDArray[Any]]):
-    """An update by tensor name, with the `direction` that reports give for it."""
+    """An update by tensor name, with the `direction` that reports give for it.
+
+    It omits the tensors in `local_names`. Those that the published model has are sent as zeros.
+    """
 
     def __init__(
-        self, arrays: Mapping[str, NDArray[Any]], direction: UpdateDirection = "weights"
+        self,
+        arrays: Mapping[str, NDArray[Any]],
+        direction: UpdateDirection = "weights",
+        local_names: Collection[str] = (),
     ) -> None:
         super().__init__(arrays)
-        self.direction = direction
+        self.direction, self.local_names = direction, local_names
 
 
-def scale_gradient_sums(
-    gradient_sums: Collection[NDArray[Any]], changes: Iterable[NDArray[Any]]
-) -> bool:
-    """Negate `gradient_sums` in place, and scale them by one factor to the norm of `changes`.
+def scale_gradient_sums(gradient_sums: Collection[NDArray[Any]], change_norm: float) -> bool:
+    """Negate `gradient_sums` in place, and scale them by one factor to `change_norm`.
 
-    `changes` are trained minus base values of the same parameters, in any partition. If a norm is
-    zero or not finite, returns False and modifies nothing: the caller sends the change instead.
+    If a norm is zero or not finite, returns False and modifies nothing.
     """
-    gradient_norm, change_norm = _compute_norm(gradient_sums), _compute_norm(changes)
+    gradient_norm = compute_norm(gradient_sums)
     if not (0 < gradient_norm < math.inf and 0 < change_norm < math.inf):
         return False
     for gradient_sum in gradient_sums:
@@ -36,7 +39,7 @@ def scale_gradient_sums(
     return True
 
 
-def _compute_norm(arrays: Iterable[NDArray[Any]]) -> float:
+def compute_norm(arrays: Iterable[NDArray[Any]]) -> float:
     # A float32 dot product of a whole tensor would lose digits.
     runs = (run for array in arrays for run in split_into_runs(array))
     with np.errstate(over="ignore", invalid="ignore"):

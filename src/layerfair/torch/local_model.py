@@ -92,6 +92,8 @@ class ModuleState:
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
         """Return the module's values of `published`. A local tensor keeps its published value."""
         tensors = get_tensors(self.module)
+        if names := set(map(normalize_name, published)) - tensors.keys() - self.local_names:
+            raise InvalidUpdateError(f"training removed tensor {min(names)!r}")
         return {
             name: array
             if normalize_name(name) in self.local_names

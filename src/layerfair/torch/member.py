@@ -12,7 +12,7 @@ from layerfair.client import Client, NoReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
@@ -95,13 +95,23 @@ def load_released_model(
     """
     with Client(kit_directory, state_directory=state_directory) as client:
         release, directory = client.fetch_release(timeout), client.transport.state_directory
-    if release is None:
-        raise NoReleaseError(
-            "there is no release yet; the first follows once members have evaluated a candidate, "
-            "or an administrator has run `layerfair model release VERSION`"
-        )
-    state = _restore_local_tensors(model, local_tensors, directory)
-    state.load_shared_weights(release.published_weights)
+        if release is None:
+            raise NoReleaseError(
+                "there is no release yet; the first follows once members have evaluated a "
+                "candidate, or an administrator has run `layerfair model release VERSION`"
+            )
+        state = _restore_local_tensors(model, local_tensors, directory)
+        try:
+            state.load_shared_weights(release.published_weights)
+        except InvalidModelError as error:
+            first_version = client.get_status(timeout).get("replacement_version") or 0
+            if first_version <= release.version:
+                raise
+            raise InvalidModelError(
+                f"release {release.number} (version {release.version}) does not fit the module: "
+                f"it precedes the model's replacement in version {first_version}. Load it into "
+                "the earlier model definition, or wait for the new model's first release"
+            ) from error
     if saved := find_release_tensors(directory, release.digest, state.get_local_weights()):
         load_arrays(model, saved)
     return release.number

@@ -1,11 +1,15 @@
 """`record_update`: the gradient recorder for a training loop outside the member loops."""
 
-from collections.abc import Iterator, Sequence
+import tempfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
+from functools import partial
+from typing import IO, Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import nn
 
 from layerfair.client.update_builder import NoGradientError, UpdateBuilder
@@ -13,7 +17,7 @@ from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import Delta
-from layerfair.torch.checksums import compute_checksum
+from layerfair.torch.checksums import MIN_LARGE_BYTES, compute_checksum
 from layerfair.torch.recorder import GradientRecorder
 from layerfair.torch.state_dict import convert_to_array, get_tensors, match_local_names
 from layerfair.torch.step_hooks import watch_optimizers
@@ -40,36 +44,56 @@ class RecordedUpdate:
         return self.delta.direction
 
 
-class _BaseWeights:
-    """The values before training. A frozen parameter is copied only once it is unfrozen."""
+class _BaseWeights(Mapping[str, NDArray[Any]]):
+    """The values before training. A frozen parameter is saved only once it is unfrozen.
 
-    def __init__(self, tensors: dict[str, torch.Tensor]) -> None:
+    Large tensors are in `file`, so that the gradient sums are the only copy in memory.
+    """
+
+    def __init__(self, tensors: dict[str, torch.Tensor], file: IO[bytes]) -> None:
+        self._file = file
+        self._readers: dict[str, Callable[[], NDArray[Any]]] = {}
         self._frozen = {
             name: (tensor, tensor.dtype, compute_checksum(tensor, _HOST))
             for name, tensor in tensors.items()
             if isinstance(tensor, nn.Parameter) and not tensor.requires_grad and tensor.numel()
         }
-        self.arrays = {
-            name: convert_to_array(name, tensor).copy()
-            for name, tensor in tensors.items()
-            if name not in self._frozen
-        }
+        for name, tensor in tensors.items():
+            if name not in self._frozen:
+                self._save_tensor(name, tensor)
 
-    def copy_unfrozen_parameters(self, _optimizer: object) -> None:
+    def __getitem__(self, name: str) -> NDArray[Any]:
+        return np.asarray(self._readers[name]())
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._readers)
+
+    def __len__(self) -> int:
+        return len(self._readers)
+
+    def _save_tensor(self, name: str, tensor: torch.Tensor) -> None:
+        array, file = convert_to_array(name, tensor), self._file
+        if array.nbytes < MIN_LARGE_BYTES:
+            self._readers[name] = array.copy().view
+            return
+        self._readers[name] = partial(np.memmap, file, array.dtype, "r", file.tell(), array.shape)
+        file.write(array.ravel().view(np.uint8).data)
+
+    def save_unfrozen_parameters(self, _optimizer: object) -> None:
         for name, (tensor, _, _) in self._frozen.items():
-            if tensor.requires_grad and name not in self.arrays and self._is_intact(name, tensor):
-                self.arrays[name] = convert_to_array(name, tensor).copy()
+            if tensor.requires_grad and name not in self._readers and self._is_intact(name, tensor):
+                self._save_tensor(name, tensor)
 
     def _is_intact(self, name: str, tensor: torch.Tensor) -> bool:
         _, dtype, checksum = self._frozen[name]
         return tensor.dtype != dtype or bool(compute_checksum(tensor, _HOST) == checksum)
 
-    def pop_change(self, name: str, tensor: torch.Tensor) -> np.ndarray:
+    def compute_change(self, name: str, tensor: torch.Tensor) -> np.ndarray:
         """Return the tensor's change, without the rounding of a conversion to another dtype."""
         change = np.zeros(tensor.shape, np.float32)
-        if name in self.arrays:
+        if name in self._readers:
             trained = convert_to_array(name, tensor)
-            base = self.arrays.pop(name).astype(trained.dtype, copy=False)
+            base = self[name].astype(trained.dtype, copy=False)
             dtype = np.result_type(trained.dtype, np.float32)
             with np.errstate(over="ignore", invalid="ignore"):
                 np.subtract(trained, base, out=change, dtype=dtype)
@@ -100,26 +124,28 @@ def record_update(
     local_names = match_local_names(tensors, local_tensors)
     tensors = {name: tensor for name, tensor in tensors.items() if name not in local_names}
     parameters = {n: t for n, t in tensors.items() if isinstance(t, nn.Parameter)}
-    base, recorder, update = _BaseWeights(tensors), GradientRecorder(parameters), RecordedUpdate()
-    with (
-        watch_optimizers(base.copy_unfrozen_parameters),
-        recorder.record_steps() if is_recording else nullcontext(),
-    ):
-        yield update
-    tensors = {name: tensor for name, tensor in get_tensors(model).items() if name in tensors}
-    if missing_names := base.arrays.keys() - tensors.keys():
-        raise InvalidUpdateError(f"training removed tensor {min(missing_names)!r} from the model")
+    recorder, update = GradientRecorder(parameters), RecordedUpdate()
     builder = _builders.setdefault(model, UpdateBuilder())
-    gradients: Weights = {}
-    if is_recording:
-        trained = {name: convert_to_array(name, tensors[name]) for name in base.arrays}
-        try:
-            gradients = recorder.compute_gradients(base.arrays, trained, parameters)
-        except NoGradientError as error:
-            builder.report_fallback(error)
-    update._delta = Delta(
-        {n: gradients[n] if n in gradients else base.pop_change(n, t) for n, t in tensors.items()},
-        "gradient" if gradients else "weights",
-    )
-    if not gradients and not any(array.any() for array in update.delta.values()):
+    with tempfile.TemporaryFile(prefix="layerfair-base-") as file:
+        base = _BaseWeights(tensors, file)
+        with (
+            watch_optimizers(base.save_unfrozen_parameters),
+            recorder.record_steps() if is_recording else nullcontext(),
+        ):
+            yield update
+            tensors = {n: tensor for n, tensor in get_tensors(model).items() if n in tensors}
+        if missing_names := set(base) - tensors.keys():
+            raise InvalidUpdateError(f"training removed tensor {min(missing_names)!r}")
+        gradients: Weights = {}
+        if is_recording:
+            trained = {name: convert_to_array(name, tensors[name]) for name in base}
+            try:
+                gradients = recorder.compute_gradients(base, trained, parameters)
+            except NoGradientError as error:
+                builder.report_fallback(error)
+        del recorder  # After a fallback, the changes replace its sums.
+        changes = {n: base.compute_change(n, t) for n, t in tensors.items() if n not in gradients}
+    arrays = {name: gradients[name] if name in gradients else changes[name] for name in tensors}
+    update._delta = Delta(arrays, "gradient" if gradients else "weights", local_names)
+    if not gradients and not any(array.any() for array in arrays.values()):
         builder.report_zero_update()

@@ -6,9 +6,10 @@ See journal/gradient-recorder.md.
 import math
 import threading
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from typing import Any
+from functools import cache
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -18,39 +19,37 @@ from torch.optim.optimizer import Optimizer
 from layerfair.client.buffers import allocate_buffer
 from layerfair.client.update_builder import CHECKPOINT_HINT, Arrays, NoGradientError
 from layerfair.tensors import Weights
-from layerfair.tensors.gradients import scale_gradient_sums, split_into_runs
-from layerfair.torch.checksums import Checksum, bind_checksum, compute_checksum
+from layerfair.tensors.gradients import compute_norm, scale_gradient_sums, split_into_runs
+from layerfair.torch.checksums import compute_checksum
+from layerfair.torch.known_steps import CONSENT_ATTRIBUTE
 from layerfair.torch.state_dict import convert_to_array, find_tied_names, view_as_tensor
 from layerfair.torch.step_hooks import StepHooks, watch_optimizers
+from layerfair.torch.write_detector import (
+    ChecksumDetector,
+    SnapshotDetector,
+    is_worth_a_snapshot,
+    take_snapshot,
+)
 
 OVERWRITE_TEMPLATE = "{!r} was changed before the first optimizer step. " + CHECKPOINT_HINT
 # Bounds the memory for a Flower client that trains a new copy of the model on every batch.
 _MAX_MODEL_COUNT = 3
-_DECOUPLED_DECAY_CLASS_NAMES = {"Adafactor", "AdamW", "Muon"}
 
 
 class _ParameterRecord:
-    """A parameter's gradient sum, and its checksums before the first step and after the last."""
+    """A parameter's gradient sum, and the detector of other writes to it."""
 
     def __init__(
-        self, parameter: torch.Tensor, gradient_sum: torch.Tensor, optimizer_class: type
+        self,
+        parameter: torch.Tensor,
+        gradient_sum: torch.Tensor,
+        detector: ChecksumDetector,
+        optimizer_class: type,
     ) -> None:
-        self.parameter, self.optimizer_class = parameter, optimizer_class
-        self.dtype, self.device = parameter.dtype, parameter.device
-        self.gradient_sum = gradient_sum
+        self.parameter, self.dtype, self.device = parameter, parameter.dtype, parameter.device
+        self.gradient_sum, self.detector = gradient_sum, detector
+        self.optimizer_class = optimizer_class
         self.peak_rate = 0.0
-        self.is_modified: bool | torch.Tensor = False
-        self._address: int | None = None
-        self.first_checksum = self.last_checksum = self.compute_checksum()
-
-    def compute_checksum(self) -> Checksum:
-        if (address := self.parameter.data_ptr()) != self._address:
-            self._address, self._checksum = address, bind_checksum(self.parameter, self.device)
-            self.gradient_sum = self.gradient_sum.to(self.parameter.device)
-            if self.gradient_sum.shape != self.parameter.shape:
-                self.gradient_sum = self.gradient_sum.new_zeros(self.parameter.shape)
-                self.is_modified = True
-        return self._checksum()
 
 
 class _TrainedTensor:
@@ -58,35 +57,33 @@ class _TrainedTensor:
 
     def __init__(self, name: str, base: NDArray[Any], trained: NDArray[Any]) -> None:
         self.name, self.base, self.trained = name, view_as_tensor(base), view_as_tensor(trained)
-        self._checksums: dict[object, tuple[int, int | None]] = {}
+        self._base_checksums: dict[object, int] = {}
+        self._trained_checksums: dict[object, int | None] = {}
 
-    def match_record(self, record: _ParameterRecord) -> tuple[bool, bool]:
-        """Return whether the steps started at the base values, and ended at the trained ones."""
-        if record.gradient_sum.shape != self.trained.shape:
-            return False, False
-        if (key := (record.dtype, record.device)) not in self._checksums:
-            trained = self.trained.to(record.dtype)
-            is_exact = trained is self.trained or bool((trained == self.trained).all())
-            self._checksums[key] = (
-                int(compute_checksum(self.base.to(record.dtype), record.device)),
-                int(compute_checksum(trained, record.device)) if is_exact else None,
-            )
-        first, last = self._checksums[key]
-        return first == int(record.first_checksum), last == int(record.last_checksum)
+    def is_start_of(self, record: _ParameterRecord) -> bool:
+        if (key := (record.dtype, record.device)) not in self._base_checksums:
+            self._base_checksums[key] = int(compute_checksum(self.base.to(key[0]), key[1]))
+        return self._base_checksums[key] == int(record.detector.first_checksum)
+
+    def is_result_of(self, record: _ParameterRecord) -> bool:
+        if record.detector.is_last_result(self.trained):
+            return True
+        if (key := (record.dtype, record.device)) not in self._trained_checksums:
+            values = self.trained.to(record.dtype)
+            is_exact = values is self.trained or bool((values == self.trained).all())
+            checksum = int(compute_checksum(values, record.device)) if is_exact else None
+            self._trained_checksums[key] = checksum
+        return self._trained_checksums[key] == record.detector.get_last_checksum()
 
     def is_changed(self) -> bool:
         return not torch.equal(self.base.to(self.trained.dtype), self.trained)
 
-    def iterate_changes(self, dtype: torch.dtype) -> Iterator[NDArray[Any]]:
-        """Yield the change in a parameter of `dtype`, which excludes rounding on load."""
+    def compute_change_norm(self, dtype: torch.dtype) -> float:
+        """Return the norm of the change in a parameter of `dtype`, without rounding on load."""
         arrays = (convert_to_array(self.name, t.to(dtype)) for t in (self.trained, self.base))
         working_dtype = np.float64 if dtype == torch.float64 else np.float32
-        for trained, base in zip(*map(split_into_runs, arrays), strict=True):
-            yield np.subtract(trained, base, dtype=working_dtype)
-
-
-def _has_decoupled_decay(optimizer: Optimizer) -> bool:
-    return any(base.__name__ in _DECOUPLED_DECAY_CLASS_NAMES for base in type(optimizer).__mro__)
+        runs = zip(*map(split_into_runs, arrays), strict=True)
+        return compute_norm(np.subtract(new, old, dtype=working_dtype) for new, old in runs)
 
 
 class GradientRecorder:
@@ -101,16 +98,15 @@ class GradientRecorder:
         parameters: Mapping[str, torch.Tensor] | None,
         shapes: Collection[tuple[int, ...]] = (),
     ) -> None:
-        self._shapes = set(shapes)
-        if parameters is None:
-            value_count = sum(map(math.prod, shapes))
-        else:
-            value_count = sum(p.numel() for p in set(parameters.values()) if p.requires_grad)
+        self._shapes, self._parameters = set(shapes), parameters
+        self._parameter_ids = set(map(id, (parameters or {}).values()))
+        self._trainable = {
+            p for p in (parameters or {}).values() if p.requires_grad and _is_dense_float(p)
+        }
+        value_count = sum(map(math.prod, shapes)) + sum(p.numel() for p in self._trainable)
         self._remaining_count = _MAX_MODEL_COUNT * value_count if parameters is None else math.inf
-        # Faulting in new pages for the sums would cost as much as recording three steps.
+        # Faulting in new pages for the sums would cost as much as recording ten steps.
         self._free_values = allocate_buffer(4 * value_count).view(np.float32)
-        self._parameters = parameters
-        self._parameter_ids = None if parameters is None else set(map(id, parameters.values()))
         self._records: dict[int, _ParameterRecord] = {}
         self._records_in_step: dict[int, list[_ParameterRecord]] = {}
         self._unknown_optimizer_name: str | None = None
@@ -120,45 +116,71 @@ class GradientRecorder:
         thread_id = threading.get_ident()
 
         def attach_optimizer(optimizer: Optimizer) -> None:
-            if self._parameter_ids is None:
+            if self._parameters is None:
                 is_relevant = threading.get_ident() == thread_id
             else:
                 is_relevant = has_any_parameter(optimizer, self._parameter_ids)
             if is_relevant and not hooks.attach_optimizer(optimizer):
                 self._unknown_optimizer_name = type(optimizer).__name__
 
-        with StepHooks(self) as hooks, watch_optimizers(attach_optimizer):
-            yield
+        for parameter in filter(is_worth_a_snapshot, self._trainable):
+            take_snapshot(parameter)  # Shows SnapshotDetector whether the first batch only reads.
+        try:
+            with StepHooks(self) as hooks, watch_optimizers(attach_optimizer):
+                yield
+        finally:
+            for record in self._records.values():
+                record.detector.release_snapshot()
 
     def begin_step(self, optimizer: Optimizer, is_repeated: bool) -> None:
+        # A CUDA graph would replay the additions after the sums have been freed.
+        cuda: Any = torch.cuda
+        if cuda.is_initialized() and cuda.is_current_stream_capturing():
+            return
+        is_repeated |= id(optimizer) in self._records_in_step  # Inside `super().step()`.
         # GradScaler leaves skipping and unscaling to a fused optimizer, through two attributes.
         is_applied = not is_repeated and not getattr(optimizer, "found_inf", False)
         records_in_step = self._records_in_step[id(optimizer)] = []
         for group in optimizer.param_groups:
             rate = 1.0 if group.get("lr") is None else float(group["lr"])
-            records = []
+            records, gradients = [], []
             for parameter in group["params"]:
-                if parameter.grad is None:
+                if (gradient := parameter.grad) is None:
                     continue
-                if record := self._records.get(id(parameter)):
-                    record.is_modified |= record.compute_checksum() != record.last_checksum
-                elif self._is_recordable(parameter):
-                    record = _ParameterRecord(
-                        parameter, self._allocate_sum(parameter), type(optimizer)
-                    )
-                    self._records[id(parameter)] = record
-                else:
+                record = self._records.get(id(parameter)) or self._add_record(parameter, optimizer)
+                if record is None:
                     continue
+                record.detector.begin_step()
+                if not record.gradient_sum.is_same_size(gradient):
+                    record.detector.is_modified = True
+                    continue
+                if not (gradient.is_cpu and record.gradient_sum.is_cpu):
+                    record.gradient_sum = record.gradient_sum.to(gradient.device)
                 if rate > record.peak_rate:
                     record.peak_rate = rate
                 records.append(record)
+                gradients.append(gradient.detach() if gradient.requires_grad else gradient)
             if records and rate and is_applied:
-                _add_gradients(records, optimizer, group)
+                _add_gradients(records, gradients, optimizer, group)
             records_in_step += records
 
     def end_step(self, optimizer: Optimizer) -> None:
         for record in self._records_in_step.pop(id(optimizer), ()):
-            record.last_checksum = record.compute_checksum()
+            record.detector.end_step()
+
+    def _add_record(self, parameter: Any, optimizer: Optimizer) -> _ParameterRecord | None:
+        is_shared = id(parameter) in self._parameter_ids or parameter.shape in self._shapes
+        if not is_shared or self._remaining_count < 0 or not _is_dense_float(parameter):
+            return None
+        # A Flower client ends with Tensor.numpy, which would turn every snapshot into a copy.
+        should_use_snapshots = is_worth_a_snapshot(parameter) and (
+            self._parameters is not None or parameter.grad.is_sparse
+        )
+        detector = (SnapshotDetector if should_use_snapshots else ChecksumDetector)(parameter)
+        self._records[id(parameter)] = record = _ParameterRecord(
+            parameter, self._allocate_sum(parameter), detector, type(optimizer)
+        )
+        return record
 
     def _allocate_sum(self, parameter: torch.Tensor) -> torch.Tensor:
         self._remaining_count -= (count := parameter.numel())
@@ -167,16 +189,6 @@ class GradientRecorder:
         values, self._free_values = self._free_values[:count], self._free_values[count:]
         values.fill(0)
         return torch.from_numpy(values.reshape(parameter.shape))
-
-    def _is_recordable(self, parameter: torch.Tensor) -> bool:
-        return (
-            (parameter.shape in self._shapes or id(parameter) in (self._parameter_ids or ()))
-            and self._remaining_count >= 0
-            and type(parameter.data) is torch.Tensor
-            and parameter.layout == torch.strided
-            and parameter.is_floating_point()
-            and parameter.numel() > 0
-        )
 
     def compute_gradients(
         self, base: Arrays, trained: Arrays, parameter_names: Collection[str]
@@ -189,81 +201,72 @@ class GradientRecorder:
             raise NoGradientError(
                 "the client trained over {} copies of the model", _MAX_MODEL_COUNT
             )
-        tensors = [_TrainedTensor(name, base[name], trained[name]) for name in base]
-        matches = {
-            tensor: record
-            for tensor, record in self._match_records(tensors, parameter_names).items()
-            if record.first_checksum != record.last_checksum
-        }
-        tensor_by_record = {record: tensor for tensor, record in matches.items()}  # Tied: once.
-        _apply_rate_ratios(tensor_by_record)
-        sums = {record: record.gradient_sum.numpy(force=True) for record in tensor_by_record}
-        changes = (
-            change
-            for record, tensor in tensor_by_record.items()
-            for change in tensor.iterate_changes(record.dtype)
-        )
-        if sums and not scale_gradient_sums(sums.values(), changes):
-            raise NoGradientError("the gradients' sum is zero, or the training is not finite")
-        return {tensor.name: sums[record] for tensor, record in matches.items()}
-
-    def _match_records(
-        self, tensors: list[_TrainedTensor], parameter_names: Collection[str]
-    ) -> dict[_TrainedTensor, _ParameterRecord]:
         matches = {}
-        for tensor in tensors:
-            records = [
-                record
-                for record in self._list_candidates(tensor.name)
-                if all(tensor.match_record(record)) and not record.is_modified
-            ]
-            if any(not torch.equal(r.gradient_sum, records[0].gradient_sum) for r in records[1:]):
-                raise NoGradientError("several parameters have the values of {!r}", tensor.name)
-            if records:
-                matches[tensor] = records[0]
-        matched_records = set(matches.values())
+        change_norms: dict[_ParameterRecord, float] = {}  # A tied parameter counts once.
+        for name in base:
+            tensor = _TrainedTensor(name, base[name], trained[name])
+            if records := self._find_records(tensor):
+                matches[name] = first = records[0]
+                norm = tensor.compute_change_norm(first.dtype)
+                if norm and not all(r.gradient_sum.equal(first.gradient_sum) for r in records[1:]):
+                    raise NoGradientError("several parameters have the values of {!r}", name)
+                change_norms |= dict.fromkeys(records, 0.0) | {first: norm}
         if self._parameters is None and not matches:
-            parameter_names = {tensor.name for tensor in tensors}
-        for tensor in tensors:
+            parameter_names = base.keys()
+        for name in base:
             # Initial statistics equal initial parameters, so their values would match a record.
-            is_statistic = tensor.name.endswith(("running_mean", "running_var"))
-            if tensor not in matches and (tensor.name in parameter_names or not is_statistic):
-                self._check_unmatched_tensor(tensor, matched_records, parameter_names)
+            is_statistic = name.endswith(("running_mean", "running_var"))
+            if name not in matches and (name in parameter_names or not is_statistic):
+                tensor = _TrainedTensor(name, base[name], trained[name])
+                self._check_unmatched_tensor(tensor, change_norms.keys(), parameter_names)
         for names in find_tied_names(parameters := self._parameters or {}):
             if len({self._records.get(id(parameters[name])) for name in names}) > 1:
                 raise NoGradientError("{} are separate parameters that share memory", names)
-        return matches
+        records = [record for record, norm in change_norms.items() if norm != 0]
+        _apply_rate_ratios(records)
+        sums = {record: record.gradient_sum.numpy(force=True) for record in records}
+        if sums and not scale_gradient_sums(sums.values(), math.hypot(*change_norms.values())):
+            raise NoGradientError("the gradients' sum is zero, or the training is not finite")
+        return {name: sums[record] for name, record in matches.items() if record in sums}
 
-    def _list_candidates(self, name: str) -> Collection[_ParameterRecord]:
-        if self._parameters is None:
-            return self._records.values()
-        record = self._records.get(id(self._parameters.get(name)))
-        return [record] if record else []
+    def _find_records(self, tensor: _TrainedTensor) -> list[_ParameterRecord]:
+        """Return the records whose steps alone led from the base values to the trained ones."""
+        return [
+            r
+            for r in self._list_candidates(tensor)
+            if tensor.is_result_of(r) and tensor.is_start_of(r) and not r.detector.is_modified
+        ]
+
+    def _list_candidates(self, tensor: _TrainedTensor) -> list[_ParameterRecord]:
+        records: Iterable[_ParameterRecord | None] = self._records.values()
+        if self._parameters is not None:
+            records = [self._records.get(id(self._parameters.get(tensor.name)))]
+        return [r for r in records if r and r.gradient_sum.shape == tensor.trained.shape]
 
     def _check_unmatched_tensor(
         self,
         tensor: _TrainedTensor,
-        matched_records: set[_ParameterRecord],
+        matched_records: Collection[_ParameterRecord],
         parameter_names: Collection[str],
     ) -> None:
         """Raise NoGradientError unless `tensor` is a buffer or was left alone."""
-        for record in self._list_candidates(tensor.name):
+        for record in self._list_candidates(tensor):
             if record in matched_records:
                 continue
-            starts_at_base, ends_at_trained = tensor.match_record(record)
-            if starts_at_base:
+            if tensor.is_start_of(record):
                 raise NoGradientError(
                     "{!r} was changed outside an optimizer step, as by noise, clipping, a mask or "
                     "a restored checkpoint",
                     tensor.name,
                 )
-            if ends_at_trained:
+            if tensor.is_result_of(record):
                 raise NoGradientError(OVERWRITE_TEMPLATE, tensor.name)
         if tensor.name not in parameter_names or not tensor.is_changed():
             return
         if self._unknown_optimizer_name:
             raise NoGradientError(
-                "{}.step is not part of torch.optim, and may withhold the gradients that it reads",
+                "{}.step is unknown, and may noise or mask the gradients that it reads. If it "
+                f"withholds nothing, set optimizer.{CONSENT_ATTRIBUTE} = True",
                 self._unknown_optimizer_name,
             )
         raise NoGradientError(
@@ -276,20 +279,36 @@ def has_any_parameter(optimizer: Optimizer, parameter_ids: set[int]) -> bool:
     return any(not parameter_ids.isdisjoint(map(id, g["params"])) for g in optimizer.param_groups)
 
 
+def _is_dense_float(parameter: torch.Tensor) -> bool:
+    return (
+        type(parameter.data) is torch.Tensor
+        and parameter.layout == torch.strided
+        and parameter.is_floating_point()
+        and parameter.numel() > 0
+    )
+
+
+@cache
+def _has_l2_penalty(optimizer_class: type) -> bool:
+    """Return whether `weight_decay` is known to be part of the gradient by default."""
+    names = {b.__name__ for b in optimizer_class.__mro__ if b.__module__.startswith("torch.optim")}
+    return names != {"Optimizer"} and names.isdisjoint({"Adafactor", "AdamW", "Muon"})
+
+
 def _add_gradients(
-    records: list[_ParameterRecord], optimizer: Optimizer, group: Mapping[str, Any]
+    records: list[_ParameterRecord],
+    gradients: list[torch.Tensor],
+    optimizer: Optimizer,
+    group: Mapping[str, Any],
 ) -> None:
     """Add the gradient of the objective that `group` minimizes, with its L2 penalty."""
     factor = -1.0 if group.get("maximize") else 1.0
     if (loss_scale := getattr(optimizer, "grad_scale", None)) is not None:
         factor /= float(loss_scale)
     sums = [record.gradient_sum for record in records]
-    gradients: list[Any] = [record.parameter.grad for record in records]
-    gradients = [g.detach() if g.requires_grad else g for g in gradients]
     torch._foreach_add_(sums, gradients, alpha=factor)
-    if (decay := group.get("weight_decay")) and not (
-        group.get("decoupled_weight_decay") or _has_decoupled_decay(optimizer)
-    ):
+    decay = 0 if group.get("decoupled_weight_decay") else group.get("weight_decay")
+    if decay and _has_l2_penalty(cast(type, type(optimizer))):
         torch._foreach_add_(sums, [r.parameter.detach() for r in records], alpha=float(decay))
 
 

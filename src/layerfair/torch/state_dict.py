@@ -25,7 +25,7 @@ from layerfair.tensors.model_file import (
     write_model,
 )
 from layerfair.tensors.schema import DTYPE_BY_CODE
-from layerfair.torch.checksums import compute_checksum
+from layerfair.torch.checksums import compute_checksum, view_as_array
 
 # torch.compile and Opacus insert these components into the names of the module that they wrap.
 _WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
@@ -148,9 +148,8 @@ def convert_to_array(name: str, tensor: torch.Tensor) -> NDArray[Any]:
     if tensor.layout != torch.strided:
         raise InvalidModelError(f"tensor {name!r} has unsupported layout {tensor.layout}")
     if tensor.dtype == torch.bfloat16:
-        bits = tensor.detach().view(torch.int16).numpy(force=True)
-        return bits.view(DTYPE_BY_CODE["BF16"])
-    return tensor.numpy(force=True)
+        return view_as_array(tensor.detach().view(torch.int16)).view(DTYPE_BY_CODE["BF16"])
+    return view_as_array(tensor)
 
 
 def view_as_tensor(array: NDArray[Any]) -> torch.Tensor:

@@ -4,18 +4,21 @@ A global hook alone runs before the optimizer's own pre-hooks and closure, which
 or noise the gradients, and after its own post-hooks, which may noise the weights.
 """
 
-import inspect
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any, Protocol
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
-# Another step function may clip or add noise internally, so `grad` may be what it withholds.
-_KNOWN_STEP_MODULES = ("torch.optim.", "transformers.optimization")
+from layerfair.torch.known_steps import (
+    has_known_step,
+    hook_inherited_step,
+    is_hook_of_known_step,
+    list_inner_optimizers,
+)
 
 _Arguments = tuple[tuple[Any, ...], dict[str, Any]]
 
@@ -63,18 +66,8 @@ def _run_eagerly(function: Callable[..., Any]) -> Any:
     return torch.compiler.disable(function)  # type: ignore[no-untyped-call]
 
 
-def has_known_step(optimizer: Optimizer) -> bool:
-    methods = [getattr(type(optimizer), name, None) for name in ("step", "_init_group")]
-    return all(
-        _is_known_function(inspect.unwrap(method, stop=lambda f: not _is_known_function(f)))
-        for method in filter(None, methods)
-    )
-
-
-def _is_known_function(function: object) -> bool:
-    # functools.wraps copies __module__ to a replacement, but not __globals__.
-    module_name: str = getattr(function, "__globals__", {}).get("__name__", "")
-    return module_name.startswith((*_KNOWN_STEP_MODULES, "torch.utils.", "torch._dynamo."))
+def _restrict_to_known_step(hook: Callable[..., Any]) -> Callable[..., Any]:
+    return lambda *arguments: hook(*arguments) if is_hook_of_known_step() else None
 
 
 class StepHooks(ExitStack):
@@ -84,14 +77,21 @@ class StepHooks(ExitStack):
         super().__init__()
         self._observer = observer
         self._hook_ids: WeakKeyDictionary[Optimizer, tuple[int, int]] = WeakKeyDictionary()
+        self._inner_optimizers: WeakSet[Optimizer] = WeakSet()
 
     def attach_optimizer(self, optimizer: Optimizer) -> bool:
         """Make these hooks the optimizer's innermost, or return False if its step is unknown."""
         if (hook_ids := self._hook_ids.get(optimizer)) is None:
+            if optimizer in self._inner_optimizers:
+                return True
+            functions: list[Callable[..., Any]] = [self._begin_step, self._end_step]
             if not has_known_step(optimizer):
-                return False
-            pre_hook = optimizer.register_step_pre_hook(_run_eagerly(self._begin_step))
-            post_hook = optimizer.register_step_post_hook(_run_eagerly(self._end_step))
+                if not hook_inherited_step(optimizer):
+                    return False
+                functions = [_restrict_to_known_step(function) for function in functions]
+            self._inner_optimizers.update(list_inner_optimizers(optimizer))
+            pre_hook = optimizer.register_step_pre_hook(_run_eagerly(functions[0]))
+            post_hook = optimizer.register_step_post_hook(_run_eagerly(functions[1]))
             hook_ids = self.enter_context(pre_hook).id, self.enter_context(post_hook).id
             self._hook_ids[optimizer] = hook_ids
         # Step hooks have no `prepend` argument.
