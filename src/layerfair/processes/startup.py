@@ -1,6 +1,7 @@
 """Set-up shared by all processes of a server: logging, limits and the way children start."""
 
 import ctypes
+import fcntl
 import gc
 import json
 import logging
@@ -8,12 +9,16 @@ import multiprocessing
 import os
 import platform
 import resource
+import shutil
 import signal
+import tempfile
 import threading
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import cache
-from multiprocessing import forkserver
+from multiprocessing import forkserver, util
 from multiprocessing.context import ForkServerContext
+from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
@@ -22,6 +27,7 @@ from layerfair.config import ServerConfig
 # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
 _MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
 _HEAP_TRIM_INTERVAL_SECONDS = 10.0
+_LOCK_FILE_NAME = "layerfair.lock"
 
 
 class _JsonFormatter(logging.Formatter):
@@ -99,7 +105,21 @@ def get_process_context() -> ForkServerContext:
     return context
 
 
+def _delete_abandoned_directories() -> None:
+    """Lock the directory of the fork server's socket, and delete those of killed servers."""
+    directory = Path(util.get_temp_dir())
+    descriptor, name = tempfile.mkstemp(dir=directory)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)  # Until this process exits.
+    for path in directory.parent.glob(f"pymp-*/{_LOCK_FILE_NAME}"):
+        with suppress(OSError), path.open("r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(path.parent)
+    Path(name).rename(directory / _LOCK_FILE_NAME)
+
+
 def start_fork_server() -> None:
     """Start the fork server early, so that its imports overlap with the caller's."""
     get_process_context()
     forkserver.ensure_running()
+    with suppress(OSError):  # The disk may be full.
+        _delete_abandoned_directories()
