@@ -33,14 +33,20 @@ def test_servers_are_readmitted_after_many_failed_attempts(tmp_path, injector):
         assert member.put_update("a", member.fetch_model()).status == 200
         wait_until(lambda: injector.count_repeated_faults(POINT) >= 60)
         wait_until(lambda: member.get_json("/v1/status")["failed_attempt_count"] >= 20)
+        injector.arm(POINT, action := f"fail_always.{cluster.servers[2].pid}")
         injector.disarm(POINT, "fail_always")
         assert member.put_evaluation(member.fetch_model(0)).status == 204
+        assert "on 2 server" in wait_until(lambda: list_log_messages(cluster, "published vers"))[-1]
+        assert list_log_messages(cluster, "server-3 is excluded from rounds")
+        readmission_count = len(list_log_messages(cluster, "server-3 is readmitted"))
+        injector.disarm(POINT, action)
 
         def is_computed_by_all_servers():
             member.complete_round()
             return "on 3 server" in list_log_messages(cluster, "published version")[-1]
 
         wait_until(is_computed_by_all_servers, timeout=30)
+        assert len(list_log_messages(cluster, "server-3 is readmitted")) > readmission_count
         assert len(list_log_messages(cluster, "is now the coordinator")) > 1
 
 

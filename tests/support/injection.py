@@ -6,8 +6,9 @@ server = injector.wait_for_fault(cluster, "after_publish", "crash")
 
 The points are in `server_hooks/fault_points.py`. The actions are "crash" (SIGKILL of the process
 group), "fail" (UnavailableError), and before a transaction "pause" (the process) or "delay" (the
-transaction only), both until `resume`. After a stage that reads updates, and at "before_index",
-"fail_always" fails until `disarm`.
+transaction only), both until `resume`, or "hang" (its coroutine, for ever).
+After a stage that reads updates, and at "before_index",
+"fail_always" fails until `disarm`, and "fail_always.PID" does so on one server.
 """
 
 import json

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from layerfair.compute.driver import StageError
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import Link
-from layerfair.rpc.timing import NO_PROGRESS_SECONDS
+from layerfair.rpc.timing import HANG_SECONDS, NO_PROGRESS_SECONDS
 
 
 @dataclass
@@ -20,6 +20,7 @@ class AttemptHistory:
     """
 
     server_index: int
+    hang_timeout: float = HANG_SECONDS
     _first_failure_at: float | None = None
     _suspect_links: set[Link] = field(default_factory=set)
     _failed_links: set[Link] = field(default_factory=set)
@@ -41,6 +42,11 @@ class AttemptHistory:
             self._first_failure_at = now
         elif now - self._first_failure_at >= NO_PROGRESS_SECONDS:
             self._failed_links.add((self.server_index, self.server_index))
+
+    def record_hang(self) -> None:
+        """Give way. The timeout doubles, so that a step that is merely slow can finish."""
+        self._failed_links.add((self.server_index, self.server_index))
+        self.hang_timeout *= 2
 
     def end_series(self, now: float, successful_indexes: Collection[int] = ()) -> None:
         """Start the backoffs, after an attempt on `successful_indexes` or at the end of a term."""

@@ -10,6 +10,7 @@ from layerfair._support.concurrency import (
     get_first_result,
     get_seconds_until_tick,
     repeat_forever,
+    sleep_until_tick,
 )
 from layerfair._support.task_failures import TaskFailures
 from layerfair.archive.lookup import RoundLookup
@@ -87,6 +88,7 @@ class Coordinator:
         self.failed_attempt_count = predecessor.failed_attempt_count
         self.last_attempt_error = predecessor.last_attempt_error
         self._abort_count = 0
+        self._idle_seconds = 0.0
         self._excluded_indexes: set[int] = set()
         self._open_age = _Stopwatch()
         self._published_age = _Stopwatch()
@@ -118,8 +120,27 @@ class Coordinator:
         await bootstrap_deployment(term)
         await migrate_metadata(term)
         self._is_loaded.set()
-        reader = RoundStateReader(term.metadata)
+        await get_first_result([self._follow_schedule(), self._detect_hang()])
+
+    async def _detect_hang(self) -> None:
+        """Raise UnavailableError if a step awaits something that has no timeout and never ends.
+
+        Counting wake-ups omits the time during which the whole process does not run.
+        """
+        self._idle_seconds = 0.0
+        while self._idle_seconds < self._attempts.hang_timeout:
+            await sleep_until_tick(HEARTBEAT_SECONDS)
+            is_idle = not self.term.control.pending_request_count
+            self._idle_seconds = self._idle_seconds + HEARTBEAT_SECONDS if is_idle else 0.0
+        logger.error("the coordinator made no progress for %g s", self._idle_seconds)
+        self._attempts.record_hang()
+        self._precomputer.cancel_pass()
+        raise UnavailableError("the coordinator's step was cancelled")
+
+    async def _follow_schedule(self) -> None:
+        term, reader = self.term, RoundStateReader(self.term.metadata)
         while True:
+            self._idle_seconds = 0.0
             state, guard_snapshot = await reader.read_state()
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
@@ -149,6 +170,7 @@ class Coordinator:
         """Return when `state` has changed, or when a transition from it has become due."""
         metadata, revision, read_at = self.term.metadata, guard_snapshot.revision, time.monotonic()
         while time.monotonic() - read_at < _MAX_STATE_AGE_SECONDS:
+            self._idle_seconds = 0.0
             open_seconds, published_seconds = self._measure_ages(state)
             if decide_action(state, open_seconds, published_seconds).action != "wait":
                 return

@@ -54,6 +54,7 @@ class PeerClient:
         self._port_name = port_name
         self._handshake = Handshake(config, schema_version)
         self.sockets: WeakSet[socket.socket] = WeakSet()
+        self.pending_request_count = 0
         self._tls = create_peer_client_context(config)
         self._pools: dict[int, tuple[tuple[str, int], ConnectionPool]] = {}
 
@@ -130,6 +131,7 @@ class PeerClient:
                 timer = loop.call_later(HEARTBEAT_SECONDS, check_link)
 
         timer = loop.call_later(HEARTBEAT_SECONDS, check_link)
+        self.pending_request_count += 1
         try:
             async with asyncio.timeout(None) as deadline:
                 content = await self.request_unconditionally(
@@ -139,6 +141,7 @@ class PeerClient:
             raise PeerError(server_index, f"{failure} during {path}") from None
         finally:
             timer.cancel()
+            self.pending_request_count -= 1
         self.table.record_transfer(server_index, len(body) + len(content))
         return content
 

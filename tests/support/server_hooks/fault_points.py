@@ -88,11 +88,12 @@ def reach_point(point):
 
 def fail_while_armed(point):
     """Raise, and append one byte to the point's file, for as long as that file exists."""
-    with suppress(FileNotFoundError):
-        descriptor = os.open(CONTROL_DIRECTORY / f"{point}.fail_always", os.O_WRONLY | os.O_APPEND)
-        os.write(descriptor, b".")
-        os.close(descriptor)
-        raise ArithmeticError(f"injected failure at {point}")
+    for name in (f"{point}.fail_always", f"{point}.fail_always.{os.getpgrp()}"):
+        with suppress(FileNotFoundError):
+            descriptor = os.open(CONTROL_DIRECTORY / name, os.O_WRONLY | os.O_APPEND)
+            os.write(descriptor, b".")
+            os.close(descriptor)
+            raise ArithmeticError(f"injected failure at {point}")
 
 
 def check_connected():
@@ -126,8 +127,14 @@ def hook_metadata_store(store_type):
                 time.sleep(0.05)  # Blocks the whole process, but not its etcd member.
             return await asyncio.shield(deliver_commit(commit, store, transaction))
         if claim_fault(f"before_{step}", "delay"):
-            while not resume_path.exists():
-                await asyncio.sleep(0.05)
+            try:
+                while not resume_path.exists():
+                    await asyncio.sleep(0.05)
+            except asyncio.CancelledError:  # The coordinator's retry is delayed too.
+                (CONTROL_DIRECTORY / f"before_{step}.delay").touch()
+                raise
+        if claim_fault(f"before_{step}", "hang"):
+            await asyncio.Event().wait()
         if (revision := await commit(store, transaction)) is not None:
             reach_point(f"after_{step}")
         return revision
