@@ -5,6 +5,7 @@ import time
 from contextlib import contextmanager
 from functools import partial
 
+from faults.throttling_proxy import inject_throttling_proxy
 from faults.topologies import FAMILIES, Cut, Throttle, Topology, cut_both_ways, draw_topology
 from support.cluster import wait_until
 
@@ -87,7 +88,7 @@ def inject_topology(testbed, topology):
         network.heal()
 
 
-def hold_topology(trial, topology):
+def hold_topology(trial, topology, injection=None):
     """Without a connected majority, only the checker's promises apply."""
     testbed, writer = trial.testbed, trial.workload.writer
     roles = find_coordinator_index(testbed) + 1, find_leader(testbed)[0] + 1
@@ -95,7 +96,7 @@ def hold_topology(trial, topology):
     ends = {i for fault in topology.cuts + topology.throttles for i in (fault.source, fault.target)}
     trial.failed_servers = [testbed.servers[index] for index in sorted(ends - {None})]
     start = writer.get_time()
-    with inject_topology(testbed, topology):
+    with injection or inject_topology(testbed, topology):
         time.sleep(trial.hold_seconds)
     if not topology.has_connected_majority():
         trial.outage_interval = (start, writer.get_time())
@@ -137,10 +138,12 @@ def isolate_coordinator_from_majority(trial):
     hold_topology(trial, Topology(len(others) + 2, cut_both_ways(*pairs)))
 
 
-def throttle_server(role_index, trial):
+def throttle_server(role_index, trial, has_proxy=False):
     indexes = separate_roles(trial)
     throttles = Throttle(indexes[role_index], None), Throttle(None, indexes[role_index])
-    hold_topology(trial, Topology(len(indexes), throttles=throttles))
+    server = trial.testbed.servers[indexes[role_index]]
+    injection = inject_throttling_proxy(trial.testbed, server) if has_proxy else None
+    hold_topology(trial, Topology(len(indexes), throttles=throttles), injection)
 
 
 TOPOLOGY_SCENARIOS = {
@@ -149,4 +152,7 @@ TOPOLOGY_SCENARIOS = {
     "coordinator_outside_majority": isolate_coordinator_from_majority,
     "throttled_coordinator": partial(throttle_server, 0),
     "throttled_etcd_leader": partial(throttle_server, 1),
+    "proxied_coordinator": partial(throttle_server, 0, has_proxy=True),
+    "proxied_etcd_leader": partial(throttle_server, 1, has_proxy=True),
+    "proxied_follower": partial(throttle_server, 2, has_proxy=True),
 } | {f"topology_{family}": partial(hold_random_topology, family) for family in FAMILIES}
