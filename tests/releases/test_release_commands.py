@@ -57,3 +57,12 @@ def test_report_shows_the_interval_of_the_score_that_decides_who_is_behind(drive
     result = driver.member.wait_for_report(1)["members"]["member-001"]
     low, high = result["balanced_confidence_interval"]
     assert f"57.8%  {low:.1%} to {high:.1%}" in run_command(cluster.admin_kit, "report")
+
+
+def test_report_lists_members_without_a_loss_after_those_with_negative_ones(driver, cluster):
+    base = driver.member.fetch_model()
+    driver.member.put_update("first", base, base.create_delta())
+    evaluation = {"digest": driver.member.fetch_model(0).digest, "loss": -6, "sample_count": 50}
+    driver.member.request("PUT", "/v1/evaluations/1", json.dumps(evaluation).encode())
+    driver.member.wait_for_report(1)
+    assert re.search(r"member-\d+", run_command(cluster.admin_kit, "report"))[0] == "member-001"

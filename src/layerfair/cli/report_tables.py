@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Collection
 from typing import TYPE_CHECKING
 
@@ -174,7 +175,12 @@ def _print_members(
 
     def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
         value, loss = _get_headline_value(item[1]), item[1].get("loss")
-        return item[1].get("state") != "failed", value is None, value or 0, -(loss or 0)
+        return (
+            item[1].get("state") != "failed",
+            value is None,
+            value or 0,
+            math.inf if loss is None else -loss,
+        )
 
     members = sorted(report["members"].items(), key=get_sort_key)
     is_round = participant_ids is not None
