@@ -43,7 +43,7 @@ def run_task(task, arguments):
 
 
 class TimedPool:
-    """Stands in for `WorkerPool`, and sums the wall and CPU seconds of each kind of task."""
+    """Replaces `WorkerPool`, and sums the wall and CPU seconds of each kind of task."""
 
     def __init__(self, executor, worker_count):
         self.executor = executor

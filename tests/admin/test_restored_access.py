@@ -1,4 +1,4 @@
-"""A restore revives nothing that was revoked, whether the backup or its source is the older."""
+"""A restore undoes no revocation, whether the backup or its source is the older."""
 
 import json
 from contextlib import closing
@@ -75,7 +75,7 @@ def test_rotation_that_saved_no_access_list(cluster, tmp_path, steps, valid_inde
         assert list(map(is_accepted, apis)) == [index == valid_index for index in range(len(apis))]
 
 
-def test_older_directory_revives_no_address_or_certificate(tmp_path):
+def test_older_directory_restores_no_old_address_or_certificate(tmp_path):
     def get_serial(cluster):
         return f"{read_serial(cluster.servers[0].config.identity_path):x}"
 

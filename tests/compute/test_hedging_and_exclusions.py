@@ -198,7 +198,7 @@ def test_excluded_server_that_completes_a_round_is_readmitted(attempts):
     assert not list_excluded(attempts)
 
 
-def test_coordinator_whose_attempts_keep_failing_gives_way_until_its_backoff_ends(attempts):
+def test_coordinator_whose_attempts_keep_failing_resigns_until_its_backoff_ends(attempts):
     eligibilities = []
     for now in (0, 1, 5):
         attempts.record_failure(UnavailableError("no link is to blame"), now)

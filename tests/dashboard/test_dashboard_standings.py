@@ -140,7 +140,7 @@ def commit_opposed_updates(cluster):
     members[0].wait_for_report(1)
 
 
-def test_averaging_is_not_said_to_correct_conflicts(page, tmp_path):
+def test_layers_page_reports_uncorrected_conflicts_with_averaging(page, tmp_path):
     with start_cluster(tmp_path, member_count=2, min_updates=2, strategy="average") as cluster:
         commit_opposed_updates(cluster)
         sign_in(page, cluster.servers[0].url, cluster.admin_kit, "layers")

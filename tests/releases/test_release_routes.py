@@ -127,7 +127,7 @@ def test_candidate_is_a_compact_step_to_the_average_for_every_kind_of_tensor(tmp
         driver.open_candidate()
         candidate, response = download_weights(driver.member, "/v1/candidates/2/model", first)
         assert candidate == download_weights(driver.member, "/v1/candidates/2/model")[0]
-        assert len(response.body) < tied.nbytes * 6 / 32  # The tied tensors travel once.
+        assert len(response.body) < tied.nbytes * 6 / 32  # The tied tensors are sent once.
 
         values, latest = candidate.weights, driver.versions[8].weights
         assert values["head.weight"].tobytes() == values["embedding.weight"].tobytes()

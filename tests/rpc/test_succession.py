@@ -1,4 +1,4 @@
-"""Which role gives way when reads from etcd are slow, and no probe finds the cause."""
+"""Which role is transferred when reads from etcd are slow, and no probe finds the cause."""
 
 import pytest
 
@@ -37,7 +37,7 @@ def test_leader_stays_while_a_majority_has_fast_reads(slow_count):
     assert list_transfers(slow_count, 100) == []
 
 
-def test_stalled_leaders_give_way_in_turn_and_ever_less_often():
+def test_stalled_leaders_resign_in_turn_and_ever_less_often():
     assert list_transfers(2, 150) == [(3, 1), (7, 2), (15, 0), (31, 1), (63, 2), (127, 0)]
 
 
@@ -45,6 +45,6 @@ def test_stalled_leaders_give_way_in_turn_and_ever_less_often():
     ("slow_count", "is_publishing", "expected"),
     [(1, False, (False, False)), (1, True, (True, False)), (2, False, (True, True))],
 )
-def test_follower_gives_way_if_only_a_minority_has_slow_reads(slow_count, is_publishing, expected):
+def test_follower_resigns_if_only_a_minority_has_slow_reads(slow_count, is_publishing, expected):
     roles = assign_roles(0, 3, create_reports(slow_count, is_publishing=is_publishing))
     assert (roles.can_coordinate, roles.can_serve_members) == expected

@@ -143,12 +143,12 @@ class SnapshotSource:
             transport.request_bytes("DELETE", self._target, timeout=_RELEASE_TIMEOUT_SECONDS)
 
     def take_snapshot(self) -> Manifest:
-        def attempt(call: Call) -> Manifest:
+        def attempt_snapshot(call: Call) -> Manifest:
             timeout = _SNAPSHOT_TIMEOUT_SECONDS
             with call.open_response("PUT", self._target, stall_timeout=timeout) as connection:
                 return decode_json(Manifest, connection.read_body())
 
-        return self.session.transport.execute(f"PUT {self._target}", attempt, timeout=None)
+        return self.session.transport.execute(f"PUT {self._target}", attempt_snapshot, timeout=None)
 
 
 def create_backup(

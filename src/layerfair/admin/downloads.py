@@ -19,7 +19,7 @@ def download_file(session: AdminSession, target: str, size: int, path: Path) -> 
     request_id = uuid.uuid4().hex  # All attempts share one audit entry.
     with path.open("wb") as file:
 
-        def attempt(call: Call) -> None:
+        def attempt_download(call: Call) -> None:
             if file.tell() == size:
                 return
             with call.open_response(
@@ -33,7 +33,7 @@ def download_file(session: AdminSession, target: str, size: int, path: Path) -> 
                     digest.update(block)
                     call.record_offset(file.tell())
 
-        session.transport.execute(f"GET {target}", attempt, timeout=None)
+        session.transport.execute(f"GET {target}", attempt_download, timeout=None)
         file.flush()
         sync_descriptor(file.fileno())
     return digest.hexdigest()

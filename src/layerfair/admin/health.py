@@ -55,7 +55,7 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
     The request goes to `url`, since the other servers may not have noticed its restart.
     """
 
-    def attempt(call: Call) -> str | None:
+    def attempt_request(call: Call) -> str | None:
         call.url = url
         try:
             with call.open_response("GET", "/v1/status") as connection:
@@ -71,7 +71,9 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
         )
         return ", ".join(descriptions) or None
 
-    return session.transport.execute(f"GET {url}/v1/status", attempt, _REQUEST_TIMEOUT_SECONDS)
+    return session.transport.execute(
+        f"GET {url}/v1/status", attempt_request, _REQUEST_TIMEOUT_SECONDS
+    )
 
 
 def wait_until_healthy(

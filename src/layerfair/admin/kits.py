@@ -61,7 +61,7 @@ def save_access_list(session: AdminSession) -> None:
     """List who has access in the kit, so that restoring an older backup undoes no revocation."""
     directory = session.transport.kit.directory
     if os.access(directory, os.W_OK):
-        # The first response dates the list, so the credentials are at least that recent.
+        # `members` gives the list its version, so `credentials` must be read after it.
         members, credentials = session.get("/v1/admin/members"), session.get(_CREDENTIALS_PATH)
         content = json.dumps({"format_version": 2} | members | credentials)
         replace_file(directory / ACCESS_LIST_FILE_NAME, content.encode())
@@ -70,7 +70,7 @@ def save_access_list(session: AdminSession) -> None:
 def _read_replaced_hash(
     session: AdminSession, directory: Path, member_id: str | None
 ) -> str | None:
-    """Return the hash in the kit to be overwritten. Raise if that kit is somebody else's."""
+    """Return the hash in the kit to be overwritten. Raise if that kit has another owner."""
     if not (directory / "kit.json").exists():
         return None
     kit, authority = load_kit(directory), session.transport.kit.ca_path.read_bytes()

@@ -133,7 +133,7 @@ class _Copier:
             copied, byte_count = self._copy_objects()
             archive = encode_json(get_archive(copied.manifest.build_snapshot()))
             while not (
-                copied.lost_object_ids or self._upload("/move/archive", archive)["is_indexed"]
+                copied.lost_object_ids or self._upload_body("/move/archive", archive)["is_indexed"]
             ):
                 time.sleep(_POLL_SECONDS)
             if not 0 < byte_count < previous_bytes / 2:
@@ -142,7 +142,7 @@ class _Copier:
 
     def copy_sealed_state(self) -> CopiedSnapshot:
         copied, _ = self._copy_objects()
-        self._upload("/move/metadata", encode_json(copied.manifest))
+        self._upload_body("/move/metadata", encode_json(copied.manifest))
         return copied
 
     def _copy_objects(self) -> tuple[CopiedSnapshot, int]:
@@ -156,14 +156,14 @@ class _Copier:
         def copy_object(reference: ObjectReference) -> None:
             path = self.spool_directory / Path(get_object_name(reference)).name
             self.snapshots.download_object(reference, path)
-            self._upload(f"/move/objects/{reference.object_id}", path)
+            self._upload_body(f"/move/objects/{reference.object_id}", path)
             path.unlink()
             sizes.append(reference.size)
 
         copied = self.snapshots.copy_snapshot(select_objects, copy_object, self.on_progress)
         return copied, sum(sizes)
 
-    def _upload(self, target: str, body: bytes | Path) -> Any:
+    def _upload_body(self, target: str, body: bytes | Path) -> Any:
         size = body.stat().st_size if isinstance(body, Path) else len(body)
 
         def iterate_blocks(call: Call) -> Iterable[bytes]:
@@ -172,12 +172,12 @@ class _Copier:
                     yield block
                     call.record_offset(file.tell())
 
-        def attempt(call: Call) -> Any:
+        def attempt_upload(call: Call) -> Any:
             headers, blocks = {"Content-Length": str(size)}, iterate_blocks(call)
             with call.open_response("PUT", target, headers, blocks, _LOAD_TIMEOUT_SECONDS) as reply:
                 return reply.read_json()
 
-        return self.target.transport.execute(f"PUT {target}", attempt, timeout=None)
+        return self.target.transport.execute(f"PUT {target}", attempt_upload, timeout=None)
 
 
 @contextmanager

@@ -4,7 +4,7 @@
        '---------'-----> abandoned
 
 Each compares the move's record, so activating and abandoning exclude each other. Each has a fixed
-request ID, so a delayed or repeated request cannot revive an abandoned move.
+request ID, so a delayed or repeated request cannot restart an abandoned move.
 """
 
 from dataclasses import replace
@@ -32,7 +32,7 @@ def get_request_id(move: Move) -> str:
 def change_move(requested: Move) -> Action:
     """Take the move to the requested state, if its current state precedes that one."""
 
-    def plan(snapshot: Snapshot) -> Change | None:
+    def plan_change(snapshot: Snapshot) -> Change | None:
         current = find_record(snapshot, keys.MOVE, Move)
         if current and current.move_id != requested.move_id:
             raise RequestError(
@@ -57,7 +57,7 @@ def change_move(requested: Move) -> Action:
         return Change(transaction, {"server_urls": move.server_urls})
 
     name = _ACTION_NAMES[requested.state]
-    return Action(name, requested.move_id, [keys.MOVE, keys.REPLACEMENT], plan)
+    return Action(name, requested.move_id, [keys.MOVE, keys.REPLACEMENT], plan_change)
 
 
 def check_outcome(requested_state: MoveState, move: Move) -> None:

@@ -36,7 +36,7 @@ def _convert_format_1(fields: dict[str, Any]) -> dict[str, Any]:
     ) | {
         "has_blocking_suspect": fields["has_suspected_veto"],
         "format_version": 2,
-        # The stored size may have run away.
+        # The stored step size may have diverged.
         "step": step and {"base_size": 1.0, "applied_size": step["applied_size"]},
         "losses": {
             member_id: _remove_fields(loss, "stagnation") | {"good_loss": loss["latest"]}

@@ -259,7 +259,7 @@ class Client:
     ) -> None:
         """Report how `candidate` and `candidate.release` perform today, on the same rows.
 
-        The first report stands. Raises EvaluationWindowClosedError if the candidate is decided.
+        Only the first counts. Raises EvaluationWindowClosedError if the candidate is decided.
         """
         if not isinstance(candidate, Candidate):
             raise InvalidUpdateError(

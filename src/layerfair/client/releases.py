@@ -19,7 +19,7 @@ from layerfair.protocol.release_headers import parse_candidate_notice
 from layerfair.tensors import Weights
 
 # No version is this high, so the response has only headers, and costs less than the status. Those
-# of the version's download would not do: a candidate is built after its version is published.
+# of the version's download are too early: a candidate is built after its version is published.
 _NOTICE_TARGET = f"/v1/model?after_version={10**12 - 1}"
 
 

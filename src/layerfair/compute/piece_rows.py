@@ -53,7 +53,9 @@ class RowGroup:
     encoding: Encoding
 
     def decode_columns(self, start: int, stop: int, out: Matrix, out_column: int) -> None:
-        out[self.row_indexes, out_column : out_column + stop - start] = self._decode(start, stop)
+        out[self.row_indexes, out_column : out_column + stop - start] = self._decode_rows(
+            start, stop
+        )
 
     def write_sketches(
         self, signs: Matrix, width: int, squared_norms: FloatArray, out: Matrix, out_column: int
@@ -61,7 +63,7 @@ class RowGroup:
         batch_length = max(1, _BLOCK_VALUE_COUNT // len(signs))
         for start in range(0, len(self.records), batch_length):
             batch = slice(start, start + batch_length)
-            block, rows = self._decode(0, len(signs), batch), self.row_indexes[batch]
+            block, rows = self._decode_rows(0, len(signs), batch), self.row_indexes[batch]
             squared_norms[rows] += sum_squares(block)
             out[rows, out_column : out_column + width] = sketch_rows(block, signs, width)
 
@@ -79,9 +81,9 @@ class RowGroup:
         column_count = min(MAX_BLOCK_COLUMNS, block_count * BLOCK_SIZE)
         for start in range(0, value_count, column_count):
             stop = min(value_count, start + column_count)
-            yield slice(start, stop), self._decode(start, stop)
+            yield slice(start, stop), self._decode_rows(start, stop)
 
-    def _decode(self, start: int, stop: int, rows: slice = slice(None)) -> Matrix:
+    def _decode_rows(self, start: int, stop: int, rows: slice = slice(None)) -> Matrix:
         first, last = (self.offset + get_encoded_size(i, self.encoding) for i in (start, stop))
         return decode_values(self.records[rows, first:last], self.encoding, stop - start)
 

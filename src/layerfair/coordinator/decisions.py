@@ -1,4 +1,4 @@
-"""Decide the open candidate, beside the rounds."""
+"""Decide the open candidate in the background."""
 
 import asyncio
 import logging

@@ -1,4 +1,4 @@
-"""The coordinator's tasks beside the rounds. Each sleeps until one of its inputs changes."""
+"""The coordinator's background tasks. Each sleeps until one of its inputs changes."""
 
 from functools import partial
 

@@ -82,7 +82,7 @@ class Coordinator:
         self._is_loaded = asyncio.Event()
         self._pool = pool
         self._attempts = attempts
-        # A coordinator whose attempts fail gives way, so its successor continues the count.
+        # A coordinator whose attempts fail resigns, so its successor continues the count.
         reports = term.control.table.get_reports(term.control.server_index).values()
         predecessor = max(reports, key=lambda report: report.failed_attempt_count)
         self.failed_attempt_count = predecessor.failed_attempt_count
@@ -237,9 +237,9 @@ class Coordinator:
             job.release()
 
     async def _watch_servers(self, job: RoundJob) -> None:
-        """Raise UnavailableError once a server of `job` has been ineligible for a while.
+        """Raise UnavailableError once a server of `job` stays ineligible past a timeout.
 
-        That time doubles with each abort, so that alternating problems cannot abort every attempt.
+        It doubles with each abort, so that alternating problems cannot abort every attempt.
         """
         timer, min_seconds = ConditionTimer(), SETTLING_SECONDS * 2**self._abort_count
         while True:

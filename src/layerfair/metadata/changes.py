@@ -63,7 +63,7 @@ class ChangeNotifier:
         self, prefixes: str | Sequence[str], after_revision: int, timeout: float, key_count: int
     ) -> bool:
         subscriptions = [
-            self._subscribe(prefix, after_revision)
+            self._subscribe_to_prefix(prefix, after_revision)
             for prefix in ([prefixes] if isinstance(prefixes, str) else set(prefixes))
         ]
         if any(item.has_changed(after_revision, key_count) for item in subscriptions):
@@ -89,7 +89,7 @@ class ChangeNotifier:
             self._unsubscribe(prefix)
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _subscribe(self, prefix: str, revision: int) -> _Subscription:
+    def _subscribe_to_prefix(self, prefix: str, revision: int) -> _Subscription:
         if prefix not in self._subscriptions:
             self._unsubscribe_idle()
             self._subscriptions[prefix] = _Subscription(deque([Change(revision)], _HISTORY_LENGTH))

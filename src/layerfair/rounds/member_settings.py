@@ -9,7 +9,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 
-# They travel in a response header, and nginx limits all of those together to 4 KiB by default.
+# They are sent in a response header, and nginx limits all headers together to 4 KiB by default.
 MAX_ENCODED_BYTES = 2048
 NAME_PATTERN = r"^[A-Za-z_][A-Za-z0-9_.-]{0,63}$"
 

@@ -1,4 +1,4 @@
-"""Choose the best recent version, which stands in for a release while there is none."""
+"""Choose the best recent version, which is the fallback while there is no release."""
 
 from collections.abc import Sequence
 from typing import NamedTuple

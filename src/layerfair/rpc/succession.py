@@ -1,4 +1,4 @@
-"""Decide when the holder of a role gives way. `now` is a monotonic time, and nothing does I/O."""
+"""Decide when the holder of a role resigns. `now` is a monotonic time, and nothing does I/O."""
 
 from dataclasses import dataclass, field, replace
 

@@ -20,7 +20,7 @@ TRANSFER_HEDGE_SECONDS = 12 * HEARTBEAT_SECONDS
 FETCH_HEDGE_SECONDS = 24 * HEARTBEAT_SECONDS
 STAGE_HEDGE_SECONDS = 40 * HEARTBEAT_SECONDS
 NO_PROGRESS_SECONDS = 16 * HEARTBEAT_SECONDS
-"""A coordinator gives way once its attempts have failed for this long."""
+"""A coordinator resigns once its attempts have failed for this long."""
 HANG_SECONDS = 32 * HEARTBEAT_SECONDS
 """A coordinator abandons a step that lasts this long without a request to any server."""
 LEADER_PAUSE_SECONDS = 14 * HEARTBEAT_SECONDS

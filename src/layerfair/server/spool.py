@@ -59,7 +59,7 @@ class Spool:
         return os.pread(self.descriptor, size, 0)
 
     async def receive_buffered(self) -> None:
-        """Write a little of what has already arrived, without waiting for more."""
+        """Write a bounded part of the buffered body, without waiting for more."""
         await asyncio.to_thread(self._write_pieces, [self.body.read_nowait(_QUEUED_READ_BYTES)])
 
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:

@@ -41,7 +41,7 @@ class EtcdLeadership:
         )
 
     async def transfer_leadership(self, server_index: int) -> None:
-        """Hand over to `server_index`, if it is a voter. The local member must be the leader."""
+        """Transfer the local member's leadership to `server_index`, if that is a voter."""
         await self._read_voters()
         for member_id, index in self._voter_indexes.items():
             if index == server_index:

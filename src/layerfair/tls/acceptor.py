@@ -105,7 +105,7 @@ class Acceptor:
             task.cancel()
 
     async def _evict_connections(self) -> None:
-        """Make room for one more connection. New ones wait in the kernel's backlog meanwhile."""
+        """Free a slot for one more connection. New ones wait in the kernel's backlog meanwhile."""
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         max_count = min(_MAX_PENDING_COUNT, descriptor_limit * _DESCRIPTOR_FRACTION)
         while len(self._accept_times) >= max_count:

@@ -249,7 +249,7 @@ class GradientRecorder:
         matched_records: Collection[_ParameterRecord],
         parameter_names: Collection[str],
     ) -> None:
-        """Raise NoGradientError unless `tensor` is a buffer or was left alone."""
+        """Raise NoGradientError unless `tensor` is a buffer or is unchanged."""
         for record in self._list_candidates(tensor):
             if record in matched_records:
                 continue

@@ -10,7 +10,7 @@ from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
 from layerfair.protocol.moves import MoveState
 from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
 
-# Member IDs travel in bodies, because URL normalization would change the IDs "." and "..".
+# Member IDs are sent in bodies, because URL normalization would change the IDs "." and "..".
 MemberId = Annotated[
     str,
     AfterValidator(validate_member_id),

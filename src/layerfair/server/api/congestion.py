@@ -1,6 +1,6 @@
 """Send members to another server while this one's links are slow.
 
-A client leaves a server that refuses it or falls silent, but not one that still transfers bytes.
+A client fails over if a server refuses it or stops responding, but not while bytes still arrive.
 """
 
 import asyncio

@@ -32,7 +32,7 @@ _FINAL_ENTRIES_KEY = f"{keys.LOADED_OBJECTS}/final-entries"
 routes = web.RouteTableDef()
 
 
-def _authenticate(request: web.Request) -> tuple[Node, str]:
+def _authenticate_request(request: web.Request) -> tuple[Node, str]:
     """Return the node and the ID of its move."""
     node = request.app[NODE]
     bootstrap = decode_json(BootstrapFile, node.config.bootstrap_path.read_bytes())
@@ -46,7 +46,7 @@ def _authenticate(request: web.Request) -> tuple[Node, str]:
 
 @routes.get("/move/progress", name="public-move-progress")
 async def get_progress(request: web.Request) -> web.Response:
-    node, _ = _authenticate(request)
+    node, _ = _authenticate_request(request)
     object_ids = await restoration.list_loaded_ids(node.metadata)
     is_open = (await node.metadata.read(keys.PUBLISHED)).get(keys.PUBLISHED) is not None
     return web.json_response({"is_open": is_open, "object_ids": sorted(object_ids)})
@@ -54,7 +54,7 @@ async def get_progress(request: web.Request) -> web.Response:
 
 @routes.put("/move/objects/{object_id}", name="public-move-object")
 async def put_object(request: web.Request) -> web.Response:
-    node, _ = _authenticate(request)
+    node, _ = _authenticate_request(request)
     object_id = parse_token("object_id", request.match_info["object_id"])
     with tempfile.TemporaryFile(dir=node.scratch.root) as file:
         while block := await asyncio.wait_for(request.content.readany(), BODY_TIMEOUT_SECONDS):
@@ -68,7 +68,7 @@ async def put_object(request: web.Request) -> web.Response:
 @routes.put("/move/archive", name="public-move-archive")
 async def put_archive(request: web.Request) -> web.Response:
     """Start indexing the archive before the seal, since uploads would wait minutes for that."""
-    node, _ = _authenticate(request)
+    node, _ = _authenticate_request(request)
     archive = decode_stored_json(Archive, await request.content.read(), "the archive")
     guards = {keys.PUBLISHED: 0, restoration.get_batch_key(0): 0}
     await node.metadata.commit(Transaction(guards, {keys.ARCHIVE: encode_json(archive)}))
@@ -78,7 +78,7 @@ async def put_archive(request: web.Request) -> web.Response:
 @routes.put("/move/metadata", name="public-move-metadata")
 async def put_metadata(request: web.Request) -> web.Response:
     """Load the sealed deployment's snapshot, except for the entries that open this one."""
-    node, _ = _authenticate(request)
+    node, _ = _authenticate_request(request)
     content = await request.content.read()
     manifest = await asyncio.to_thread(decode_stored_json, Manifest, content, "the snapshot")
     object_ids = {reference.object_id for reference in manifest.objects}
@@ -93,14 +93,14 @@ async def put_metadata(request: web.Request) -> web.Response:
 @routes.post("/move/open", name="public-move-open")
 async def open_deployment(request: web.Request) -> web.Response:
     """Start serving. The caller must have activated the move in the old deployment."""
-    node, move_id = _authenticate(request)
+    node, move_id = _authenticate_request(request)
     move = Move(move_id, "activated", tuple(server.url for server in node.config.servers))
 
-    def plan(snapshot: Snapshot) -> Change:
+    def plan_change(snapshot: Snapshot) -> Change:
         if (entries := find_record(snapshot, _FINAL_ENTRIES_KEY, dict[str, bytes])) is None:
             raise RequestError("conflict", "the metadata has not been copied")
         return Change(restoration.plan_opening(entries), {"server_urls": move.server_urls})
 
-    action = replace(change_move(move), ranges=[_FINAL_ENTRIES_KEY], plan=plan)
+    action = replace(change_move(move), ranges=[_FINAL_ENTRIES_KEY], plan=plan_change)
     await apply_action(node.metadata, action, Origin(get_request_id(move), request.remote))
     return web.Response(status=204)
