@@ -30,10 +30,11 @@ def test_best_recent_version_is_exported_without_a_release(tmp_path):
                 *[create_evaluation(2000, 1, 0.1, 0.7)] * 4,
             )
         )
+        # The regression guard also retains version 3, because the AUC has fallen since.
         wait_until(
-            lambda: [v["version"] for v in read_json(kit, "model", "list")] == [4, 5, 6, 7, 8]
+            lambda: [v["version"] for v in read_json(kit, "model", "list")] == [3, 4, 5, 6, 7, 8]
         )
-        header, row, *_ = run_command(kit, "model", "list").splitlines()
+        header, _, row, *_ = run_command(kit, "model", "list").splitlines()
         assert header.endswith("Mean auc")
         assert row.split()[-6:] == ["yes", "8", "80.0%", "80.0%", "0.0", "0.8750"]
         run_command(kit, "model", "export", "--best", "-o", path)

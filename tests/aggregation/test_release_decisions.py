@@ -1,5 +1,7 @@
 """The paired comparison of a candidate with the release."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -19,11 +21,11 @@ def report_loss(score, row_count=100):
 class Decisions:
     """A sequence of decisions, which starts with a release that has the given scores."""
 
-    def __init__(self, scores, report=report_accuracy, row_counts=100):
+    def __init__(self, scores, report=report_accuracy, row_counts=100, absent=()):
         self.state, self.report = ReleaseState(), report
         self.member_ids = [f"m{index}" for index in range(len(scores))]
         self.row_counts = np.broadcast_to(row_counts, len(scores))
-        assert self.decide_candidate(scores, None).outcome == "won"
+        assert self.decide_candidate(scores, None, absent).outcome == "won"
 
     def decide_candidate(self, candidate, release, absent=(), age=6):
         evaluations = {
@@ -90,6 +92,49 @@ def test_large_gain_of_one_unserved_member_counts_once(member_count, report):
     assert outcomes == ["won", "lost"]
 
 
+def test_member_that_a_release_served_cannot_claim_to_be_new():
+    release, candidate = np.full(40, 0.9), np.full(40, 0.89)
+    decisions = Decisions(release, absent=[0])
+    assert decisions.decide_candidate(candidate, release).outcome == "lost"
+    release[0] = 0
+    assert decisions.decide_candidate(candidate, release).outcome == "lost"
+
+
+def test_false_loss_forces_no_release_between_equal_accuracies():
+    decisions = Decisions([0.2] * 10, lambda loss, _: EvaluationSummary(loss, 0.9, 100))
+    assert decisions.decide_candidate([0.25] * 10, [100] + [0.2] * 9).outcome == "lost"
+
+
+@pytest.mark.parametrize(("member_count", "liar_count"), [(40, 1), (600, 12)])
+@pytest.mark.parametrize("claim_count", [1, 3])
+@pytest.mark.parametrize("harmed_share", [0.1, 1])
+def test_false_new_members_cost_at_most_their_share_of_one_score(
+    member_count, liar_count, claim_count, harmed_share
+):
+    is_liar = np.arange(member_count) < liar_count
+    is_harmed = np.arange(member_count)[::-1] < harmed_share * member_count
+
+    def measure_total_loss(decline):
+        scores = initial = np.where(is_harmed, 0.85, 0.9)
+        decisions = Decisions(scores, absent=range(liar_count))
+        for before, after in pairwise(np.linspace(0, 0.9, claim_count + 1)):
+            candidate = scores - decline * is_harmed
+            pair = np.where(is_liar, after, candidate), np.where(is_liar, before, scores)
+            scores = candidate if decisions.decide_candidate(*pair).outcome == "won" else scores
+        return (initial - scores).max()
+
+    # The comparison's worst-off are three tenths of the members, so one tenth can lose more.
+    limit = 0.9 * liar_count / member_count * max(1, 0.3 / harmed_share)
+    assert 0 < max(map(measure_total_loss, np.geomspace(0.002, 0.2, 15))) <= limit
+
+
+@pytest.mark.parametrize(("gain", "outcome"), [(0.1, "won"), (-0.1, "lost")])
+def test_clear_result_of_most_members_is_decided_early(gain, outcome):
+    decisions = Decisions(release := np.full(10, 0.8))
+    assert decisions.decide_candidate(release + gain, release, range(5), age=3) is None
+    assert decisions.decide_candidate(release + gain, release, range(4), age=3).outcome == outcome
+
+
 def test_gain_within_the_noise_keeps_the_release():
     decision = Decisions([0.8, 0.8]).decide_candidate([0.82, 0.781], [0.8, 0.8])
     assert (decision.outcome, "noise" in decision.reason) == ("lost", True)
@@ -132,7 +177,7 @@ def test_release_that_members_can_no_longer_evaluate_is_replaced():
 
 
 def test_decision_waits_for_missing_members_and_a_quorum_for_bounded_times():
-    candidate, release = np.full(10, 0.9), np.full(10, 0.8)
+    candidate, release = np.full(10, 0.84), np.full(10, 0.8)
     decisions = Decisions(release)
     assert decisions.decide_candidate(candidate, release, age=0).outcome == "won"
     assert decisions.decide_candidate(candidate, release, [3], age=5) is None

@@ -102,6 +102,10 @@ def test_decline_from_an_early_minimum_is_restored(is_paired, growth, max_loss):
             assert get_loss(result.weights["w"][0]) <= 0.2 * 2 * growth
             assert not is_paired or aggregator.releases.current.version == 6
     assert result.weights["w"][0] == 6
+    if is_paired:
+        rounds = run_scripted_rounds(get_loss, 80, is_paired)
+        releases = [aggregator.releases.current for aggregator, _ in rounds]
+        assert {release.weights["w"][0] for release in releases[10:]} == {6}
 
 
 @each_mode
@@ -138,29 +142,56 @@ def test_broken_version_after_a_rejected_round_is_restored(is_paired):
     member_ids = [f"m{index}" for index in range(5)]
     aggregator.aggregate([], removed_member_ids=member_ids, dropped_member_ids=member_ids)
     assert not aggregator.state.stored_member_ids
-    result = aggregator.aggregate([], dict.fromkeys(member_ids, Evaluation(14, None, 100)))
+
+    def evaluate(_, weights):
+        return Evaluation(14 if weights[0] >= 12 else 0.95 ** weights[0], None, 100)
+
+    # A paired evaluation takes one more round.
+    for _ in range(1 + is_paired):
+        result = run_paired_round(aggregator, range(5), lambda *_: np.ones(1), evaluate, is_paired)
     assert result.base_version == 11
 
 
-@each_mode
-@pytest.mark.parametrize("has_data_changed", [False, True])
+def run_rounds_with_jump(is_paired, has_data_changed, round_count):
+    """Return the rounds' results. Every loss jumps at version 15, because of data or weights."""
+    aggregator, results = FairAggregator({"w": np.zeros(50, np.float32)}), []
+
+    def evaluate(_, weights):
+        is_high = len(results) >= 15 and (
+            has_data_changed or weights[0] > results[13].weights["w"][0]
+        )
+        return Evaluation(5 if is_high else 0.95 ** weights[0], None, 100)
+
+    for _ in range(round_count):
+        result = run_paired_round(aggregator, range(5), lambda *_: np.ones(50), evaluate, is_paired)
+        results.append(result)
+    return results
+
+
+@pytest.mark.parametrize(
+    ("is_paired", "has_data_changed"), [(False, False), (False, True), (True, False)]
+)
 def test_restore_shortens_the_step_only_if_the_restored_weights_are_better(
     is_paired, has_data_changed
 ):
-    aggregator = FairAggregator({"w": np.zeros(50, np.float32)})
-    losses = [*0.9 ** np.arange(15), 5, 5 if has_data_changed else 0.9**14]
-    *_, before, restored, after = (
-        run_paired_round(
-            aggregator,
-            range(5),
-            lambda *_: np.ones(50),
-            lambda *_: Evaluation(losses[aggregator.version], None, 100),
-            is_paired,
-        )
-        for _ in losses
-    )
+    *_, before, restored, after = run_rounds_with_jump(is_paired, has_data_changed, 17 + is_paired)
     assert restored.base_version == 14
     assert (after.step_size >= 0.99 * before.step_size) == has_data_changed
+
+
+def test_doubling_after_a_long_step_is_restored_without_waiting_for_a_candidate():
+    *_, (aggregator, _) = run_scripted_rounds(lambda progress: 0.95**progress, 12, True)
+
+    def evaluate(_, weights):
+        return Evaluation(2 if weights[0] > 12 else 0.95 ** weights[0], None, 100)
+
+    for _ in range(2):
+        result = run_paired_round(aggregator, range(5), lambda *_: np.full(1, 3.0), evaluate)
+    assert result.base_version == 12
+
+
+def test_shift_of_all_data_causes_no_restore_with_paired_evaluations():
+    assert not any(result.restore_reason for result in run_rounds_with_jump(True, True, 50))
 
 
 @each_mode

@@ -8,24 +8,32 @@ from support.paired_rounds import run_paired_round
 from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
 from layerfair.errors import ConfigurationError
 
+ATTENDANCES = [(1, 1), (2, 2), (3, 3), (10, 1), (40, 40), (600, 30)]
+
 
 @pytest.mark.parametrize("growth", [1.01, 1.1, 3.0])
 @pytest.mark.parametrize(
-    ("member_count", "live_count"), [(1, 1), (2, 2), (3, 3), (10, 1), (40, 40), (600, 30)]
+    ("best_progress", "options", "member_count", "live_count"),
+    [(6, options, *counts) for options in ({}, {"release_interval": 1}) for counts in ATTENDANCES]
+    + [(progress, {}, 3, 3) for progress in (9, 10, 11, 16, 23, 30)],
 )
-def test_decline_leaves_the_release_with_the_lowest_losses(member_count, live_count, growth):
+def test_decline_leaves_the_release_with_the_lowest_losses(
+    best_progress, options, member_count, live_count, growth
+):
     generator = np.random.default_rng(0)
     difficulties = generator.uniform(0.5, 2, member_count)
-    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average", release_interval=1)
+    aggregator = FairAggregator(
+        {"w": np.zeros(1)}, strategy="average", retained_version_count=2, **options
+    )
 
     def get_level(weights):
-        return 0.9 ** min(weights[0], 6) * growth ** max(0, weights[0] - 6)
+        return 0.9 ** min(weights[0], best_progress) * growth ** max(0, weights[0] - best_progress)
 
     def evaluate(index, weights):
         return Evaluation(get_level(weights) * difficulties[index], None, 100)
 
     levels, members = [], range(member_count)
-    for _ in range(60):
+    for _ in range(54 + best_progress):
         run_paired_round(aggregator, members, lambda *_: np.ones(1), evaluate)
         members = generator.choice(member_count, live_count, replace=False)
         if release := aggregator.releases.current:
@@ -33,7 +41,43 @@ def test_decline_leaves_the_release_with_the_lowest_losses(member_count, live_co
     assert levels == sorted(levels, reverse=True)
     # With one report per round, a quorum takes three rounds.
     delay = 2 if live_count == 1 < member_count else 0
-    assert levels[-1] <= max(get_level([6 - delay]), 1.03 * get_level([6]))
+    assert levels[-1] <= max(get_level([best_progress - delay]), 1.03 * get_level([best_progress]))
+
+
+@pytest.mark.parametrize(
+    "evaluate",
+    [
+        lambda _, weights: Evaluation(0.2 * 1.01 ** weights[0], None, 100),
+        lambda _, weights: Evaluation(0.3 if weights[0] else 0.2, None, 100),
+        lambda _, w: Evaluation(0.99 ** w[0], 0.9, 100, metrics={"auc": 0.9 * 0.999 ** w[0]}),
+    ],
+    ids=["rising-loss", "higher-loss", "falling-auc"],
+)
+def test_pretrained_model_that_training_makes_worse_is_the_only_release(evaluate):
+    aggregator = FairAggregator({"w": np.zeros(1)})
+    for _ in range(45):
+        run_paired_round(aggregator, range(5), lambda *_: np.ones(1), evaluate)
+    release = aggregator.releases.current
+    assert (release.number, release.weights["w"][0]) == (1, 0)
+
+
+@pytest.mark.parametrize("period", [2, 3, 4, 5])
+def test_frequent_restores_do_not_prevent_releases(period):
+    aggregator = FairAggregator({"w": np.zeros(2)}, strategy="average")
+
+    def train(*_):
+        """Return progress in the first weight, and break the model through the second."""
+        return np.array([1.0, aggregator.version % period == 1])
+
+    def evaluate(_, weights):
+        return Evaluation(np.nan if weights[1] else 0.95 ** weights[0], None, 100)
+
+    # One member leaves, so every decision waits for several rounds.
+    results = [run_paired_round(aggregator, range(n), train, evaluate) for n in [6] + [5] * 65]
+    assert sum(result.restore_reason is not None for result in results) >= 60 // period
+    progress, damage = aggregator.releases.current.weights["w"]
+    assert progress >= results[55].weights["w"][0] - 1
+    assert damage == 0
 
 
 def run_quadratic_round(aggregator):

@@ -31,7 +31,9 @@ async def plan_change(store, name):
     change = transitions.ReleaseChange(snapshot, 0)
     if name == "open":
         arguments = {"version": 9, "published_version": 9, "now": 0}
-        return transitions.open_candidate(snapshot, MODEL, None, None, **arguments)
+        return transitions.open_candidate(
+            snapshot, MODEL, None, None, Releases().schedule, **arguments
+        )
     if name == "close":
         change.close_candidate("lost", "")
     elif name == "release":

@@ -59,13 +59,13 @@ class ReleaseDriver:
     def get_status(self, api=None):
         return (api or self.admin).get_json("/v1/status")["releases"]
 
-    def complete_round(self, accuracy=0.8):
+    def complete_round(self, accuracy=0.8, loss=0.5):
         base = self.member.fetch_model()
         response = self.member.put_update(f"u{base.version}", base, self.create_delta(base))
         assert response.status == 200, response
         model = self.member.fetch_model(response.json["round_number"] - 1)
         for member in self.members:
-            assert member.put_evaluation(model, accuracy=accuracy).status == 204
+            assert member.put_evaluation(model, accuracy=accuracy, loss=loss).status == 204
         self.member.wait_for_report(model.version)
         self.versions[model.version] = model
         return model

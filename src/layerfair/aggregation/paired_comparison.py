@@ -19,6 +19,8 @@ Metric = Literal["auc", "balanced_accuracy", "accuracy", "loss"]
 _WORST_OFF_SHARE = 0.2
 # A member that has missed more candidates no longer delays releases: a day, with the defaults.
 MAX_MISSED_COUNT = 15
+# A member that has missed this many candidates is presumed to have lost half of what it will lose.
+_HALF_COST_MISSED_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -34,8 +36,8 @@ class MemberScore:
     """A member's earlier scores. Higher is better, so a loss is negated."""
 
     smoothed: float
-    # Its highest score of a candidate that was released.
-    best_released: float | None = None
+    # Its highest score of any release, or of a candidate that was released.
+    best_released: float
     # The number of consecutive candidates that it has not evaluated.
     missed_count: int = 0
 
@@ -99,20 +101,18 @@ def list_score_pairs(evaluations: Mapping[str, PairedEvaluation], quorum: int) -
 def record_scores(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
     """Average in the mean of each pair. Selecting by one score would bias the difference."""
     recorded = dict(members)
-    means = (pairs.candidate + pairs.release) / 2
-    for member_id, mean in zip(pairs.member_ids, means.tolist(), strict=True):
-        previous = members.get(member_id, MemberScore(mean))
-        recorded[member_id] = replace(previous, smoothed=(previous.smoothed + mean) / 2)
+    means, scores = ((pairs.candidate + pairs.release) / 2).tolist(), pairs.release.tolist()
+    for member_id, mean, score in zip(pairs.member_ids, means, scores, strict=True):
+        old = members.get(member_id, MemberScore(mean, score))
+        recorded[member_id] = MemberScore((old.smoothed + mean) / 2, max(old.best_released, score))
     return recorded
 
 
 def record_release(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
-    recorded = dict(members)
-    for member_id, score in zip(pairs.member_ids, pairs.candidate.tolist(), strict=True):
-        best = members[member_id].best_released
-        if best is None or score > best:
-            recorded[member_id] = replace(members[member_id], best_released=score)
-    return recorded
+    return dict(members) | {
+        key: replace(members[key], best_released=max(members[key].best_released, score))
+        for key, score in zip(pairs.member_ids, pairs.candidate.tolist(), strict=True)
+    }
 
 
 def _winsorize(values: FloatArray, outlier_limit: int) -> FloatArray:
@@ -142,31 +142,34 @@ def estimate_gains(
 def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int) -> float:
     """Return how much the worst tenth's score is presumed to have lost because members are absent.
 
-    Training forgets absent members, and most of all those that it served worst. Each is presumed
-    to lose its distance to the median score again, over `MAX_MISSED_COUNT` candidates.
+    Training forgets absent members: fastest at first, and most of all those that it served worst.
+    Each is presumed to lose up to half of its distance to the median score again.
     """
     scores, missed_counts = np.array([(m.smoothed, m.missed_count) for m in members.values()]).T
     distances = np.maximum(0, np.median(scores) - _winsorize(scores, outlier_limit))
-    costs = distances * missed_counts / MAX_MISSED_COUNT * (missed_counts <= MAX_MISSED_COUNT)
+    shares = missed_counts / (missed_counts + _HALF_COST_MISSED_COUNT) / 2
+    costs = distances * shares * (missed_counts <= MAX_MISSED_COUNT)
     return float(np.sort(costs)[:-outlier_limit].sum() / (len(costs) * _WORST_OFF_SHARE / 2))
 
 
-def serves_new_members(
+def estimate_unserved_gain(
     pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int, margin: float
-) -> bool:
-    """Return whether a few members that no release has served gain more than the others lose.
+) -> float:
+    """Return the total gain of a few members that no release has served, per member of `pairs`.
 
-    Such a member is twice as far below the median as the others, and its gain is twice as large as
-    their changes. It counts only from the member's best release, so a false gain counts only once.
+    Winsorizing hides them. Such a member is twice as far below the median as the others, and its
+    gain is twice as large as their changes. It counts only from the member's best score of any
+    release up to the median, so all false claims of one member add up to at most that distance.
+    Return 0 unless the worst tenth, which includes such members, gains more than `margin`.
     """
     clipped_count = 2 * outlier_limit  # There may be outliers besides such members.
-    gains = _winsorize(pairs.candidate - pairs.release, clipped_count)
+    other_gains = _winsorize(pairs.candidate - pairs.release, clipped_count)
     median, lowest = np.median(pairs.release), _winsorize(pairs.release, clipped_count).min()
-    best_scores = np.array([members[key].best_released for key in pairs.member_ids], np.float64)
+    best_scores = np.array([members[key].best_released for key in pairs.member_ids])
     max_gain = AggregationSettings.max_priority_ratio * np.median(np.abs(pairs.candidate))
-    references = np.maximum(np.fmax(pairs.release, best_scores), median - max_gain)
+    references = np.maximum(best_scores, median - max_gain)
+    gains = np.minimum(pairs.candidate, median) - references
     is_unserved = median - references > 2 * (median - lowest)
-    new_gains = np.minimum(pairs.candidate, median) - references
-    is_credited = is_unserved & (new_gains > 2 * np.abs(gains).max())
-    mean = np.average(np.where(is_credited, new_gains, gains), weights=pairs.weights)
-    return bool(is_credited.any() and mean > margin * _WORST_OFF_SHARE / 2)
+    is_credited = is_unserved & (gains > 2 * np.abs(other_gains).max())
+    mean = float(np.average(gains * is_credited, weights=pairs.weights))
+    return mean if mean > margin * _WORST_OFF_SHARE / 2 else 0.0

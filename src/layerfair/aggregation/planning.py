@@ -13,9 +13,7 @@ from layerfair.aggregation.policies.history import (
     select_stored_members,
 )
 from layerfair.aggregation.policies.layer_scales import compute_layer_scales
-from layerfair.aggregation.policies.losses import (
-    Reports,
-)
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, Reports
 from layerfair.aggregation.policies.norms import confirm_steps, record_peak_norm
 from layerfair.aggregation.policies.regression import (
     check_latest_version,
@@ -59,6 +57,9 @@ def plan_round(
             updates.append(update)
 
     reports = _collect_reports(state, updates, inputs)
+    if state.restore_count and state.rise_count >= RECENT_ROUND_COUNT:
+        # The same decline has already followed a restore, so another would only repeat it.
+        inputs = replace(inputs, restore_release=None)
     state, regression = confirm_steps(settings, state)
     if (regression or inputs.restore_release) and state.step:
         state = replace(state, step=shrink_step(state.step))
@@ -100,7 +101,8 @@ def finish_round(
     step = plan.state.step or start_step_state(plan.settings)
     length = math.hypot(*(solution.length for solution in trainable.values()))
     step = choose_step(plan.settings, step, assessment, length)
-    unconfirmed_norm = step.applied_size * length * (len(assessment.update_norms) == 1)
+    step_norm = step.applied_size * length
+    unconfirmed_norm = step_norm * (len(assessment.update_norms) == 1)
     buffer_norms = dict(plan.state.buffer_norms)
     for solution in solutions:
         buffer_norms |= solution.buffer_norms
@@ -111,6 +113,8 @@ def finish_round(
         last_good_version=version if plan.restore_reason else plan.state.last_good_version,
         update_norms=assessment.update_norms,
         unconfirmed_step_norm=max(plan.state.unconfirmed_step_norm, unconfirmed_norm),
+        step_norm=step_norm,
+        is_step_long=bool(step_norm > 2 * plan.state.step_norm),
         buffer_norms=buffer_norms,
         step=step,
         has_direction=bool(plan.rows),

@@ -70,7 +70,7 @@ class RoundInputs:
     removed_member_ids: tuple[str, ...] = ()
     # Set after a `ReleaseDecision` with `should_restore`. `restore_version` takes precedence.
     restore_release: ReleaseReference | None = None
-    # True while there is a release and decisions have not stalled. They then detect slow declines.
+    # True while there is a release, decisions have not stalled, and none has confirmed a decline.
     has_paired_evaluations: bool = False
     # Those of `removed_member_ids` that lose only their live and stored updates.
     dropped_member_ids: tuple[str, ...] = ()
@@ -159,6 +159,14 @@ class AggregatorState:
     discarded_versions: tuple[tuple[int, int], ...] = ()
     # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
     regression_excess: float = 0.0
+    # How many versions since the good one were worse, and the mean of their log loss ratios to it.
+    rise_count: int = 0
+    mean_rise: float = 0.0
+    # Whether most losses exceed `regression_loss_ratio` times those on the good version.
+    has_loss_doubled: bool = False
+    # The norm of the step that gave `version`, and whether it was over twice the previous step's.
+    step_norm: float = 0.0
+    is_step_long: bool = False
     # How many versions the guard has accepted as good.
     good_version_count: int = 0
     # How often the guard has restored the weights of `last_good_version`.

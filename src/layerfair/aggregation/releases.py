@@ -18,10 +18,10 @@ from layerfair.aggregation.paired_comparison import (
     ScorePairs,
     estimate_absence_cost,
     estimate_gains,
+    estimate_unserved_gain,
     list_score_pairs,
     record_release,
     record_scores,
-    serves_new_members,
 )
 from layerfair.aggregation.paired_comparison import PairedEvaluation as PairedEvaluation
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
@@ -30,8 +30,8 @@ from layerfair.aggregation.ranks import compute_outlier_limit
 Outcome = Literal["won", "lost", "undecided"]
 
 _STALLED_INTERVAL_COUNT = 3
-# A mean score that is lower by this much is clearly worse, and so is a loss that is higher by half.
-_CLEAR_DECLINE = 0.05
+# A change of the mean score by this much is clear, and so is a change of the loss by half.
+_CLEAR_CHANGE = 0.05
 
 
 @dataclass(frozen=True)
@@ -50,6 +50,11 @@ class ReleaseState:
     # Candidates since then that lost only because members were absent.
     delayed_count: int = 0
 
+    @property
+    def is_decline_confirmed(self) -> bool:
+        """Whether the regression guard may restore its good version, as it does when unpaired."""
+        return self.decline_count > 0 and not self.has_restored
+
 
 @dataclass(frozen=True)
 class ReleaseDecision:
@@ -65,21 +70,9 @@ class ReleaseDecision:
 class _Result(NamedTuple):
     has_won: bool
     reason: str
-    is_clearly_worse: bool = False
+    # Whether the overall score differs by more than `_CLEAR_CHANGE`, beyond its noise.
+    is_clear: bool = False
     is_delayed: bool = False
-
-
-def compute_average_weight(version_count: int, interval: int) -> float:
-    """Return the next version's weight in a moving average that has `version_count` versions.
-
-    The versions' mean age grows to half of `interval`, so the average follows a shift in time.
-    """
-    return 1 / min(1 + version_count / interval, (1 + interval) / 2)
-
-
-def is_candidate_due(version: int, previous_candidate_version: int, interval: int) -> bool:
-    """Call this while no candidate is open. Before the first, pass the model's first version."""
-    return version - previous_candidate_version >= interval
 
 
 def have_releases_stalled(version: int, decided_version: int, interval: int) -> bool:
@@ -109,7 +102,7 @@ def decide_candidate(
     """
     missing_ids = tuple(sorted(set(member_ids) - evaluations.keys()))
     age -= 1  # Members may learn of a candidate only with the next version.
-    if missing_ids and age < max(2, interval / 2):
+    if missing_ids and age < 2:
         return None
     measured = {
         member_id: pair
@@ -130,9 +123,12 @@ def decide_candidate(
     }
     state = replace(state, members=members)
     result, state = _compare_models(state, measured, has_release, outlier_limit, quorum)
+    is_certain = result.is_clear and 2 * len(measured) > active_count
+    if missing_ids and age < interval / 2 and not is_certain:
+        return None
     if result.has_won:
         return ReleaseDecision("won", result.reason, missing_ids), reset_comparisons(state)
-    decline_count = state.decline_count + 1 if result.is_clearly_worse else 0
+    decline_count = state.decline_count + 1 if result.is_clear else 0
     should_restore = has_release and decline_count > 1 and not state.has_restored
     return ReleaseDecision("lost", result.reason, missing_ids, should_restore), replace(
         state,
@@ -161,9 +157,10 @@ def _compare_models(
         absence_cost = estimate_absence_cost(state.members, outlier_limit)
         margin = max(0.0, absence_cost - state.absence_cost)
         margin *= state.delayed_count < MAX_MISSED_COUNT
-        result = result or _compare_scores(pairs, state.members, outlier_limit, margin)
+        credit = estimate_unserved_gain(pairs, state.members, outlier_limit, margin)
+        result = result or _compare_scores(pairs, state.members, outlier_limit, margin, credit)
         for other in all_pairs[1:]:
-            result = result or _compare_scores(other, record_scores({}, other), outlier_limit, 0.0)
+            result = result or _compare_scores(other, record_scores({}, other), outlier_limit)
         if result and result.has_won:
             members = record_release(state.members, pairs)
             state = replace(state, members=members, absence_cost=absence_cost)
@@ -188,24 +185,33 @@ def _compare_failures(
 
 
 def _compare_scores(
-    pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int, margin: float
+    pairs: ScorePairs,
+    members: Mapping[str, MemberScore],
+    outlier_limit: int,
+    margin: float = 0.0,
+    credit: float = 0.0,
 ) -> _Result | None:
-    """Return None for a tie. The sum of the two gains must exceed its noise by `margin`."""
+    """Return None for a tie.
+
+    The sum of the two gains must exceed its noise by `margin`, unless `credit`, which is the result
+    of `estimate_unserved_gain`, makes up for each of them.
+    """
     overall, worst_off = estimate_gains(pairs, members, outlier_limit)
-    total, subject = overall.mean + worst_off.mean, f"its {pairs.metric.replace('_', ' ')}"
-    is_worse = total < 0 or any(gain.mean < -gain.standard_error for gain in (overall, worst_off))
+    total, lower_gain = overall.mean + worst_off.mean, min(overall.mean, worst_off.mean)
     noise = (overall.standard_error + worst_off.standard_error) / 2
-    if total > noise + margin and not is_worse:
-        if worst_off.mean > 0:
-            return _Result(True, f"{subject} is better for the worst-off, and no worse overall")
-        return _Result(True, f"{subject} is better overall, and no worse for the worst-off")
-    if serves_new_members(pairs, members, outlier_limit, margin):
+    limit = np.median(np.abs(pairs.release)) / 2 if pairs.metric == "loss" else _CLEAR_CHANGE
+    is_clear = bool(abs(overall.mean) - 2 * overall.standard_error > limit)
+    subject = f"its {pairs.metric.replace('_', ' ')}"
+    if lower_gain >= 0 and total > noise + margin:
+        reason = "for the worst-off, and no worse overall"
+        if not worst_off.mean:
+            reason = "overall, and no worse for the worst-off"
+        return _Result(True, f"{subject} is better {reason}", is_clear)
+    if credit and credit + lower_gain > 0:
         return _Result(True, f"{subject} improves more for the worst-off than it falls for others")
-    if is_worse and overall.mean < 0:
-        limit = np.median(np.abs(pairs.release)) / 2 if pairs.metric == "loss" else _CLEAR_DECLINE
-        is_clear = bool(overall.mean + 2 * overall.standard_error < -limit)
+    if overall.mean < 0:
         return _Result(False, f"{subject} is {'clearly ' * is_clear}worse overall", is_clear)
-    if is_worse:
+    if worst_off.mean < 0:
         return _Result(False, f"{subject} is worse for the worst-off")
     if total > noise:
         reason = f"{subject} is only slightly better, and worst-off members are absent"

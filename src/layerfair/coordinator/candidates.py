@@ -2,8 +2,11 @@
 
 import asyncio
 import time
+from dataclasses import replace
 
 from layerfair._support.task_failures import NextWork
+from layerfair.aggregation import AggregatorState
+from layerfair.aggregation.candidate_schedule import choose_candidate_version
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.row_objects import get_row_size
 from layerfair.coordinator.fenced_term import Term
@@ -11,9 +14,9 @@ from layerfair.coordinator.version_average import VersionAverage
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.records import Published, StoredStep, get_record
+from layerfair.rounds.records import Published, RetainedVersion, StoredStep, find_record, get_record
 from layerfair.rounds.releases import transitions
-from layerfair.rounds.releases.records import Release
+from layerfair.rounds.releases.records import Release, get_releases
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.schemas import find_schema_version, read_schema
 from layerfair.rounds.state import RoundStateReader
@@ -30,29 +33,43 @@ def _get_shapes(schema: ModelSchema) -> dict[str, tuple[int, ...]]:
     return {tensor.name: tensor.shape for tensor in schema.tensors}
 
 
-async def plan_first_candidate(
-    term: Term, state: RoundState, guard_snapshot: Snapshot, published: Published
+async def plan_version_candidate(
+    term: Term, state: RoundState, published: Published, aggregator_state: AggregatorState
 ) -> Transaction:
-    """Return the writes that make `published` a candidate, if the model has no release yet.
+    """Return the writes that make a version a candidate, if `choose_candidate_version` names one.
 
-    As part of its publication, they let members evaluate the candidate without another download.
+    As part of the publication of `published`, they let members evaluate that version as a
+    candidate without another download.
     """
-    version, release = published.version, state.releases.current
-    if state.base_release or not transitions.should_open_candidate(state, version):
+    release, has_release = state.releases.current, state.base_release is not None
+    choice = transitions.can_open_candidate(state, published.version) and choose_candidate_version(
+        transitions.get_schedule(state),
+        aggregator_state,
+        state.settings.release_interval,
+        has_release,
+    )
+    if not choice:
         return Transaction()
-    if release:
+    version, schedule = choice
+    version_key = keys.build_key(keys.VERSIONS, version)
+    snapshot = await term.metadata.read(keys.RELEASES, version_key)
+    if get_releases(snapshot) != state.releases:
+        return Transaction()
+    source = find_record(snapshot, version_key, RetainedVersion) or published
+    if release and not has_release:
         schema_version = await find_schema_version(term.metadata, release.version)
         if _get_shapes(await read_schema(term.metadata, schema_version)) != _get_shapes(
             term.schema
         ):
             release = None
     return transitions.open_candidate(
-        guard_snapshot,
-        published.model,
+        snapshot,
+        source.model,
         None,
         release,
-        version=version,
-        published_version=version,
+        schedule,
+        version=source.version,
+        published_version=published.version,
         now=time.time(),
     )
 
@@ -69,8 +86,10 @@ async def follow_version(average: VersionAverage, reader: RoundStateReader) -> N
     if release and term.schema_version == state.open_round.schema_version and not state.is_sealed:
         try:
             _check_disk_space(term, release)
-            await average.add_version(state.published, state.settings.release_interval)
-            if transitions.should_open_candidate(state, state.published.version):
+            version, interval = state.published.version, state.settings.release_interval
+            await average.add_version(state.published, interval)
+            is_due = transitions.get_schedule(state).is_due(version, interval)
+            if is_due and transitions.can_open_candidate(state, version):
                 await _open_candidate(average, state, snapshot, release)
         except Exception:
             # An attempt writes several copies of the model, so the next one is delayed.
@@ -101,6 +120,7 @@ async def _open_candidate(
             model,
             StoredStep(release.model.digest, model.digest, step),
             release,
+            replace(state.releases.schedule, start_version=state.published.version),
             version=state.published.version,
             published_version=latest.version,
             now=time.time(),

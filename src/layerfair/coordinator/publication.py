@@ -13,7 +13,7 @@ from layerfair.compute.assembly import get_step_file_size
 from layerfair.compute.driver import RoundJob
 from layerfair.compute.messages import AssembleResult, RoundObjects, StepDescription
 from layerfair.compute.row_objects import create_row_reference
-from layerfair.coordinator.candidates import plan_first_candidate
+from layerfair.coordinator.candidates import plan_version_candidate
 from layerfair.coordinator.closed_round import (
     ClosedRound,
     list_row_ids,
@@ -79,7 +79,7 @@ async def publish_closed_round(
         published = replace(published, checkpoint=checkpoint_reference, direction=objects.direction)
         transaction = publish_round(
             guard_snapshot, closed.record, publication, published, closed.rejections_revision
-        ).merge(await plan_first_candidate(term, state, guard_snapshot, published))
+        ).merge(await plan_version_candidate(term, state, published, checkpoint.state))
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             term.cache_checkpoint(checkpoint_reference, checkpoint)
             logger.info(
@@ -146,6 +146,7 @@ def _build_version(
         participant_count=len(publication.participant_ids),
         blocked_layer_count=sum(layer.status == "blocked" for layer in publication.layers),
         lineage_version=number if plan.restore_reason else previous.lineage_version,
+        schema_version=previous.schema_version,
         discarded_versions=merge_ranges(
             previous.discarded_versions + plan.state.discarded_versions
         ),

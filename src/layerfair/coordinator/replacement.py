@@ -48,7 +48,12 @@ async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
     async with declare_intent(term.metadata, checkpoint) as intent:
         await write_object(term.network, checkpoint, create_memory_source(content))
         published = Published(
-            version, replacement.model, time.time(), checkpoint=checkpoint, lineage_version=version
+            version,
+            replacement.model,
+            time.time(),
+            checkpoint=checkpoint,
+            lineage_version=version,
+            schema_version=version,
         )
         publication = Publication(
             digest=replacement.model.digest,

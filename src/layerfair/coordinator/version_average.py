@@ -12,7 +12,7 @@ from pathlib import Path
 
 from xxhash import xxh3_128_digest
 
-from layerfair.aggregation.releases import compute_average_weight
+from layerfair.aggregation.candidate_schedule import compute_average_weight
 from layerfair.compute.candidate_tasks import Segment, add_to_average, list_batches, write_candidate
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.fenced_term import Term

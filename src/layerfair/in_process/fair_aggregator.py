@@ -20,6 +20,7 @@ from layerfair.aggregation import (
     RoundPlan,
     UpdateSummary,
 )
+from layerfair.aggregation.candidate_schedule import CandidateSchedule
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
@@ -136,7 +137,8 @@ class FairAggregator:
         # Each member's stored update, and the previous direction under the key None.
         self._stored_rows: dict[str | None, RowData] = {}
         interval = validate_count("release_interval", release_interval, 1)
-        record = ReleaseRecord(interval, initial_version, initial_version, initial_version)
+        schedule = CandidateSchedule(initial_version)
+        record = ReleaseRecord(interval, initial_version, initial_version, schedule)
         self.releases = ReleaseTracker(self.schema, record)
 
     @property
@@ -279,7 +281,7 @@ class FairAggregator:
         if restore_release:
             reference = ReleaseReference(restore_release.number, restore_release.version)
             inputs = replace(inputs, restore_release=reference)
-        if self.releases.record.release and not self.releases.has_stalled:
+        if self.releases.has_paired_evaluations:
             inputs = replace(inputs, has_paired_evaluations=True)
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:
@@ -312,7 +314,7 @@ class FairAggregator:
         self._versions[self.version] = weights
         if inputs.restore_version is not None:
             self.releases.apply_rollback(inputs.restore_version, weights)
-        self.releases.add_version(plan, weights, self.encodings)
+        self.releases.add_version(plan, self.state, self._versions, self.encodings)
         rejections = {
             member_id: reason
             for index, reason in ignored_updates.items()

@@ -1,22 +1,26 @@
 """The candidates and releases of a `FairAggregator`, built and decided as on the servers."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfair.aggregation import RoundPlan
+from layerfair.aggregation import AggregatorState, RoundPlan
+from layerfair.aggregation.candidate_schedule import (
+    CandidateSchedule,
+    choose_candidate_version,
+    compute_average_weight,
+)
+from layerfair.aggregation.policies.regression import is_discarded
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.releases import (
     PairedEvaluation,
     ReleaseDecision,
     ReleaseState,
-    compute_average_weight,
     decide_candidate,
     have_releases_stalled,
-    is_candidate_due,
     reset_comparisons,
 )
 from layerfair.in_process.encodings import Encodings
@@ -55,9 +59,12 @@ class ReleaseRecord:
 
     interval: int
     latest_version: int
-    # The versions of the newest candidate, and of the newest one that won or lost.
-    candidate_version: int
+    # The latest version when the newest candidate that won or lost was opened.
     decided_version: int
+    schedule: CandidateSchedule
+    # The newest candidate's version, and the latest version when it was opened.
+    candidate_version: int = 0
+    opened_version: int = 0
     averaged_count: int = 0
     member_ids: tuple[str, ...] = ()
     active_count: int = 0
@@ -107,6 +114,14 @@ class ReleaseTracker:
         record = self.record
         return have_releases_stalled(record.latest_version, record.decided_version, record.interval)
 
+    @property
+    def has_paired_evaluations(self) -> bool:
+        """The value of `RoundInputs.has_paired_evaluations` for the next round."""
+        record = self.record
+        return bool(
+            record.release and not self.has_stalled and not record.state.is_decline_confirmed
+        )
+
     def submit_evaluations(
         self, candidate: Evaluations, release: Evaluations | None = None
     ) -> dict[str, str]:
@@ -135,14 +150,21 @@ class ReleaseTracker:
         """Release the restored `weights` of `version` if the current release is of a later one."""
         record = self.record
         record.state = reset_comparisons(record.state)
+        self._models.pop("candidate", None)
         if record.release and record.release.version > version:
             record.release = ReleaseReference(record.release.number + 1, version)
             self._models["release"] = weights
 
-    def add_version(self, plan: RoundPlan, weights: Weights, encodings: Encodings) -> None:
-        """Account for the version that `plan` produced. `weights` must never be modified."""
+    def add_version(
+        self,
+        plan: RoundPlan,
+        state: AggregatorState,
+        versions: Mapping[int, Weights],
+        encodings: Encodings,
+    ) -> None:
+        """Account for the `state` that `plan` produced. `versions` must never be modified."""
         record = self.record
-        record.latest_version = plan.state.version + 1
+        record.latest_version = state.version
         record.member_ids = tuple(plan.state.losses)
         record.active_count = sum(
             loss.version >= plan.state.version - record.interval
@@ -150,18 +172,24 @@ class ReleaseTracker:
         )
         if plan.restore_reason:
             record.averaged_count, record.should_restore = 0, False
-            self._models.pop("candidate", None)
+            if is_discarded(state, record.candidate_version):
+                record.state = replace(record.state, decline_count=0)
+                self._models.pop("candidate", None)
         if "candidate" in self._models:
             self._decide_candidate()
         if record.release:
-            self._update_average(weights)
-        if "candidate" not in self._models and is_candidate_due(
-            record.latest_version, record.candidate_version, record.interval
-        ):
-            record.candidate_version, record.evaluations = record.latest_version, {}
-            self._models["candidate"] = (
-                self._build_candidate(encodings) if record.release else weights
-            )
+            self._update_average(versions[state.version])
+        if "candidate" in self._models:
+            return
+        has_release = record.release is not None
+        if choice := choose_candidate_version(record.schedule, state, record.interval, has_release):
+            record.candidate_version, record.schedule = choice
+            self._models["candidate"] = versions[record.candidate_version]
+        elif record.schedule.is_due(state.version, record.interval):
+            record.candidate_version = state.version
+            record.schedule = replace(record.schedule, start_version=state.version)
+            self._models["candidate"] = self._build_candidate(encodings)
+        record.opened_version, record.evaluations = state.version, {}
 
     def export_arrays(self) -> Weights:
         return {
@@ -199,7 +227,7 @@ class ReleaseTracker:
             record.evaluations,
             {*record.member_ids, *record.evaluations},
             # On the servers, evaluations arrive up to two versions later than here.
-            age=record.latest_version - record.candidate_version + 2,
+            age=record.latest_version - record.opened_version + 2,
             interval=record.interval,
             has_release=record.release is not None,
             active_count=record.active_count,
@@ -210,7 +238,7 @@ class ReleaseTracker:
         record.last_decision, record.should_restore = decision, decision.should_restore
         record.evaluations, weights = {}, self._models.pop("candidate")
         if decision.outcome != "undecided":
-            record.decided_version = record.candidate_version
+            record.decided_version = record.opened_version
         if decision.outcome == "won":
             number = record.release.number + 1 if record.release else 1
             record.release = ReleaseReference(number, record.candidate_version)

@@ -89,6 +89,8 @@ class Published:
     """The consecutive steps that lead to this version, oldest first."""
     lineage_version: int = 0
     """The latest version since format 3 that restored earlier weights or replaced the model."""
+    schema_version: int = 0
+    """The latest version since format 3 that replaced the model."""
     discarded_versions: tuple[tuple[int, int], ...] = ()
     blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3

@@ -84,6 +84,7 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         restore_version=state.rollback_version,
         restore_release=release if should_restore else None,
         has_paired_evaluations=is_automatic
+        and not releases.has_confirmed_decline(state.published)
         and not releases.is_stalled(state.published.version, settings.release_interval),
         removed_member_ids=tuple(
             member.member_id

@@ -40,7 +40,7 @@ def find_notice(snapshot: Snapshot, member_id: str | None) -> CandidateNotice | 
         candidate is None
         or member_id is None
         or snapshot.get(_get_pair_key(member_id))
-        or candidate.version < get_record(snapshot, keys.PUBLISHED, Published).lineage_version
+        or candidate.is_discarded(get_record(snapshot, keys.PUBLISHED, Published))
     ):
         return None
     if (release := candidate.release) is None:

@@ -1,12 +1,13 @@
 """The stored records of releases and candidates."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from layerfair.aggregation.candidate_schedule import CandidateSchedule
 from layerfair.aggregation.releases import ReleaseState, have_releases_stalled
 from layerfair.metadata import Snapshot
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
-from layerfair.rounds.records import StoredEvaluation, StoredStep, find_record
+from layerfair.rounds.records import Published, StoredEvaluation, StoredStep, find_record
 from layerfair.storage.layout import StoredModel
 
 
@@ -37,6 +38,12 @@ class Candidate:
     reason: str = "members are evaluating it"
     decided_at: float | None = None
 
+    def is_discarded(self, published: Published) -> bool:
+        """Return whether a restore or a model replacement has discarded `version`."""
+        return self.version < published.schema_version or any(
+            first <= self.version <= last for first, last in published.discarded_versions
+        )
+
 
 @dataclass(frozen=True)
 class Releases:
@@ -56,11 +63,19 @@ class Releases:
     """The version from which a stall is measured, or None before the first candidate."""
     restore_round: int | None = None
     """The round that restores training from the current release."""
+    is_decline_confirmed: bool = False
+    """A copy of that property of the `ReleaseState`, which closing a round does not read."""
+    schedule: CandidateSchedule = field(default_factory=CandidateSchedule)
 
     def is_stalled(self, version: int, interval: int) -> bool:
         return self.decided_version is not None and have_releases_stalled(
             version, self.decided_version, interval
         )
+
+    def has_confirmed_decline(self, published: Published) -> bool:
+        """Return whether the last candidate confirmed a decline that no restore has undone."""
+        last = self.last_candidate
+        return bool(self.is_decline_confirmed and last and not last.is_discarded(published))
 
     def list_files(self) -> list[StoredModel]:
         """Return the models and steps that must stay stored."""

@@ -7,12 +7,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
+from layerfair.aggregation.candidate_schedule import CandidateSchedule
 from layerfair.aggregation.releases import (
     PairedEvaluation,
     ReleaseDecision,
     ReleaseState,
     decide_candidate,
-    is_candidate_due,
     reset_comparisons,
 )
 from layerfair.errors import RequestError
@@ -145,8 +145,9 @@ class ReleaseChange:
         return release
 
     def build_transaction(self) -> Transaction:
+        is_confirmed = self.decision_state.is_decline_confirmed
         puts = {
-            keys.RELEASES: encode_json(self.releases),
+            keys.RELEASES: encode_json(replace(self.releases, is_decline_confirmed=is_confirmed)),
             keys.DECISION_STATE: encode_json(self.decision_state),
             **self._results,
         }
@@ -157,16 +158,21 @@ class ReleaseChange:
         return Transaction(revisions, puts, delete_prefixes=[keys.CANDIDATE_EVALUATIONS])
 
 
-def should_open_candidate(state: RoundState, version: int) -> bool:
-    """Return whether a candidate of `version` is due, and no request will discard that version."""
+def get_schedule(state: RoundState) -> CandidateSchedule:
+    """Return the stored schedule, which starts again when the model is replaced."""
+    schedule, first_version = state.releases.schedule, state.open_round.schema_version
+    return replace(schedule, start_version=max(schedule.start_version, first_version))
+
+
+def can_open_candidate(state: RoundState, version: int) -> bool:
+    """Return whether `version` has had no candidate yet, and no request will discard it."""
     releases, last = state.releases, state.releases.last_candidate
-    previous_version = max(last.version if last else 0, state.open_round.schema_version)
     return (
         releases.open_candidate is None
         and not state.has_pending_rollback
         and state.replacement_version is None
         and (releases.restore_round or 0) < version
-        and is_candidate_due(version, previous_version, state.settings.release_interval)
+        and (last is None or last.opened_version < version)
     )
 
 
@@ -175,6 +181,7 @@ def open_candidate(
     model: StoredModel,
     step: StoredStep | None,
     release: Release | None,
+    schedule: CandidateSchedule,
     *,
     version: int,
     published_version: int,
@@ -187,7 +194,8 @@ def open_candidate(
         releases,
         open_candidate=Candidate(number, model, version, now, published_version, release, step),
         next_candidate_number=number + 1,
-        decided_version=releases.decided_version or version,
+        decided_version=releases.decided_version or published_version,
+        schedule=schedule,
     )
     return Transaction(
         get_revisions(snapshot, keys.RELEASES), {keys.RELEASES: encode_json(releases)}
@@ -202,9 +210,11 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
     """
     if (candidate := change.releases.open_candidate) is None:
         return None
-    if candidate.version < state.published.lineage_version:
+    if candidate.is_discarded(state.published):
         change.close_candidate("withdrawn", "training was restored or the model was replaced")
         return change.build_transaction()
+    if (last := change.releases.last_candidate) and last.is_discarded(state.published):
+        change.decision_state = replace(change.decision_state, decline_count=0)
     snapshot, interval = change.snapshot, state.settings.release_interval
     pairs, member_ids = collect_results(snapshot, candidate).pairs, _list_member_ids(snapshot)
     result = decide_candidate(
@@ -246,8 +256,7 @@ def _apply_decision(
     elif decision.outcome == "won":
         change.releases = replace(change.releases, recommended_candidate=candidate)
         change.decision_state = reset_comparisons(change.decision_state)
-    # A candidate without a step has another schema than the release.
-    elif decision.should_restore and is_automatic and candidate.step:
+    elif decision.should_restore and is_automatic and state.base_release:
         change.releases = replace(change.releases, restore_round=state.open_round.number)
 
 

@@ -1,0 +1,56 @@
+"""When a candidate is due, and which weights it has. Intervals are in rounds.
+
+The regression guard's unpaired losses only propose a version. The paired comparison decides.
+"""
+
+from dataclasses import dataclass, replace
+
+from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
+from layerfair.aggregation.policies.regression import is_discarded
+from layerfair.aggregation.records import AggregatorState
+
+
+@dataclass(frozen=True)
+class CandidateSchedule:
+    # The latest version when the last scheduled candidate was due, or the model's first version.
+    start_version: int = 0
+    # The guard's newest good version that was a candidate.
+    proposed_version: int | None = None
+    # The guard's newest good version whose doubled losses caused an unscheduled candidate.
+    checked_version: int | None = None
+
+    def is_due(self, version: int, interval: int) -> bool:
+        return version - self.start_version >= interval
+
+
+def compute_average_weight(version_count: int, interval: int) -> float:
+    """Return the next version's weight in a moving average that has `version_count` versions.
+
+    The versions' mean age grows to half of `interval`, so the average follows a shift in time.
+    """
+    return 1 / min(1 + version_count / interval, (1 + interval) / 2)
+
+
+def choose_candidate_version(
+    schedule: CandidateSchedule, state: AggregatorState, interval: int, has_release: bool
+) -> tuple[int, CandidateSchedule] | None:
+    """Return the version that becomes a candidate now, and the next schedule.
+
+    Call this while no candidate is open. After None, a due candidate is the moving average.
+    """
+    good_version = state.last_good_version
+    if has_release and state.has_loss_doubled and good_version != schedule.checked_version:
+        return state.version, replace(schedule, checked_version=good_version)
+    # The guard may give up a good version after `RECENT_ROUND_COUNT` rises, so before the first
+    # release, that version cannot wait for a longer interval.
+    min_rise_count = interval if has_release else RECENT_ROUND_COUNT
+    has_declined = state.rise_count >= min_rise_count and good_version != schedule.proposed_version
+    if not schedule.is_due(state.version, interval) and (has_release or not has_declined):
+        return None
+    # Between frequent restores, the latest version and the average are often broken.
+    restore_count = sum(last >= schedule.start_version for _, last in state.discarded_versions)
+    is_unstable = restore_count > 1 or is_discarded(state, schedule.start_version)
+    schedule = replace(schedule, start_version=state.version)
+    if is_unstable or has_declined or (state.rise_count and not has_release):
+        return good_version, replace(schedule, proposed_version=good_version)
+    return None if has_release else (state.version, schedule)
