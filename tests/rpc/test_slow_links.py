@@ -8,7 +8,7 @@ import pytest
 from support.metadata_cluster import create_metadata_cluster, destroy_cluster
 
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
-from layerfair.server.link_probes import _LinkProbe
+from layerfair.server.link_probes import LinkProbes, _LinkProbe
 from layerfair.tls.contexts import create_peer_server_context
 
 
@@ -60,6 +60,32 @@ async def test_only_an_idle_link_that_delays_packets_is_slow(link, is_dropped, b
         asyncio.get_running_loop().call_soon(link.table.record_transfer, 1, byte_count)
         await probe.probe_bandwidth_if_due()
     assert probe.is_slow == is_slow
+
+
+@pytest.mark.parametrize("responsive_indexes", [(0, 1), (0,), (1,)])
+async def test_repeated_timeouts_between_responsive_servers_show_a_proxy(link, responsive_indexes):
+    for index in responsive_indexes:
+        link.table.set_health(index, ServerHealth(is_responsive=True))
+    probe = _LinkProbe(link.config, 1, link.client, link.client)
+    link.table.request_probe(1)
+    await probe.probe_bandwidth_if_due()
+    assert not probe.is_slow
+    await probe.probe_bandwidth_if_due()
+    assert probe.is_slow == (len(responsive_indexes) == 2)
+
+
+async def test_link_that_was_cut_during_a_probe_is_not_slow_once_it_heals(link):
+    probes = LinkProbes(link.config, link.client)
+    link.listener.listen(0)
+    with socket.create_connection(link.listener.getsockname()):
+        probe = probes._probes[0] = _LinkProbe(link.config, 1, link.client, link.client)
+        link.table.request_probe(1)
+        await probe.probe_bandwidth_if_due()
+    link.table.mark_down(1)
+    assert probes.list_slow() == (1,)
+    link.table.set_health(1, ServerHealth(slow_indexes=(0,), down_indexes=(0,)))
+    assert not probes.list_slow()
+    assert not link.client.get_roles().has_slow_links
 
 
 async def test_pooled_connection_is_reused_only_until_its_server_is_marked_down(link):

@@ -46,6 +46,8 @@ class ServerHealth:
     """The servers to whose `etcd_peer_port` it cannot connect."""
     slow_indexes: tuple[int, ...] = ()
     """The servers to which its latest bandwidth probe failed."""
+    is_responsive: bool = False
+    """It has just answered its own bandwidth probe quickly, so its load delays no other one."""
     lagging_indexes: tuple[int, ...] = ()
     """The servers that are in backoff, after exceeding the hedge time of one of its requests."""
     failed_links: tuple[Link, ...] = ()

@@ -63,7 +63,9 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
 
     cut_links = list_links(lambda report: report.down_indexes + report.blocked_indexes)
     slow_links = list_links(lambda report: report.slow_indexes)
-    slow_peers = _list_peers(slow_links, own_index)
+    # After a partition, a peer that still lists this server as down has not probed it again.
+    stale_links = {(i, own_index) for i in reports if own_index in reports[i].down_indexes}
+    slow_peers = _list_peers(set(slow_links) - stale_links, own_index)
     etcd_cut_peers = _list_peers(list_links(lambda report: report.etcd_blocked_indexes), own_index)
     failing_disks = list_servers(lambda report: report.has_problem("disk_failing"))
     failing_servers = failing_disks + list_servers(lambda report: report.has_stalled_workers)

@@ -169,6 +169,7 @@ class ControlPlane:
             blocked_indexes=self._links.list_blocked("peer_port"),
             etcd_blocked_indexes=self._links.list_blocked("etcd_peer_port"),
             slow_indexes=self._links.list_slow(),
+            is_responsive=self._links.is_responsive,
             failed_links=self._attempts.list_failed_links(time.monotonic()),
             failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
             last_attempt_error=coordinator.last_attempt_error if coordinator else "",

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -21,6 +22,7 @@ from layerfair.rpc.timing import (
     FAILURE_SECONDS,
     HEARTBEAT_SECONDS,
     SLOW_REQUEST_SECONDS,
+    STALE_SECONDS,
 )
 
 logger = logging.getLogger(__name__)
@@ -55,6 +57,11 @@ class _LinkProbe:
     control: PeerClient
     blocked_port_names: set[str] = field(default_factory=set)
     is_slow: bool = False
+    may_be_cut: bool = False
+    """No heartbeat has arrived during any probe since `is_slow` was set."""
+    started_at: float = -math.inf
+    _timeout_count: int = 0
+    """The consecutive probes that timed out while this server was responsive."""
     backoff: Backoff = field(default_factory=Backoff)
     _ip_addresses: dict[tuple[str, int], str] = field(default_factory=dict)
     """By host and port, the address of the last successful probe. It saves a DNS query."""
@@ -101,14 +108,17 @@ class _LinkProbe:
         if self.backoff.is_active(time.monotonic()):
             return
         request = table.pop_probe_request(index)
-        if not (request or self.is_slow) or not self._can_answer():
+        if not (request or self.is_slow or self._timeout_count) or not self._can_answer():
+            self._timeout_count = 0
             return
-        started_at, is_slow = time.monotonic(), await self._probe_bandwidth(request)
+        started_at = self.started_at = time.monotonic()
+        is_slow = await self._probe_bandwidth(request)
         if is_slow != self.is_slow:
-            self.is_slow = is_slow
+            self.is_slow = self.may_be_cut = is_slow
             self._log_change(not is_slow, "bandwidth probes")
         # A link without heartbeats may be cut instead, and is probed as soon as they resume.
         if is_slow and table.get_health_age(index) < BANDWIDTH_PROBE_SECONDS:
+            self.may_be_cut = False
             self.backoff.record_failure(time.monotonic())
         # Bounds the traffic of probes.
         await asyncio.sleep(started_at + BANDWIDTH_PROBE_SECONDS - time.monotonic())
@@ -116,12 +126,6 @@ class _LinkProbe:
     async def _probe_bandwidth(self, request: ProbeRequest) -> bool:
         """Return whether the link is slow. A probe that waits for a busy process shows nothing."""
         table, index = self.peers.table, self.server_index
-        headers = {"server_index": self.config.server_index}
-        control_path = _REVERSE_PROBE_PATH if request == ProbeRequest.BOTH else _PROBE_PATH
-        calls = {
-            self.peers: (_PROBE_PATH, _PROBE_BYTES),
-            self.control: (control_path, _CONTROL_PROBE_BYTES),
-        }
         busy_threshold = table.get_transferred_bytes(index) + _BUSY_LINK_BYTES
         network_wait_count = 0
 
@@ -129,23 +133,38 @@ class _LinkProbe:
             nonlocal network_wait_count
             while True:
                 await asyncio.sleep(BANDWIDTH_PROBE_SECONDS / _SAMPLE_COUNT)
-                connections = (connection for client in calls for connection in client.sockets)
+                connections = (*self.peers.sockets, *self.control.sockets)
                 network_wait_count += any(map(is_awaiting_acknowledgement, connections))
 
         sampler = asyncio.create_task(sample_sockets())
         try:
-            await gather_or_cancel(
-                client.request_unconditionally(
-                    index, path, bytes(size), headers, BANDWIDTH_PROBE_SECONDS
-                )
-                for client, (path, size) in calls.items()
-            )
-        except PeerError:
-            is_busy = table.get_transferred_bytes(index) >= busy_threshold
-            return not is_busy and (self.is_slow or 2 * network_wait_count >= _SAMPLE_COUNT)
+            await self.send_probe(request)
+        except PeerError as error:
+            if table.get_transferred_bytes(index) < busy_threshold:
+                # A TCP proxy acknowledges packets at once, however slowly it forwards them.
+                own, peer = map(table.get_health, (self.config.server_index, index))
+                is_counted = own.is_responsive and isinstance(error.__cause__, TimeoutError)
+                self._timeout_count = self._timeout_count + 1 if is_counted else 0
+                is_throttled = self._timeout_count > 1 and peer.is_responsive
+                return self.is_slow or is_throttled or 2 * network_wait_count >= _SAMPLE_COUNT
         finally:
             sampler.cancel()
+        self._timeout_count = 0
         return False
+
+    async def send_probe(self, request: ProbeRequest) -> None:
+        headers = {"server_index": self.config.server_index}
+        control_path = _REVERSE_PROBE_PATH if request == ProbeRequest.BOTH else _PROBE_PATH
+        calls = {
+            self.peers: (_PROBE_PATH, _PROBE_BYTES),
+            self.control: (control_path, _CONTROL_PROBE_BYTES),
+        }
+        await gather_or_cancel(
+            client.request_unconditionally(
+                self.server_index, path, bytes(size), headers, BANDWIDTH_PROBE_SECONDS
+            )
+            for client, (path, size) in calls.items()
+        )
 
     def _can_answer(self) -> bool:
         table, index = self.peers.table, self.server_index
@@ -166,8 +185,9 @@ class LinkProbes:
         self._probes = [
             _LinkProbe(config, index, create_client("peer_port"), create_client("control_port"))
             for index in range(len(config.servers))
-            if index != config.server_index
         ]
+        self._loopback = self._probes.pop(config.server_index)
+        self.is_responsive = False
         self._peers = peers
         self._had_fast_majority = False
 
@@ -185,18 +205,38 @@ class LinkProbes:
         return tuple(p.server_index for p in self._probes if port_name in p.blocked_port_names)
 
     def list_slow(self) -> tuple[int, ...]:
-        return tuple(probe.server_index for probe in self._probes if probe.is_slow)
+        return tuple(
+            probe.server_index
+            for probe in self._probes
+            if probe.is_slow
+            and not (probe.may_be_cut and self._peers.table.is_up(probe.server_index))
+        )
 
     async def run(self) -> None:
-        steps: list[Callable[[], Awaitable[None]]] = [self._reset_backoffs_if_due]
+        steps: list[Callable[[], Awaitable[None]]] = [
+            self._reset_backoffs_if_due,
+            self._probe_loopback,
+        ]
         for probe in self._probes:
             steps += (probe.probe_peer_port, probe.probe_etcd_port, probe.probe_bandwidth_if_due)
         try:
             await gather_or_cancel(repeat_forever(step, HEARTBEAT_SECONDS) for step in steps)
         finally:
-            for probe in self._probes:
+            for probe in (*self._probes, self._loopback):
                 await probe.peers.close()
                 await probe.control.close()
+
+    async def _probe_loopback(self) -> None:
+        """While links are being probed, measure how long this server's own processes take."""
+        now, is_responsive = time.monotonic(), False
+        if any(now - probe.started_at < STALE_SECONDS for probe in self._probes):
+            with suppress(PeerError):
+                await self._loopback.send_probe(ProbeRequest.OUTGOING)
+                is_responsive = time.monotonic() - now < SLOW_REQUEST_SECONDS
+            self.is_responsive = is_responsive
+            await asyncio.sleep(now + BANDWIDTH_PROBE_SECONDS - time.monotonic())
+        else:
+            self.is_responsive = False
 
     async def _reset_backoffs_if_due(self) -> None:
         """A new fault can make a link necessary that has recovered since its latest probe."""
