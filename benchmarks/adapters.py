@@ -2,14 +2,14 @@
 
     python benchmarks/adapters.py
 
-A round is `run_member(round_count=1)` against one local server: two downloads, one upload and the
-aggregation, with almost no training. The CPU time is the member's mean, without the server's.
+A round is `run_member(once=True)` against one local server: a download, one SGD step on one row, and
+an upload. The CPU time is the member's mean, without the server's.
 """
 
+import itertools
 import os
 import tempfile
 import time
-import timeit
 from functools import partial
 from pathlib import Path
 
@@ -22,26 +22,46 @@ from torch import nn
 
 import layerfair.flower
 import layerfair.torch
-from layerfair import Evaluation
+from layerfair import Client, Evaluation
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 
 REPEAT_COUNT = 3
 
 
-class ShiftingClient(NumPyClient):
+def train_model(model):
+    model.zero_grad()
+    sum(layer(torch.randn(layer.in_features)).square().mean() for layer in model).backward()
+    torch.optim.SGD(model.parameters(), 0.01).step()
+
+
+class TorchClient(NumPyClient):
+    def __init__(self, model):
+        self.model = model
+
     def fit(self, parameters, config):
-        parameters[-1] += 0.01
-        return parameters, 1, {}
+        tensors = map(torch.from_numpy, parameters)
+        self.model.load_state_dict(dict(zip(self.model.state_dict(), tensors, strict=True)))
+        train_model(self.model)
+        return [tensor.numpy() for tensor in self.model.state_dict().values()], 1, {}
 
     def evaluate(self, parameters, config):
         return 1.0, 1, {}
 
 
-def print_duration(label, function):
-    cpu_started_at = time.process_time()
-    seconds = timeit.repeat(function, number=1, repeat=REPEAT_COUNT)
-    cpu_seconds = (time.process_time() - cpu_started_at) / REPEAT_COUNT
+def record_training(model):
+    with layerfair.torch.record_update(model):
+        train_model(model)
+
+
+def print_duration(label, function, after_call=lambda: None):
+    seconds, cpu_seconds = [], 0.0
+    for _ in range(REPEAT_COUNT):
+        started_at, cpu_started_at = time.perf_counter(), time.process_time()
+        function()
+        seconds.append(time.perf_counter() - started_at)
+        cpu_seconds += (time.process_time() - cpu_started_at) / REPEAT_COUNT
+        after_call()
     print(
         f"{label:46} {min(seconds):.3f}-{max(seconds):.3f} s, CPU {cpu_seconds:.3f} s", flush=True
     )
@@ -59,15 +79,18 @@ def measure_members(width, directory):
     path = directory / "initial.safetensors"
     save_model = partial(layerfair.torch.save_initial_model, model, path)
     print_duration(f"{size}, save_initial_model", save_model)
-    rounds = RoundSettings(round_seconds=0.05)
+    train_model(model)  # Completes PyTorch's imports.
+    print_duration(f"{size}, training alone", partial(train_model, model))
+    print_duration(f"{size}, record_update", partial(record_training, model))
+    rounds = RoundSettings(round_seconds=0.05, release_interval=1000)
     with LocalCluster.create(directory, path, 1, ["a"], rounds=rounds, cpu_count=4) as cluster:
-        kit_directory, client = cluster.member_kits["a"], ShiftingClient()
-        options = {"round_count": 1, "show_progress": False}
+        kit_directory, client = cluster.member_kits["a"], TorchClient(model)
+        options = {"once": True, "show_progress": False}
         run_torch = partial(
             layerfair.torch.run_member,
             kit_directory,
             model,
-            lambda model: model[0].bias.data.add_(0.01),
+            train_model,
             lambda _: Evaluation(1.0, None, 1),
             **options,
         )
@@ -75,16 +98,28 @@ def measure_members(width, directory):
         run_flower = partial(
             layerfair.flower.run_member, kit_directory, tensor_names=names, **options
         )
+        admin, versions = Client(cluster.admin_kit), itertools.count()
+
+        def wait_for_next_version():
+            version = next(versions)
+            while admin.get_status()["published_version"] == version:
+                time.sleep(0.05)
+
         for label, function in {
             "PyTorch round": run_torch,
             "PyTorch round, local_tensors": partial(run_torch, local_tensors=["39.*"]),
             "PyTorch round, keep_best_of": partial(run_torch, keep_best_of=10),
-            "load_best_model": partial(layerfair.torch.load_best_model, kit_directory, model),
             "NumPyClient round": partial(run_flower, client),
             "Client round": partial(run_flower, client.to_client()),
             "ClientApp round": partial(run_flower, ClientApp(lambda context: client.to_client())),
         }.items():
-            print_duration(f"{size}, {label}", function)
+            print_duration(f"{size}, {label}", function, wait_for_next_version)
+        version = admin.get_status()["committed_version"]
+        admin.transport.request_json("POST", "/v1/admin/releases", body={"version": version})
+        admin.close()
+        for name in ("load_best_model", "load_latest_model", "load_released_model"):
+            load_model = partial(getattr(layerfair.torch, name), kit_directory, model)
+            print_duration(f"{size}, {name}", load_model)
 
 
 def main():

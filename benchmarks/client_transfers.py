@@ -10,10 +10,12 @@ import tempfile
 import time
 from contextlib import contextmanager
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 
 from layerfair import Client, Evaluation
+from layerfair.client.delta_file import UploadDtype
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.tensors.model_file import write_model
@@ -92,7 +94,7 @@ def main():
     parser.add_argument("--megabytes", type=float, default=100)
     parser.add_argument("--servers", type=int)
     parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--upload-dtype", choices=["float32", "bfloat16"], default="float32")
+    parser.add_argument("--upload-dtype", choices=get_args(UploadDtype), default="int4")
     arguments = parser.parse_args()
     {"transfers": measure_transfers, "failover": measure_failover}[arguments.measurement](arguments)
 
