@@ -2,8 +2,8 @@
 
     python benchmarks/adapters.py
 
-A round is `run_member(once=True)` against one local server: a download, one SGD step on one row, and
-an upload. The CPU time is the member's mean, without the server's.
+A round is `run_member(once=True)` against one local server: a download, one SGD step on one row,
+and an upload. The CPU time is the member's mean, without the server's.
 """
 
 import itertools

@@ -75,6 +75,41 @@ def test_releases_arrive_as_steps_and_take_two_copies_on_disk(client):
     assert sum(path.stat().st_size for path in paths) < 3.01 * MODEL_BYTES
 
 
+def test_a_rare_member_catches_up_only_within_its_share_or_if_it_is_needed(
+    cluster, client, kit_directory, tmp_path
+):
+    transfers = []
+    with Client(kit_directory, state_directory=tmp_path, on_progress=transfers.append) as rare:
+        release_candidate(client, fetch_next_candidate(client))
+        candidate = fetch_next_candidate(client)
+        rare.fetch_model()
+        assert rare.fetch_candidate().digest == candidate.digest  # Its first comparison.
+        release_candidate(client, candidate)
+        candidate = fetch_next_candidate(client)
+        assert rare.fetch_candidate().digest == candidate.digest  # One step.
+
+        def replace_release():
+            run_command(cluster.admin_kit, "model", "release", client.fetch_model().version)
+            for path in rare.transport.state_directory.glob("held-*"):
+                path.unlink()  # As after an absence that outlasts the retained steps.
+            transfers.clear()
+            return fetch_next_candidate(client)
+
+        skipped = replace_release()
+        assert (rare.fetch_candidate(), transfers) == (None, [])
+        while not (report := client.get_candidate_report(skipped.number)):
+            publish_next_version(client)
+        assert report["outcome"] == "undecided"
+        publish_next_version(client)
+        release_candidate(rare, wait_until(rare.fetch_candidate))
+        candidate = replace_release()
+        assert rare.fetch_candidate() is None
+        for _ in range(4):  # The share is 100% with release_interval=2.
+            rare.fetch_model()
+            (rare.transport.state_directory / "held-model-v1").unlink()
+        assert rare.fetch_candidate().digest == candidate.digest
+
+
 def test_a_member_downloads_an_approved_older_version(cluster, client):
     models = [publish_next_version(client) for _ in range(3)]
     for number, model in enumerate([models[1], models[0]], 1):

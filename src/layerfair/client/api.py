@@ -24,8 +24,9 @@ from layerfair.client.errors import (
     UpdateRefusedError,
 )
 from layerfair.client.high_water_mark import HighWaterMark
-from layerfair.client.progress import ProgressCallback
+from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.releases import Candidate, PartialDownloads, Release, ReleaseDownloads
+from layerfair.client.transfer_totals import add_transfer
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     Transport,
@@ -127,7 +128,7 @@ class Client:
             self.transport.state_directory,
             ("version",),
             HighWaterMark(self.transport.state_file, "version"),
-            self.on_progress,
+            self._report_progress,
             after_version,
             should_wait=timeout != 0,
         )
@@ -231,7 +232,7 @@ class Client:
     ) -> Receipt:
         """Like `submit_update`, for an update that is already encoded."""
         encoded_evaluation = _encode_evaluation(model, evaluation)
-        upload = Upload(update_id, model.version, encoded_evaluation, file, self.on_progress)
+        upload = Upload(update_id, model.version, encoded_evaluation, file, self._report_progress)
         try:
             with _translate_refusals():
                 description = f"submit_update({update_id=})"
@@ -246,7 +247,10 @@ class Client:
         return self.transport.execute("fetch_release()", attempt, timeout or None)
 
     def fetch_candidate(self, timeout: float | None = None) -> Candidate | None:
-        """Download the candidate that awaits this member's evaluation, if any, and its release."""
+        """Download the candidate that awaits this member's evaluation, if any, and its release.
+
+        Also returns None while catching up would add over 20% to this member's transferred bytes.
+        """
         attempt = self._create_release_downloads().receive_candidate
         return self.transport.execute("fetch_candidate()", attempt, timeout or None)
 
@@ -313,10 +317,16 @@ class Client:
         """Return the published version, the open round and the state of the servers."""
         return self.transport.get_status(timeout)
 
+    def _report_progress(self, progress: TransferProgress) -> None:
+        if progress.transferred_bytes == progress.total_bytes:
+            add_transfer(self.transport.state_directory, progress)
+        if self.on_progress:
+            self.on_progress(progress)
+
     def _create_release_downloads(self) -> ReleaseDownloads:
         self._refresh_urls_if_due()
         directory = self.transport.state_directory
-        return ReleaseDownloads(directory, self.on_progress, self._partial_releases)
+        return ReleaseDownloads(directory, self._report_progress, self._partial_releases)
 
     def _get_optional(
         self, path: str, query: Mapping[str, Any] | None, timeout: float | None
