@@ -7,14 +7,16 @@ Nothing here is agreed state: any coordinator may resume a session, and losing a
 
 import asyncio
 import itertools
+import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 import numpy as np
 import safetensors.numpy
 
-from layerfair._support.concurrency import gather_or_cancel, get_first_result
+from layerfair._support.concurrency import gather_or_cancel, get_first_result, sleep_until_tick
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation import partition_layers
 from layerfair.aggregation.packed_matrix import Entries
@@ -29,12 +31,15 @@ from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
 from layerfair.compute.worker import WorkerPool
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerClient
+from layerfair.rpc.timing import HEARTBEAT_SECONDS
 from layerfair.tensors import ModelSchema
 
 # With more bytes in a tile of the kept rows, tasks divide the rows as well as the tiles.
 _MAX_BLOCK_BYTES = 20 << 20
 # Running tasks cannot be cancelled, so they are short: those of a failed job delay the next job.
 _FETCH_TASK_BYTES = 12 << 20
+# Passes are frequent when the close is near. At other times, the server may return before it.
+_PREFETCH_WINDOW_SECONDS = 30.0
 # A solve holds the free variables' matrix and its factor, of up to half the rows, in float64.
 _SOLVE_BYTES_PER_ENTRY = 4
 _MAX_CONCURRENT_SOLVE_BYTES = 1024 << 20
@@ -74,6 +79,7 @@ class GramService:
         self._state: _SessionState | None = None
         # The tile indexes and rows of the latest fetch. A pass fetches whatever is absent anyway.
         self._fetched: tuple[Sequence[int], set[str]] = ((), set())
+        self._prefetch: asyncio.Task[None] | None = None
 
     async def resume_session(self, session: GramSession) -> bytes:
         """Keep the matrices that `session` can use. Earlier sessions' requests fail from now on."""
@@ -97,10 +103,17 @@ class GramService:
         """A later session cancels the remaining tasks, which would delay its own."""
         state = self._get_state(request.session)
         state.request, state.partials = request, {}
+        self.cancel_prefetch()
         state.partials = await get_first_result(
             [self._compute_new_rows(request), state.raise_when_replaced()]
         )
+        self.cancel_prefetch()
+        self._prefetch = asyncio.create_task(self._prefetch_after_failure(request))
         return b""
+
+    def cancel_prefetch(self) -> None:
+        if self._prefetch:
+            self._prefetch.cancel()
 
     async def get_partials(self, request: messages.PartialsRequest) -> bytes:
         partials = self._get_state(request.session).partials
@@ -182,6 +195,23 @@ class GramService:
                 partials[index] = total.astype(np.result_type(total, part), copy=False)
                 partials[index][rows.start * len(new_ids) :][: len(part)] += part
         return partials
+
+    async def _prefetch_after_failure(self, request: messages.GramRequest) -> None:
+        """If an owner fails soon, fetch the tiles that the next attempt will need from now on.
+
+        That attempt may first have to wait for an election.
+        """
+        table, deadline = self._control.table, time.monotonic() + _PREFETCH_WINDOW_SECONDS
+        while (
+            owners := tuple(filter(table.is_up, request.owner_indexes))
+        ) == request.owner_indexes:
+            if time.monotonic() > deadline:
+                return
+            await sleep_until_tick(HEARTBEAT_SECONDS)
+        if len(owners) >= table.majority_count:
+            share = assign_chunks(self._layout, owners)[self._server_index]
+            with suppress(UnavailableError, OSError):
+                await self._fetch_substitutes(request.row_ids, share.substitute)
 
     async def _fetch_substitutes(self, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
         """Fetch the tiles of absent servers, for the rows that no earlier pass has fetched."""

@@ -127,6 +127,7 @@ class ControlPlane:
             self._election.resign()
 
     async def close(self) -> None:
+        self._grams.cancel_prefetch()
         await self._control.close()
         await self._heartbeats.close()
 
