@@ -15,6 +15,7 @@ def start_server(
     """Run one server. The same command starts, restarts and rejoins it."""
     import asyncio
 
+    from layerfair.compute.kernel_loading import list_preloaded_modules
     from layerfair.config import load_server_config
     from layerfair.processes import start_fork_server
     from layerfair.processes.control_monitor import fork_control_process
@@ -24,7 +25,7 @@ def start_server(
     if not check:
         configure_logging(config)
         ticks = fork_control_process()
-        start_fork_server()
+        start_fork_server(*list_preloaded_modules(config.schema_path, config.data_directory))
 
     from layerfair.server.identity_checks import check_local_files, check_shared_state
     from layerfair.supervisor.preflight import check_etcd_compatibility, check_server_directory

@@ -26,6 +26,7 @@ from layerfair.config import ServerConfig
 
 # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
 _MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
+_SERVER_MODULE = "layerfair.server.main"
 _HEAP_TRIM_INTERVAL_SECONDS = 10.0
 _LOCK_FILE_NAME = "layerfair.lock"
 
@@ -101,7 +102,7 @@ def get_process_context() -> ForkServerContext:
     """
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Parallelism comes from processes.
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload(["layerfair.server.main"])
+    context.set_forkserver_preload([_SERVER_MODULE])
     return context
 
 
@@ -117,9 +118,10 @@ def _delete_abandoned_directories() -> None:
     Path(name).rename(directory / _LOCK_FILE_NAME)
 
 
-def start_fork_server() -> None:
-    """Start the fork server early, so that its imports overlap with the caller's."""
-    get_process_context()
+def start_fork_server(*module_names: str) -> None:
+    """Start the fork server early, so that its imports overlap with the caller's.
+
+    Workers also share the memory of `module_names`.
+    """
+    get_process_context().set_forkserver_preload([_SERVER_MODULE, *module_names])
     forkserver.ensure_running()
-    with suppress(OSError):  # The disk may be full.
-        _delete_abandoned_directories()
