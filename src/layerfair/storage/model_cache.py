@@ -10,7 +10,9 @@ import fcntl
 import hashlib
 import os
 import uuid
+from collections import deque
 from collections.abc import Container, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,9 +26,15 @@ from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import open_reader
 
 BLOCK_BYTES = 512 * 1024
+_READ_BYTES = 8 * BLOCK_BYTES
 CANDIDATE_KIND, CANDIDATE_STEP_KIND = "candidate", "candidate_step"
 _LOCK_POLL_SECONDS = 0.02
 _RETAINED_COUNT = 2
+
+
+def _compute_checksums(content: memoryview) -> bytes:
+    starts = range(0, len(content), BLOCK_BYTES)
+    return b"".join(xxh3_64_digest(content[start : start + BLOCK_BYTES]) for start in starts)
 
 
 @dataclass(frozen=True)
@@ -48,10 +56,7 @@ class CachedModel:
             len(blocks) * CHECKSUM_BYTES,
             self.size + blocks.start * CHECKSUM_BYTES,
         )
-        actual = (
-            xxh3_64_digest(content[i : i + BLOCK_BYTES]) for i in range(0, length, BLOCK_BYTES)
-        )
-        if b"".join(actual) != checksums:
+        if len(content) < length or _compute_checksums(content) != checksums:
             self.path.unlink(missing_ok=True)
             raise UnavailableError(f"cached model {self.path.name} is corrupt and will be rebuilt")
         return content[start - offset : stop - offset]
@@ -67,14 +72,17 @@ class FileHasher:
 
     def read_blocks(self, path: Path, stop: int) -> None:
         """Advance to `stop`, which is a multiple of BLOCK_BYTES or the file's size."""
-        with path.open("rb") as file:
-            file.seek(self.offset)
-            while self.offset < stop:
-                if not (block := file.read(BLOCK_BYTES)):
+        # SHA-256 is serial and takes longest, so it has a thread that does nothing else.
+        with path.open("rb", buffering=0) as file, ThreadPoolExecutor(1) as executor:
+            updates: deque[Future[None]] = deque()
+            while (size := min(_READ_BYTES, stop - self.offset)) > 0:
+                if len(content := memoryview(os.pread(file.fileno(), size, self.offset))) < size:
                     raise OSError(f"{path} ends before byte {stop}")
-                self.sha256.update(block)
-                self.checksums += xxh3_64_digest(block)
-                self.offset += len(block)
+                updates.append(executor.submit(self.sha256.update, content))
+                self.checksums += _compute_checksums(content)
+                self.offset += size
+                if len(updates) > 2:
+                    updates.popleft().result()
 
 
 def _delete_unless_open(path: Path) -> None:
