@@ -15,8 +15,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from layerfair import FairAggregator, MemberUpdate
+from layerfair import Encodings, FairAggregator, MemberUpdate
 from layerfair._support.cpus import count_usable_cpus
+from layerfair.tensors.quantization import BIT_COUNTS, MIN_QUANTIZED_SIZE, round_values
 
 WINDOWS_PER_UPDATE = 8
 
@@ -37,15 +38,14 @@ def create_layer_slices(layer_count, size, is_even, generator):
     }
 
 
-def compute_min_cosine(result, base_weights, updates, thread_count):
+def compute_min_cosine(result, base_weights, updates, bit_count, thread_count):
     def compute_layer_minimum(layer):
-        def flatten(tensors):
-            return np.concatenate([tensors[name] for name in layer.tensor_names], dtype=np.float64)
-
-        step = flatten(result.weights) - flatten(base_weights)
+        (name,) = layer.tensor_names
+        step = result.weights[name].astype(np.float64) - base_weights[name]
+        layer_bit_count = bit_count if len(step) >= MIN_QUANTIZED_SIZE else BIT_COUNTS["float32"]
         if not step.any():
             raise SystemExit(f"{layer.layer_names} did not move")
-        deltas = (flatten(update.delta) for update in updates)
+        deltas = (np.float64(round_values(u.delta[name], layer_bit_count)) for u in updates)
         return min(d @ step / np.linalg.norm(d) for d in deltas) / np.linalg.norm(step)
 
     with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
@@ -62,6 +62,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--strategy", default="projected")
     parser.add_argument("--no-copy", action="store_true", help="pass copy_updates=False")
+    parser.add_argument("--encoding", default="float32", help="of updates and steps")
     parser.add_argument("--threads", type=int, help="default: one per core")
     arguments = parser.parse_args()
     member_count, size = arguments.members or arguments.live, arguments.parameters
@@ -76,6 +77,7 @@ def main():
     aggregator = FairAggregator(
         weights,
         strategy=arguments.strategy,
+        encodings=Encodings(arguments.encoding, arguments.encoding),
         copy_updates=not arguments.no_copy,
         thread_count=arguments.threads,
     )
@@ -95,7 +97,11 @@ def main():
         seconds = time.perf_counter() - start_time
         cpu_seconds = time.process_time() - start_cpu_time
         min_cosine = compute_min_cosine(
-            result, weights, updates, arguments.threads or count_usable_cpus()
+            result,
+            weights,
+            updates,
+            BIT_COUNTS[arguments.encoding],
+            arguments.threads or count_usable_cpus(),
         )
         if result.rejections or not min_cosine >= -1e-6:
             raise SystemExit(f"min_cosine={min_cosine}, rejections={result.rejections}")

@@ -54,9 +54,8 @@ def create_products(vectors: NDArray[np.float32], row_count: int) -> FloatArray:
 def accumulate_products(
     products: FloatArray, block: NDArray[np.float32], vectors: NDArray[np.float32]
 ) -> None:
-    """Add `vectors @ block.T`. For so few vectors, gemv is faster and more precise than gemm."""
-    for totals, vector in zip(products, vectors, strict=True):
-        totals += block @ vector
+    """Add `vectors @ block.T`. For so few vectors, this is faster and more precise than gemm."""
+    products += np.vecdot(block[:, None], vectors, order="C").T
 
 
 def sum_squares(block: NDArray[np.float32]) -> FloatArray:

@@ -21,6 +21,8 @@ from layerfair.protocol.encodings import (
 from layerfair.tensors import ModelSchema, TensorSpec
 from layerfair.tensors.quantization import BLOCK_SIZE, MIN_QUANTIZED_SIZE, Rounding, round_values
 
+_BATCH_VALUE_COUNT = 4096 * BLOCK_SIZE
+
 
 @dataclass(frozen=True)
 class Encodings:
@@ -76,21 +78,26 @@ class Encodings:
         max_scale: float = np.inf,
         rounding: Rounding = "nearest",
     ) -> None:
-        """Round in place, with one call for all spans, each padded to whole blocks."""
+        """Round in place, in batches that stay in the processor's cache."""
         if bit_count == BIT_COUNTS["float32"]:
             return
         parts = [
-            vector[start:stop]
+            vector[first : min(stop, first + _BATCH_VALUE_COUNT)]
             for tensor, start, stop in spans
             if schema.is_quantized(tensor, self.min_quantized_size)
+            for first in range(start, stop, _BATCH_VALUE_COUNT)
         ]
-        offsets = np.cumsum([0, *(len(part) + -len(part) % BLOCK_SIZE for part in parts)]).tolist()
-        padded = np.zeros(offsets.pop(), np.float32)
-        for part, offset in zip(parts, offsets, strict=True):
-            padded[offset : offset + len(part)] = part
-        padded = round_values(padded, bit_count, max_scale, rounding)
-        for part, offset in zip(parts, offsets, strict=True):
-            part[:] = padded[offset : offset + len(part)]
+        while parts:
+            batch, size = [], 0
+            while parts and size < _BATCH_VALUE_COUNT:
+                batch.append((size, part := parts.pop()))
+                size += len(part) + -len(part) % BLOCK_SIZE
+            padded = np.zeros(size, np.float32)
+            for offset, part in batch:
+                padded[offset : offset + len(part)] = part
+            padded = round_values(padded, bit_count, max_scale, rounding)
+            for offset, part in batch:
+                part[:] = padded[offset : offset + len(part)]
 
 
 EXACT_ENCODINGS = Encodings("float32", "float32")

@@ -55,7 +55,9 @@ RowData = Vector | DeltaView
 
 
 def copy_row(row: RowData, previous: RowData | None) -> Vector:
-    """Copy `row`, into the memory of `previous` if possible: new pages cost more than the copy."""
+    """Copy a view of the caller's arrays, into `previous` if possible: new pages cost more."""
+    if isinstance(row, np.ndarray) and row.flags.owndata:  # It was copied when it was rounded.
+        return row
     out = previous if isinstance(previous, np.ndarray) else None
     return row.flatten(out) if isinstance(row, DeltaView) else np.concatenate([row], out=out)
 
@@ -116,12 +118,16 @@ class RowMatrix:
 
         def run_task(task: _Task) -> FloatArray:
             layer_sum, matrix = layer_sums[task[0]], self._gather_columns(*task[1:])
-            sums = np.empty((len(layer_sum.coefficients), matrix.shape[1]), np.float32)
-            for columns in _split_blocks(matrix):
-                for total, coefficients in zip(sums, layer_sum.coefficients, strict=True):
-                    total[columns] = combine_rows(coefficients, matrix[:, columns])
-            quantized = None
+            sums, quantized = (
+                np.empty((len(layer_sum.coefficients), matrix.shape[1]), np.float32),
+                None,
+            )
+            # BLAS reads the rows once for all sums, but a published one needs reproducible bits.
+            count = len(sums) - layer_sum.is_candidate
+            np.matmul(layer_sum.coefficients[:count], matrix, out=sums[:count])
             if layer_sum.is_candidate:
+                for columns in _split_blocks(matrix):
+                    sums[-1, columns] = combine_rows(layer_sum.coefficients[-1], matrix[:, columns])
                 quantized = direction[task[1] : task[2]]
                 quantized[:] = sums[-1]
                 round_direction(self.schema, direction, slice(*task[1:]), layer_sum)
