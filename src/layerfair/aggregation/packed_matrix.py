@@ -6,7 +6,7 @@ Measurements: journal/thousands-of-rows.md.
 
 import operator
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, Self
 
@@ -48,6 +48,7 @@ class PackedMatrix:
     scales: FloatArray
     left: FloatArray
     right: FloatArray
+    _products: dict[bytes, FloatArray] = field(default_factory=dict, init=False)
 
     __array_ufunc__ = None  # Makes `array @ self` call `__rmatmul__`.
 
@@ -109,13 +110,10 @@ class PackedMatrix:
         return total
 
     def __matmul__(self, vector: NDArray[Any]) -> FloatArray:
-        weights = np.bincount(self.slots, vector * self.scales, self._slot_count)
-        products = np.zeros(self._slot_count)
-        for rows, strip in self._iterate_strips():
-            products[rows] += strip @ weights[: rows.stop]
-            products[: rows.stop] += weights[rows] @ strip
-        stored_products = products[self.slots] - self._stored_diagonal * weights[self.slots]
-        return np.asarray(stored_products * self.scales + self.left @ (vector @ self.right))
+        """Repeated products, such as a direction's for its length and its check, are cached."""
+        if (key := np.asarray(vector, np.float64).tobytes()) not in self._products:
+            self._products[key] = self._multiply_vector(vector)
+        return self._products[key].copy()
 
     def __rmatmul__(self, vectors: NDArray[Any]) -> FloatArray:
         return np.apply_along_axis(self.__matmul__, -1, vectors)
@@ -138,6 +136,15 @@ class PackedMatrix:
     @cached_property
     def _stored_diagonal(self) -> Entries:
         return np.asarray(self.entries[self._row_offsets + self.slots])
+
+    def _multiply_vector(self, vector: NDArray[Any]) -> FloatArray:
+        weights = np.bincount(self.slots, vector * self.scales, self._slot_count)
+        products = np.zeros(self._slot_count)
+        for rows, strip in self._iterate_strips():
+            products[rows] += strip @ weights[: rows.stop]
+            products[: rows.stop] += weights[rows] @ strip
+        stored_products = products[self.slots] - self._stored_diagonal * weights[self.slots]
+        return np.asarray(stored_products * self.scales + self.left @ (vector @ self.right))
 
     def _gather_elements(self, rows: Indexes, columns: Indexes) -> FloatArray:
         elements = self.entries.take(self.locate_entries(rows, columns)) * self.scales[rows]

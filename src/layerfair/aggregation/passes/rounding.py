@@ -57,6 +57,7 @@ def plan_rounding(
     is_live = [row.kind == "live" and row.member_id not in relaxed_ids for row in plan.rows]
     is_constraint = np.array(is_live) & (geometry.norms > 0)
     inverse_norms = invert_norms(geometry.norms) * is_constraint
+    multipliers = np.zeros_like(inverse_norms)
     for bit_count in (count for count in _BIT_COUNTS if count >= min_bit_count):
         # A power of sqrt(2), so that rounding errors in a replay's Gram matrix rarely change it.
         root_mean_square = solution.length / math.sqrt(size)
@@ -69,7 +70,7 @@ def plan_rounding(
             margin = min(_MAX_MARGIN, margin * 2 ** (bit_count - _MAX_CAPPED_BIT_COUNT))
         if has_guarantee(report):
             margin = max(margin, min_margin)
-            correction = solve_correction(solution, geometry, is_constraint, margin)
+            correction = solve_correction(solution, geometry, is_constraint, margin, multipliers)
         else:
             margin, correction = 0.0, np.zeros_like(inverse_norms)
         if correction is not None:
@@ -80,11 +81,16 @@ def plan_rounding(
 
 
 def solve_correction(
-    solution: LayerSolution, geometry: Geometry, is_constraint: BoolArray, margin: float
+    solution: LayerSolution,
+    geometry: Geometry,
+    is_constraint: BoolArray,
+    margin: float,
+    multipliers: FloatArray | None = None,
 ) -> FloatArray | None:
     """Return the coefficients of the shortest change that gives each constraint cosine `margin`.
 
-    Returns None if that change is too long.
+    Returns None if that change is too long. `multipliers` is updated in place, and saves most of
+    the work of a call with another margin.
     """
     coefficients = np.array(solution.coefficients) * geometry.norms
     # In this unit, the solver's tolerance is negligible.
@@ -96,7 +102,14 @@ def solve_correction(
         ridge=_RIDGE,
         objective_floor=-((_MAX_CORRECTION / margin) ** 2) / 2,
     )
-    result = solve_box_qp(problem, np.maximum(-problem.linear, 0) * is_constraint)
+    if multipliers is None or not multipliers.any():
+        result = solve_box_qp(problem, np.maximum(-problem.linear, 0) * is_constraint)
+    elif problem.is_ray_below_floor(multipliers):
+        return None
+    else:
+        result = solve_box_qp(problem, multipliers)
+    if multipliers is not None:
+        multipliers[:] = result.values * result.is_optimal
     # The ridge makes constraints that admit no margin look feasible, with large multipliers.
     if not result.is_optimal or result.is_below_floor or _RIDGE * result.values.max() > 0.1:
         return None

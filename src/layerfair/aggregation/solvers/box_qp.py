@@ -53,6 +53,12 @@ class BoxProblem:
     def compute_gradient(self, values: FloatArray) -> FloatArray:
         return self.multiply_hessian(values) + self.ridge * values + self.linear
 
+    def is_ray_below_floor(self, values: FloatArray) -> bool:
+        """Return whether some positive multiple of `values` has an objective below the floor."""
+        slope = values @ self.linear
+        curvature = values @ self.compute_gradient(values) - slope
+        return bool(slope < 0 and slope**2 > -2 * self.objective_floor * curvature)
+
     def extract_hessian(self, mask: BoolArray) -> FloatArray:
         return extract_submatrix(self.hessian, mask, self.ridge)
 
@@ -87,14 +93,13 @@ def solve_by_pivoting(problem: BoxProblem, initial: FloatArray) -> BoxSolution:
             values[is_free] = solver.solve_subsystem(is_free, -gradient)
         except np.linalg.LinAlgError:
             break
-        # Exact for the variables at a bound, the only ones for which it is read.
         gradient += problem.multiply_hessian(values * is_free) + problem.ridge * values
         descent = np.where(is_at_upper, gradient, -gradient)
         is_released = is_variable & ~is_free & (descent > _GRADIENT_TOLERANCE)
         is_below, is_above = ~(values >= 0), values > upper_bounds
         violation_count = np.count_nonzero(is_released | is_below | is_above)
         if violation_count == 0:
-            objective = values @ (problem.compute_gradient(values) + problem.linear) / 2
+            objective = values @ (gradient + problem.linear) / 2
             return BoxSolution(values, True, bool(objective < problem.objective_floor))
         released = np.flatnonzero(is_released)
         release_count = max(_MIN_RELEASE_COUNT, int(is_free.sum()))
