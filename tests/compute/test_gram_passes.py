@@ -18,6 +18,7 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.growing_gram import GrowingGram, count_new_entries, narrow_entries
 from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable
+from layerfair.storage.scratch import Scratch
 from layerfair.tensors.quantization import round_values
 
 
@@ -148,6 +149,9 @@ def test_only_the_lost_layers_are_computed_again(tmp_path, monkeypatch, is_coord
             submit_update(index)
         coordinators = wait_until(lambda: find_servers("Gram entries of 4 updates"))
         next(s for s in cluster.servers if (s in coordinators) == is_coordinator_killed).kill()
+        # Without a new coordinator no pass is due, so only the prefetch can save these tiles.
+        directories = [Scratch(s.data_directory).tiles for s in cluster.servers if s.is_running()]
+        wait_until(lambda: all(len(list(path.iterdir())) == 4 for path in directories))
         for index in (1, 4):
             submit_update(index)
         actual = clients[0].fetch_model(after_version=0, timeout=120).weights

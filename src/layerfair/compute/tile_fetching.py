@@ -19,6 +19,7 @@ from layerfair.storage.layout import (
     CHECKSUM_BYTES,
     CODEC_HEADER_BYTES,
     RECORD_PREFIX_BYTES,
+    Layout,
     ObjectReference,
 )
 from layerfair.storage.reader import FragmentRequest, Holders, ObjectReader, open_reader
@@ -69,30 +70,27 @@ async def save_absent_tiles(
 ) -> None:
     """A worker task. Save these tiles of the rows in `holders`, unless the disk is too full."""
     layout, own_index, tiles_by_row = worker.layout, worker.network.server_index, {}
-    stripes = sorted({index // layout.data_count for index in tile_indexes})
-    all_tiles = range(layout.chunk_count)
-    stripe_tiles = [
-        i for s in stripes for i in all_tiles[s * layout.data_count :][: layout.data_count]
-    ]
-    has_space_for_stripes = can_save_tiles(worker, holders, len(stripe_tiles))
+    can_save_stripes = can_save_tiles(
+        worker, holders, len(_expand_to_stripes(layout, tile_indexes))
+    )
     for row_id, pairs in holders.items():
         local_shards = {shard for server, shard in pairs if server == own_index}
         absent = _list_absent_tiles(worker, row_id, local_shards, tile_indexes)
-        # After two failures another is likely, and decoding has fetched the whole stripe anyway.
-        shard_count = len({shard for _, shard in pairs})
-        is_decoded = {i % layout.server_count for i in absent} - {shard for _, shard in pairs}
-        if (
-            has_space_for_stripes
-            and is_decoded
-            and layout.data_count < shard_count < layout.server_count - 1
-        ):
-            fetched = {index // layout.data_count for index in absent}
-            indexes = [index for index in stripe_tiles if index // layout.data_count in fetched]
-            absent = _list_absent_tiles(worker, row_id, local_shards, indexes)
+        # Decoding fetches whole stripes. Once two shards are lost, and while another could be, all
+        # their tiles are saved, so that a further failure fetches no stripe again.
+        shard_count = len({shard for _, shard in pairs if shard < layout.server_count})
+        if can_save_stripes and layout.data_count < shard_count <= layout.server_count - 2:
+            stripe_tiles = _expand_to_stripes(layout, absent)
+            absent = _list_absent_tiles(worker, row_id, local_shards, stripe_tiles)
         tiles_by_row[row_id] = absent
     if can_save_tiles(worker, holders, len(tile_indexes)):
         reader = ObjectReader(worker.network, holders, unresponsive_servers)
         await fetch_tiles(worker, reader, tiles_by_row, lambda *row: save_tiles(worker, *row))
+
+
+def _expand_to_stripes(layout: Layout, tile_indexes: Sequence[int]) -> list[int]:
+    starts = sorted({index - index % layout.data_count for index in tile_indexes})
+    return [i for start in starts for i in range(layout.chunk_count)[start:][: layout.data_count]]
 
 
 def _list_absent_tiles(
@@ -123,7 +121,8 @@ async def fetch_tiles(
             list(group) for _, group in itertools.groupby(indexes, lambda i: i // data_count)
         ]
         stripe_bytes = data_count * get_record_size(worker, row_id)
-        length = max(1, _BATCH_BYTES // stripe_bytes)
+        # A row of format 1 is fetched as one range of bytes, which must have no long gap.
+        length = max(1, _BATCH_BYTES // stripe_bytes) if get_row_encoding(row_id) else 1
         for run in (stripes[start : start + length] for start in range(0, len(stripes), length)):
             pending.append((row_id, list(itertools.chain(*run)), len(run) * stripe_bytes))
 

@@ -1,0 +1,73 @@
+"""The records that survivors transfer to replace failed servers' tiles."""
+
+import random
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+import numpy as np
+
+from layerfair.compute.assignment import assign_chunks
+from layerfair.compute.row_objects import create_row_reference, get_tile_layout
+from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
+from layerfair.compute.tile_loader import TileLoader
+from layerfair.compute.worker import Worker
+from layerfair.rpc import PeerTable, ServerHealth
+from layerfair.storage.codec import encode_stripes
+from layerfair.storage.layout import RECORD_PREFIX_BYTES
+from layerfair.storage.network import ShardNetwork, answer_query
+from layerfair.storage.scratch import Scratch
+from layerfair.storage.shards import ShardStore, ShardWrite
+from layerfair.tensors import build_schema
+
+SERVER_COUNT = 9
+SCHEMA = build_schema({"layer.weight": np.zeros(7_000_000, np.float32)})
+LAYOUT = get_tile_layout(SCHEMA, SERVER_COUNT)
+
+
+@dataclass(frozen=True)
+class CountingNetwork(ShardNetwork):
+    stores: list = field(default_factory=list)
+    transferred_stripes: list = field(default_factory=list)
+
+    async def list_shards(self, server_index, query):
+        return answer_query(self.stores[server_index], query)
+
+    async def read_records(self, server_index, addresses):
+        if server_index != self.server_index:
+            self.transferred_stripes.extend(i for item in addresses for i in item.stripe_indexes)
+        return self.stores[server_index].read_records(addresses)
+
+
+def create_worker(directory, reference, content):
+    """Return a worker of server 0, after storing one row on all servers."""
+    table, stripes = PeerTable(SERVER_COUNT), range(LAYOUT.stripe_count)
+    stores = [ShardStore(directory / str(index), SERVER_COUNT) for index in range(SERVER_COUNT)]
+    shards = encode_stripes(reference.object_id, LAYOUT, stripes, content, range(SERVER_COUNT))
+    for index, store in enumerate(stores):
+        store.prepare()
+        store.append(ShardWrite(reference, index, "writer", 0), shards[index])
+        table.set_health(index, ServerHealth())
+    (scratch := Scratch(directory)).reset()
+    network = CountingNetwork(0, stores[0], SimpleNamespace(table=table), stores)
+    config = SimpleNamespace(limits=SimpleNamespace(reserved_disk_bytes=0))
+    return Worker(config, SCHEMA, LAYOUT, network, scratch)
+
+
+async def test_third_and_fourth_failure_fetch_no_stripe_again(tmp_path):
+    reference = create_row_reference("update", SCHEMA, "int4")
+    content, row_ids = random.Random(0).randbytes(reference.size), [reference.object_id]
+    worker = create_worker(tmp_path, reference, content)
+    table, transferred = worker.network.table, worker.network.transferred_stripes
+    table.mark_down(8)
+    for failed_index in (3, 4, 6):
+        table.mark_down(failed_index)
+        tile_indexes = assign_chunks(LAYOUT, tuple(table.list_up()))[0].substitute
+        await save_absent_tiles(worker, *await list_holders(worker, row_ids), tile_indexes)
+        with TileLoader(worker, row_ids, tile_indexes) as loader:
+            for index in tile_indexes:
+                await loader.load_tile(index)
+                (group,) = loader.list_groups(worker.tiling.tiles[index][0])
+                expected = content[index * LAYOUT.chunk_size :][: LAYOUT.chunk_size]
+                assert group.records[0, RECORD_PREFIX_BYTES:].tobytes() == expected
+        stripes = list({index // LAYOUT.data_count for index in tile_indexes})
+        assert sorted(transferred) == sorted(stripes * (LAYOUT.data_count - 1))
