@@ -16,7 +16,7 @@ from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import HedgeTimeoutError, PeerError, PeerTable, ServerHealth, gather_with_hedge
 from layerfair.rpc.hedging import call_with_duplicate
-from layerfair.server.api.peer_routes import _describe_failure
+from layerfair.server.api.peer_routes import _report_failures
 
 COORDINATOR = 4
 
@@ -144,9 +144,10 @@ async def create_assembly_failure(server_index, unreachable_indexes):
     ]
     record, digest = SimpleNamespace(payload_size=0), xxh3_128_hexdigest(b"")
     sources = {piece.index: PayloadSource(record, digest, piece.index) for piece in pieces}
-    with pytest.raises(PeerError) as failure:
-        await _fetch_payloads(SimpleNamespace(network=network), "job", pieces, sources)
-    error = PeerError(server_index, "refused", *_describe_failure("/stage", failure.value))
+    response = await _report_failures(
+        None, lambda _: _fetch_payloads(SimpleNamespace(network=network), "job", pieces, sources)
+    )
+    error = PeerError(server_index, "refused", response.status, response.text)
     return StageError("/stage", COORDINATOR, {server_index: error})
 
 

@@ -9,7 +9,8 @@ import ssl
 from collections.abc import AsyncGenerator
 from typing import Any
 
-from layerfair._support.http_pool import ConnectionPool
+import aiohttp
+
 from layerfair.errors import UnavailableError
 
 # A request sent just after the leader died would otherwise block for 7 s.
@@ -39,26 +40,22 @@ def _describe_refusal(url: str, path: str, content: bytes) -> UnavailableError:
     return next(error_types, UnavailableError)(message)
 
 
-def _encode_request(path: str, body: Json) -> tuple[str, dict[str, str], bytes]:
-    return f"/v3/{path}", {"content-type": "application/json"}, json.dumps(body).encode()
-
-
 class EtcdGateway:
     def __init__(self, url: str, context: ssl.SSLContext) -> None:
         self.url = url
-        self._pool = ConnectionPool(url, context, KEEPALIVE_SECONDS)
-        self._call_slots = asyncio.Semaphore(MAX_CONNECTIONS)
+        self._context = context
+        self._session: aiohttp.ClientSession | None = None
 
     async def call(self, path: str, body: Json, timeout: float = REQUEST_TIMEOUT_SECONDS) -> Json:
         """Send one request, once. Raises UnavailableError for every kind of failure."""
         try:
-            async with asyncio.timeout(timeout), self._call_slots:
-                status, _, content = await self._pool.send_request(*_encode_request(path, body))
+            async with self._post(path, body, timeout) as response:
+                content = await response.read()
         except TimeoutError:
             raise UnavailableError(f"etcd at {self.url} did not reply in {timeout:.1f} s") from None
-        except OSError as error:
+        except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"etcd at {self.url} is unreachable: {error}") from error
-        if status != 200:
+        if response.status != 200:
             raise _describe_refusal(self.url, path, content)
         reply: Json = json.loads(content)
         return reply
@@ -81,8 +78,8 @@ class EtcdGateway:
         """Yield the messages of a streaming call, which are separated by newlines."""
         buffer = bytearray()
         try:
-            async with self._pool.open_stream(*_encode_request(path, body)) as (_, chunks):
-                async for chunk in chunks:
+            async with self._post(path, body, None) as response:
+                async for chunk in response.content.iter_any():
                     buffer += chunk
                     if b"\n" in chunk:
                         *lines, buffer = buffer.split(b"\n")
@@ -90,10 +87,23 @@ class EtcdGateway:
                             if "result" not in (message := json.loads(line)):
                                 raise _describe_refusal(self.url, path, bytes(line))
                             yield message["result"]
-        except (OSError, ValueError) as error:
+        except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnavailableError(f"etcd at {self.url} ended a stream: {error}") from error
         if buffer:  # An error that ends the stream has no newline.
             raise _describe_refusal(self.url, path, bytes(buffer))
 
     async def close(self) -> None:
-        self._pool.close()
+        if self._session is not None:
+            await self._session.close()
+
+    def _post(
+        self, path: str, body: Json, timeout: float | None
+    ) -> "aiohttp.client._BaseRequestContextManager[aiohttp.ClientResponse]":
+        if self._session is None:  # A session can only be created inside the event loop.
+            connector = aiohttp.TCPConnector(
+                ssl=self._context, limit=MAX_CONNECTIONS, keepalive_timeout=KEEPALIVE_SECONDS
+            )
+            self._session = aiohttp.ClientSession(connector=connector)
+        return self._session.post(
+            f"{self.url}/v3/{path}", json=body, timeout=aiohttp.ClientTimeout(total=timeout)
+        )

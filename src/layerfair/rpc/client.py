@@ -2,16 +2,17 @@
 
 import asyncio
 import socket
+import ssl
 import time
-from collections.abc import AsyncIterator, Mapping
-from contextlib import AbstractAsyncContextManager
-from typing import Literal
-from weakref import WeakSet
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Any, Literal
+from weakref import WeakKeyDictionary, WeakSet
 
-from aiohappyeyeballs import AddrInfoType
+import aiohttp
+from aiohttp.connector import Connection
 
-from layerfair._support.http_pool import ConnectionPool
-from layerfair._support.sockets import configure_peer_socket
+from layerfair._support.sockets import configure_peer_socket, reset_connection
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
@@ -20,7 +21,7 @@ from layerfair.rpc.table import PeerTable
 from layerfair.rpc.timing import HEARTBEAT_SECONDS, SLOW_REQUEST_SECONDS
 from layerfair.tls.contexts import create_peer_client_context
 
-KEEPALIVE_SECONDS = 60
+_READ_BUFFER_BYTES = 1 << 20
 
 
 class PeerError(UnavailableError):
@@ -36,6 +37,41 @@ class PeerError(UnavailableError):
 
     def __str__(self) -> str:
         return str(self.args[1])
+
+
+class _Connector(aiohttp.TCPConnector):
+    """Resets an abandoned request's connection, whose buffered bytes would occupy a slow link.
+
+    It connects to one server, and reuses no connection from before that server's latest outage:
+    after a power loss, such a connection appears open until a request on it is reset.
+    """
+
+    def __init__(self, get_outage_count: Callable[[], int], **options: Any) -> None:
+        super().__init__(**options)
+        self._get_outage_count = get_outage_count
+        self._initial_outage_counts: WeakKeyDictionary[object, int] = WeakKeyDictionary()
+
+    async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        count = self._get_outage_count()
+        while True:
+            connection = await self._acquire_connection(*arguments, **options)
+            if self._initial_outage_counts.setdefault(connection.protocol, count) >= count:
+                return connection
+            connection.close()
+
+    async def _acquire_connection(self, *arguments: Any, **options: Any) -> Connection:
+        connection = await super().connect(*arguments, **options)
+        transport, loop = connection.transport, asyncio.get_running_loop()
+
+        def reset_unless_reusable() -> None:
+            if transport and transport.is_closing():
+                reset_connection(transport)
+
+        def schedule_check() -> None:
+            loop.call_soon(reset_unless_reusable)
+
+        connection.add_callback(schedule_check)  # Runs just before the release.
+        return connection
 
 
 class PeerClient:
@@ -54,32 +90,30 @@ class PeerClient:
         self._port_name = port_name
         self._handshake = Handshake(config, schema_version)
         self.sockets: WeakSet[socket.socket] = WeakSet()
+        tls = create_peer_client_context(config)
+        self._sessions = [self._create_session(index, tls) for index in range(table.server_count)]
         self.pending_request_count = 0
-        self._tls = create_peer_client_context(config)
-        self._pools: dict[int, tuple[tuple[str, int], ConnectionPool]] = {}
 
-    def _get_pool(self, server_index: int) -> ConnectionPool:
-        """Reuse no connection from before the server's latest outage or replacement.
+    def _create_session(self, server_index: int, tls: ssl.SSLContext) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=_Connector(
+                partial(self.table.get_outage_count, server_index),
+                ssl=tls,
+                limit=0,
+                keepalive_timeout=60,
+                socket_factory=self._create_socket,
+            ),
+            timeout=aiohttp.ClientTimeout(total=None),
+            read_bufsize=_READ_BUFFER_BYTES,
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
 
-        After a power loss, such a connection appears open until a request on it is reset.
-        """
-        url = self.get_url(server_index)
-        key = url, self.table.get_outage_count(server_index)
-        if previous := self._pools.get(server_index):
-            if previous[0] == key:
-                return previous[1]
-            previous[1].close()
-        pool = ConnectionPool(url, self._tls, KEEPALIVE_SECONDS, self._create_socket)
-        self._pools[server_index] = key, pool
-        return pool
-
-    def _create_socket(self, address: AddrInfoType) -> socket.socket:
+    def _create_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
         self.sockets.add(connection := configure_peer_socket(socket.socket(*address[:3])))
         return connection
 
     async def close(self) -> None:
-        for _, pool in self._pools.values():
-            pool.close()
+        await asyncio.gather(*(session.close() for session in self._sessions))
 
     def get_roles(self) -> Roles:
         return self.table.get_roles(self.server_index)
@@ -96,83 +130,74 @@ class PeerClient:
     def _is_bypassed(self, server_index: int) -> bool:
         return self._port_name == "peer_port" and server_index in self.get_roles().bypassed_indexes
 
-    def open_stream(
-        self, server_index: int, path: str
-    ) -> AbstractAsyncContextManager[tuple[int, AsyncIterator[bytes]]]:
-        """Yield the response's status and its chunks. Raises OSError, and has no timeout."""
-        headers = self._handshake.build_request_headers(self._config.servers[server_index].name)
-        return self._get_pool(server_index).open_stream(path, headers, b"")
+    async def open_stream(self, server_index: int, path: str) -> aiohttp.ClientWebSocketResponse:
+        """Open a WebSocket. Raises aiohttp's errors, and has no timeout."""
+        return await self._sessions[server_index].ws_connect(
+            self.get_url(server_index) + path,
+            headers=self._handshake.build_request_headers(self._config.servers[server_index].name),
+            timeout=aiohttp.ClientWSTimeout(ws_close=HEARTBEAT_SECONDS),
+        )
 
     async def request(
         self,
         server_index: int,
         path: str,
         body: bytes | memoryview,
-        headers: Mapping[str, str | int] | None = None,
+        query: Mapping[str, str | int] | None = None,
         timeout: float = 60,
     ) -> bytes:
         """POST `body`. Raise PeerError on failure, or as soon as the link is found to be faulty."""
-        loop, started_at = asyncio.get_running_loop(), time.monotonic()
-        was_bypassed, failure = self._is_bypassed(server_index), ""
-        timer: asyncio.Handle
-
-        def check_link() -> None:
-            nonlocal timer, failure
-            name = self._config.servers[server_index].name
-            if not self._is_reachable(server_index):
-                failure = f"{name} became unreachable"
-            elif self._is_bypassed(server_index) and not was_bypassed:
-                failure = f"the link to {name} became slow"
-            elif time.monotonic() - started_at > SLOW_REQUEST_SECONDS:
-                self.table.request_probe(server_index)
-            if failure:
-                deadline.reschedule(0)
-            else:
-                timer = loop.call_later(HEARTBEAT_SECONDS, check_link)
-
-        timer = loop.call_later(HEARTBEAT_SECONDS, check_link)
+        task = asyncio.ensure_future(
+            self.request_unconditionally(server_index, path, body, query, timeout)
+        )
+        started_at, name = time.monotonic(), self._config.servers[server_index].name
+        was_bypassed = self._is_bypassed(server_index)
         self.pending_request_count += 1
         try:
-            async with asyncio.timeout(None) as deadline:
-                content = await self.request_unconditionally(
-                    server_index, path, body, headers, timeout
-                )
-        except TimeoutError:
-            raise PeerError(server_index, f"{failure} during {path}") from None
+            while not (await asyncio.wait([task], timeout=HEARTBEAT_SECONDS))[0]:
+                if not self._is_reachable(server_index):
+                    raise PeerError(server_index, f"{name} became unreachable during {path}")
+                if self._is_bypassed(server_index) and not was_bypassed:
+                    raise PeerError(server_index, f"the link to {name} became slow during {path}")
+                if time.monotonic() - started_at > SLOW_REQUEST_SECONDS:
+                    self.table.request_probe(server_index)
+            self.table.record_transfer(server_index, len(body) + len(task.result()))
+            return task.result()
         finally:
-            timer.cancel()
+            task.cancel()
             self.pending_request_count -= 1
-        self.table.record_transfer(server_index, len(body) + len(content))
-        return content
 
     async def request_unconditionally(
         self,
         server_index: int,
         path: str,
         body: bytes | memoryview,
-        headers: Mapping[str, str | int] | None,
+        query: Mapping[str, str | int] | None,
         timeout: float,
     ) -> bytes:
         """Like `request`, but also to a server that the table lists as down."""
-        server = self._config.servers[server_index]
-        headers = {**self._handshake.build_request_headers(server.name), **(headers or {})}
+        server, session = self._config.servers[server_index], self._sessions[server_index]
+        url = self.get_url(server_index) + path
+        headers = self._handshake.build_request_headers(server.name)
         try:
-            async with asyncio.timeout(timeout):
-                pool = self._get_pool(server_index)
-                status, response_headers, content = await pool.send_request(path, headers, body)
-        except OSError as error:
+            async with (
+                asyncio.timeout(timeout),
+                session.post(url, data=body, params=query, headers=headers) as response,
+            ):
+                content = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
             reason = str(error) or type(error).__name__
             raise PeerError(server_index, f"{server.name} failed {path}: {reason}") from error
-        if status != 200:
+        if response.status != 200:
             detail = content.decode(errors="replace")
             raise PeerError(
                 server_index,
-                f"{server.name} refused {path} ({status}): {detail}",
-                status,
+                f"{server.name} refused {path} ({response.status}): {detail}",
+                response.status,
                 detail,
             )
         if path != IDENTITY_PATH and (
-            mismatch := self._handshake.describe_mismatch(response_headers, server.name)
+            mismatch := self._handshake.describe_mismatch(response.headers, server.name)
         ):
             raise PeerError(server_index, mismatch, MISMATCH_STATUS, mismatch)
         return content

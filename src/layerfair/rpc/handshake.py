@@ -12,9 +12,9 @@ from layerfair.errors import ConfigurationError
 IDENTITY_PATH = "/identity"
 # The body of a response with this status names the difference between the two servers.
 MISMATCH_STATUS = 421
-_IDENTITY_HEADER = "layerfair-deployment"
-_SCHEMA_HEADER = "layerfair-schema-version"
-_RECIPIENT_HEADER = "layerfair-recipient"
+_IDENTITY_HEADER = "Layerfair-Deployment"
+_SCHEMA_HEADER = "Layerfair-Schema-Version"
+_RECIPIENT_HEADER = "Layerfair-Recipient"
 
 
 class Handshake:

@@ -39,6 +39,7 @@ from layerfair.tls.contexts import create_peer_server_context
 _MAINTENANCE_SECONDS = 1.0
 _RETRY_SECONDS = 0.2
 _MAX_FIRST_SCRUB_SECONDS = 600
+_READ_BUFFER_BYTES = 2 << 20
 
 
 class ControlPlane:
@@ -79,6 +80,7 @@ class ControlPlane:
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
+            read_bufsize=_READ_BUFFER_BYTES,
         )
 
     async def run(self) -> None:

@@ -1,29 +1,29 @@
 """Exchange the servers' reports, and keep the peer table current.
 
-Each server sends its heartbeats as the chunks of one response, which is cheaper than requests.
+Each server sends its heartbeats over WebSockets, at a fraction of an HTTP request's CPU time. A
+heartbeat is empty if the report is unchanged.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+import aiohttp
+from aiohttp import web
+
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.errors import UnavailableError
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
 from layerfair.rpc.handshake import MISMATCH_STATUS
-from layerfair.rpc.server import PeerRequest, Route
 from layerfair.rpc.timing import DUPLICATE_SECONDS, FAILURE_SECONDS, HEARTBEAT_SECONDS
 
 logger = logging.getLogger(__name__)
 
 _HEARTBEAT_PATH = "/heartbeat"
-_STREAM_PATH = "/heartbeat/stream"
-_UNCHANGED_REPORT = b"="
 # It ends FAILURE_SECONDS after the missing heartbeat was due.
 _LAST_REQUEST_SECONDS = HEARTBEAT_SECONDS + FAILURE_SECONDS - DUPLICATE_SECONDS
 
@@ -51,23 +51,27 @@ class ReportPublisher:
     async def wait_for_report(self) -> None:
         await self._published.wait()
 
-    def create_routes(self) -> list[Route]:
-        return [(_HEARTBEAT_PATH, self._send_report), (_STREAM_PATH, self._stream_reports)]
+    def create_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post(_HEARTBEAT_PATH, self._send_report),
+            web.get(_HEARTBEAT_PATH, self._stream_reports),
+        ]
 
-    async def _send_report(self, request: PeerRequest) -> bytes:
+    async def _send_report(self, request: web.Request) -> web.Response:
         if self._report is None:
-            raise UnavailableError("the server is starting")
-        return encode_json(self._report)
+            return web.Response(status=503, text="the server is starting")
+        return web.Response(body=encode_json(self._report))
 
-    async def _stream_reports(self, request: PeerRequest) -> AsyncIterator[bytes]:
-        async def iterate_reports() -> AsyncIterator[bytes]:
-            sent_report = None
+    async def _stream_reports(self, request: web.Request) -> web.StreamResponse:
+        stream, sent_report = web.WebSocketResponse(compress=False), None
+        await stream.prepare(request)
+        with suppress(ConnectionError):
             while True:
-                is_unchanged, sent_report = self._report is sent_report, self._report
-                yield _UNCHANGED_REPORT if is_unchanged else encode_json(sent_report)
+                content = b"" if self._report is sent_report else encode_json(self._report)
+                sent_report = self._report
+                await stream.send_bytes(content)
                 await self.wait_for_report()
-
-        return iterate_reports()
+        return stream
 
 
 @dataclass
@@ -126,19 +130,17 @@ class PeerMonitor:
     async def _read_stream(self) -> None:
         """Return when the stream ends, or the server's machine is replaced."""
         url = self.client.get_url(self.server_index)
-        with suppress(OSError):
-            async with self.client.open_stream(self.server_index, _STREAM_PATH) as (status, chunks):
-                async for content in chunks:
-                    if status != 200 or url != self.client.get_url(self.server_index):
-                        return
-                    self._record_report(content)
+        with suppress(aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError):
+            async with await self.client.open_stream(self.server_index, _HEARTBEAT_PATH) as stream:
+                while url == self.client.get_url(self.server_index):
+                    self._record_report(await stream.receive_bytes())
 
     def _record_report(self, content: bytes) -> None:
         table, index = self.client.table, self.server_index
         if not table.is_up(index):
             logger.info("%s is up", self.server_name)
         previous = table.get_health(index)
-        report = previous if content == _UNCHANGED_REPORT else decode_json(ServerHealth, content)
+        report = decode_json(ServerHealth, content) if content else previous
         table.set_health(index, report)
         if _get_terms(report) != _get_terms(previous):
             self.on_change()

@@ -73,6 +73,7 @@ _DISK_THREAD_COUNT = 32
 _API_READ_BUFFER_BYTES = 256 * 1024
 # Whatever is buffered when a member has sent its last byte still delays its receipt.
 _API_SOCKET_BUFFER_BYTES = 512 * 1024
+_PEER_READ_BUFFER_BYTES = 2 << 20
 
 
 class SharedMemory:
@@ -124,6 +125,7 @@ async def serve_http(
             address.peer_port,
             create_peer_server_context(config),
             is_shared=True,
+            read_bufsize=_PEER_READ_BUFFER_BYTES,
         )
         await start_listener(
             create_api_application(node, memory, worker_index),

@@ -9,13 +9,14 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+from aiohttp import web
+
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair._support.sockets import is_awaiting_acknowledgement, reset_connection
 from layerfair.config import ServerAddress, ServerConfig
 from layerfair.rpc import PeerClient, PeerError
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.hedging import call_with_duplicate
-from layerfair.rpc.server import PeerRequest, Route
 from layerfair.rpc.table import ProbeRequest
 from layerfair.rpc.timing import (
     BANDWIDTH_PROBE_SECONDS,
@@ -39,12 +40,13 @@ _CONNECTION_DUPLICATE_COUNT = 3
 _SAMPLE_COUNT = 16
 
 
-async def _answer_probe(request: PeerRequest) -> bytes:
-    return b""
+async def _answer_probe(request: web.Request) -> web.Response:
+    await request.read()
+    return web.Response()
 
 
-def create_probe_route() -> Route:
-    return _PROBE_PATH, _answer_probe
+def create_probe_route() -> web.RouteDef:
+    return web.post(_PROBE_PATH, _answer_probe)
 
 
 @dataclass
@@ -153,7 +155,7 @@ class _LinkProbe:
         return False
 
     async def send_probe(self, request: ProbeRequest) -> None:
-        headers = {"server_index": self.config.server_index}
+        query = {"server_index": self.config.server_index}
         control_path = _REVERSE_PROBE_PATH if request == ProbeRequest.BOTH else _PROBE_PATH
         calls = {
             self.peers: (_PROBE_PATH, _PROBE_BYTES),
@@ -161,7 +163,7 @@ class _LinkProbe:
         }
         await gather_or_cancel(
             client.request_unconditionally(
-                self.server_index, path, bytes(size), headers, BANDWIDTH_PROBE_SECONDS
+                self.server_index, path, bytes(size), query, BANDWIDTH_PROBE_SECONDS
             )
             for client, (path, size) in calls.items()
         )
@@ -191,15 +193,15 @@ class LinkProbes:
         self._peers = peers
         self._had_fast_majority = False
 
-    def create_route(self) -> Route:
+    def create_route(self) -> web.RouteDef:
         """Only a sender can tell a slow link from a busy receiver, so each end probes the other."""
 
-        async def request_reverse_probe(request: PeerRequest) -> bytes:
-            index = int(request.headers["server_index"])
+        async def request_reverse_probe(request: web.Request) -> web.Response:
+            index = int(request.query["server_index"])
             self._peers.table.request_probe(index, ProbeRequest.OUTGOING)
             return await _answer_probe(request)
 
-        return _REVERSE_PROBE_PATH, request_reverse_probe
+        return web.post(_REVERSE_PROBE_PATH, request_reverse_probe)
 
     def list_blocked(self, port_name: str) -> tuple[int, ...]:
         return tuple(p.server_index for p in self._probes if port_name in p.blocked_port_names)

@@ -3,7 +3,6 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Awaitable, Callable
 from typing import Any
 
 from aiohttp import web
@@ -15,7 +14,6 @@ from layerfair._support.sockets import (
     listen_on_port,
 )
 from layerfair.errors import ConfigurationError
-from layerfair.rpc.server import PeerServer
 from layerfair.tls.acceptor import Acceptor
 
 _BACKLOG = 4096
@@ -25,27 +23,8 @@ _SHUTDOWN_SECONDS = 0.01
 _accept_tasks: list[asyncio.Task[None]] = []
 
 
-async def _start_application(
-    application: web.Application | PeerServer, handler_options: dict[str, Any]
-) -> tuple[Callable[[], asyncio.Protocol], Callable[[], Awaitable[None]]]:
-    """Return the protocol factory, and the function that closes its connections."""
-    if isinstance(application, PeerServer):
-        return application.create_protocol, application.close
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        keepalive_timeout=_KEEPALIVE_SECONDS,
-        auto_decompress=False,
-        shutdown_timeout=_SHUTDOWN_SECONDS,
-        **handler_options,
-    )
-    await runner.setup()
-    assert runner.server is not None  # For the type checker: `setup` has created it.
-    return runner.server, runner.cleanup
-
-
 async def start_listener(
-    application: web.Application | PeerServer,
+    application: web.Application,
     host: str,
     port: int,
     tls: ssl.SSLContext,
@@ -57,7 +36,15 @@ async def start_listener(
 
     With `is_shared`, the kernel spreads connections over all processes that listen.
     """
-    create_protocol, close_connections = await _start_application(application, handler_options)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        keepalive_timeout=_KEEPALIVE_SECONDS,
+        auto_decompress=False,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
+        **handler_options,
+    )
+    await runner.setup()
     try:
         listener = listen_on_port(host, port, is_shared)
     except OSError as error:
@@ -70,13 +57,14 @@ async def start_listener(
     if receive_buffer_bytes:
         limit_receive_buffer(listener, receive_buffer_bytes)
     listener.listen(_BACKLOG)
-    acceptor = Acceptor(tls, create_protocol)
+    assert runner.server is not None  # For the type checker: `setup` has created it.
+    acceptor = Acceptor(tls, runner.server)
 
     async def serve_connections() -> None:
         try:
             await acceptor.accept_connections(listener)
         finally:
-            await close_connections()
+            await runner.cleanup()
 
     _accept_tasks.append(asyncio.create_task(serve_connections()))
     return _accept_tasks[-1]

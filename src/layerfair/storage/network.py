@@ -55,8 +55,8 @@ class ShardNetwork:
         if server_index == self.server_index:
             await asyncio.to_thread(self.local.append, write, records)
         else:
-            headers = {"write": encode_json(write).decode()}
-            send = partial(self.peers.request, server_index, APPEND_PATH, records, headers)
+            query = {"write": encode_json(write).decode()}
+            send = partial(self.peers.request, server_index, APPEND_PATH, records, query)
             await call_with_duplicate(send, DUPLICATE_SECONDS)
 
     async def read_records(self, server_index: int, addresses: list[RecordAddress]) -> Buffer:

@@ -6,6 +6,9 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.lookup import OUTCOME_PATH, OutcomeQuery
 from layerfair.compute import messages
@@ -20,7 +23,6 @@ from layerfair.rounds.records import get_revision
 from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.hedging import SourcesFailedError
-from layerfair.rpc.server import PeerRequest, PeerServer, ResponseBody, Route
 from layerfair.server.link_probes import create_probe_route
 from layerfair.server.node import Node
 from layerfair.storage import network
@@ -31,62 +33,67 @@ from layerfair.storage.shards import RecordAddress, ShardWrite
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_MAX_BODY_BYTES = 256 << 20
 
 
-def _describe_failure(path: str, error: Exception) -> tuple[int, str]:
-    """Return the response's status and text."""
-    if isinstance(error, ObjectLostError):
-        return messages.OBJECT_LOST_STATUS, error.object_id
-    if isinstance(error, HedgeTimeoutError):
-        return messages.SOURCE_TIMEOUT_STATUS, f"{error.body} {error}"
-    if isinstance(error, PeerError):
+@web.middleware
+async def _report_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except ObjectLostError as error:
+        return web.Response(status=messages.OBJECT_LOST_STATUS, text=error.object_id)
+    except HedgeTimeoutError as error:
+        return web.Response(status=messages.SOURCE_TIMEOUT_STATUS, text=f"{error.body} {error}")
+    except PeerError as error:
         sources = error.body if isinstance(error, SourcesFailedError) else error.server_index
-        return messages.SOURCE_FAILED_STATUS, f"{sources} {error}"
-    if isinstance(error, UnavailableError | OSError):
+        return web.Response(status=messages.SOURCE_FAILED_STATUS, text=f"{sources} {error}")
+    except (UnavailableError, OSError) as error:
         is_disk_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
-        return 507 if is_disk_full else 503, str(error)
-    logger.error("%s failed unexpectedly", path, exc_info=error)
-    return 500, repr(error)
+        return web.Response(status=507 if is_disk_full else 503, text=str(error))
+    except web.HTTPException:
+        raise
+    except Exception as error:
+        logger.exception("%s failed unexpectedly", request.path)
+        return web.Response(status=500, text=repr(error))
 
 
-def create_route(path: str, message_type: type[T], call: Callable[[T], Awaitable[Buffer]]) -> Route:
-    return path, lambda request: call(decode_json(message_type, request.body))
+def create_route(
+    path: str, message_type: type[T], call: Callable[[T], Awaitable[Buffer]]
+) -> web.RouteDef:
+    async def handle(request: web.Request) -> web.Response:
+        return web.Response(body=await call(decode_json(message_type, await request.read())))
+
+    return web.post(path, handle)
 
 
-def _create_application(
-    node: Node, routes: list[Route], order: JobOrder | None = None
-) -> PeerServer:
+def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Application:
     handshake = Handshake(node.config, node.schema_version)
-    handlers = dict([*routes, create_probe_route()])
 
-    async def answer_request(request: PeerRequest) -> tuple[int, ResponseBody]:
+    @web.middleware
+    async def verify_peer(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path == IDENTITY_PATH and (paths := list_identity_paths(node.config)):
-            return 200, paths[0].read_bytes()
+            return web.Response(body=paths[0].read_bytes())
         if mismatch := handshake.describe_mismatch(request.headers, "the requesting server"):
-            return MISMATCH_STATUS, mismatch.encode()
-        if request.path not in handlers:
-            return 404, b"there is no such route"
-        try:
-            if order and "job_number" in request.headers:
-                await order.admit_stage(
-                    JobEpoch(*(int(request.headers[name]) for name in JobEpoch._fields))
-                )
-            return 200, await handlers[request.path](request)
-        except Exception as error:
-            status, text = _describe_failure(request.path, error)
-            return status, text.encode()
+            return web.Response(status=MISMATCH_STATUS, text=mismatch)
+        response = await handler(request)
+        response.headers.update(handshake.response_headers)
+        return response
 
-    return PeerServer(answer_request, handshake.response_headers)
+    application = web.Application(
+        middlewares=[verify_peer, _report_failures], client_max_size=_MAX_BODY_BYTES
+    )
+    application.add_routes([*routes, create_probe_route()])
+    return application
 
 
-def create_peer_application(node: Node) -> PeerServer:
+def create_peer_application(node: Node) -> web.Application:
     """Bulk data, served by every HTTP worker."""
     store = node.network.local
 
-    async def append_records(request: PeerRequest) -> bytes:
-        write = decode_json(ShardWrite, request.headers["write"].encode())
-        await asyncio.to_thread(store.append, write, request.body)
-        return b""
+    async def append_records(request: web.Request) -> web.Response:
+        write = decode_json(ShardWrite, request.query["write"].encode())
+        await asyncio.to_thread(store.append, write, await request.content.read())
+        return web.Response()
 
     async def read_records(addresses: list[RecordAddress]) -> Buffer:
         return await asyncio.to_thread(store.read_records, addresses)
@@ -100,7 +107,7 @@ def create_peer_application(node: Node) -> PeerServer:
     return _create_application(
         node,
         [
-            (network.APPEND_PATH, append_records),
+            web.post(network.APPEND_PATH, append_records),
             create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
@@ -110,14 +117,24 @@ def create_peer_application(node: Node) -> PeerServer:
 
 
 def create_control_application(
-    node: Node, grams: GramService, models: ModelService, heartbeats: list[Route]
-) -> PeerServer:
+    node: Node, grams: GramService, models: ModelService, heartbeats: list[web.RouteDef]
+) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
 
     async def read_term_revision() -> int:
         return get_revision(await node.metadata.read(keys.TERM), keys.TERM)
 
-    return _create_application(
+    @web.middleware
+    async def refuse_earlier_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if "job_number" in request.query:
+            await request.read()  # The body can be delayed for longer than the headers.
+            await order.admit_stage(
+                JobEpoch(*(int(request.query[key]) for key in JobEpoch._fields))
+            )
+        return await handler(request)
+
+    order = JobOrder(read_term_revision)
+    application = _create_application(
         node,
         [
             *heartbeats,
@@ -131,5 +148,6 @@ def create_control_application(
             create_route(messages.ASSEMBLE_PATH, messages.AssembleRequest, models.assemble_model),
             create_route(messages.RELEASE_PATH, messages.JobRequest, models.release_job),
         ],
-        JobOrder(read_term_revision),
     )
+    application.middlewares.append(refuse_earlier_jobs)
+    return application
