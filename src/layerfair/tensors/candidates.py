@@ -10,7 +10,7 @@ from layerfair.tensors.quantization import MIN_QUANTIZED_SIZE
 from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, ModelSchema, TensorSpec
 
 # (layer size below which it applies, bit count). Rounding errors average out in a larger layer.
-_BIT_COUNTS = ((1 << 15, 12), (1 << 18, 8), (np.inf, 4))
+_BIT_COUNTS = ((1 << 15, 12), (1 << 18, 8), (np.inf, 5))
 
 
 def get_candidate_bit_count(
