@@ -36,10 +36,10 @@ from layerfair.tensors.quantization import (
     pack_blocks,
 )
 from layerfair.tensors.step_file import (
+    PayloadLayout,
     StepRecord,
     apply_record,
     decode_payload,
-    get_table_size,
     read_blocks,
 )
 from layerfair.tensors.tiles import Piece, get_tiling
@@ -135,22 +135,20 @@ def _is_dithered(schema: ModelSchema, step: StepDescription) -> bool:
 
 
 def get_step_file_size(schema: ModelSchema, step: StepDescription) -> int:
-    sizes = {payload.digest: payload.size for payload in step.payloads.values()}
-    return get_table_size(len(step.payloads), _is_dithered(schema, step)) + sum(sizes.values())
+    layout = PayloadLayout(len(step.payloads), _is_dithered(schema, step))
+    for payload in step.payloads.values():
+        layout.add_payload(payload.digest, payload.size)
+    return layout.file_size
 
 
 def plan_step_file(schema: ModelSchema, step: StepDescription) -> dict[int, StepRecord]:
-    """Return the records by piece index. Equal payloads are stored once."""
+    """Return the records by piece index."""
     locations, pieces = get_model_header(schema).locations, get_tiling(schema).pieces
     records: dict[int, StepRecord] = {}
-    offset_by_digest: dict[str, int] = {}
     is_dithered = _is_dithered(schema, step)
-    file_size = get_table_size(len(step.payloads), is_dithered)
+    layout = PayloadLayout(len(step.payloads), is_dithered)
     for index, payload in sorted(step.payloads.items()):
         piece, tensor = pieces[index], pieces[index].tensor
-        if payload.digest not in offset_by_digest:
-            offset_by_digest[payload.digest] = file_size
-            file_size += payload.size
         records[index] = StepRecord(
             model_offset=_get_model_offset(piece, locations),
             value_count=piece.size,
@@ -158,7 +156,7 @@ def plan_step_file(schema: ModelSchema, step: StepDescription) -> dict[int, Step
             is_variance=tensor.is_variance,
             bit_count=payload.bit_count,
             step_size=step.step_sizes[tensor.layer_index],
-            payload_offset=offset_by_digest[payload.digest],
+            payload_offset=layout.add_payload(payload.digest, payload.size),
             payload_size=payload.size,
             dither=compute_dither(step.version, piece.start) if is_dithered else None,
         )

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from xxhash import xxh3_128_digest
+from xxhash import xxh3_128_hexdigest
 
 from layerfair.aggregation.candidate_schedule import compute_average_weight
 from layerfair.compute.candidate_tasks import Segment, add_to_average, list_batches, write_candidate
@@ -20,7 +20,7 @@ from layerfair.protocol.encodings import StepEncoding
 from layerfair.rounds.records import Published
 from layerfair.storage.layout import StoredModel, create_reference
 from layerfair.storage.model_cache import CANDIDATE_KIND, CANDIDATE_STEP_KIND, ModelCache
-from layerfair.tensors.step_file import StepRecord, encode_table, get_table_size
+from layerfair.tensors.step_file import PayloadLayout, StepRecord, encode_table
 
 _PUBLICATION_POLL_SECONDS = 0.02
 _COPY_BYTES = 4 << 20
@@ -77,26 +77,23 @@ class VersionAverage:
         batches = list_batches(self.term.schema, encoding)
         model_path, step_path = self._model_path, self._step_path
         records: list[StepRecord] = []
-        offsets: dict[bytes, int] = {}
+        layout = PayloadLayout(sum(map(len, batches)))
         async with self._hold_model(release):
             await asyncio.to_thread(self._copy_model, release, model_path)
             await asyncio.to_thread(step_path.write_bytes, b"")
-            step_size = get_table_size(sum(map(len, batches)))
             async for batch in self._iterate_batches(batches):
                 payloads = await self.pool.run(
                     write_candidate, self._path, release.reference, model_path, batch
                 )
-                start, content = step_size, bytearray()
+                start, content = layout.file_size, bytearray()
                 for (_, record), payload in zip(batch, payloads, strict=True):
-                    offset = offsets.setdefault(xxh3_128_digest(payload), step_size)
-                    if offset == step_size:
+                    offset = layout.add_payload(xxh3_128_hexdigest(payload), size := len(payload))
+                    records.append(record._replace(payload_offset=offset, payload_size=size))
+                    if offset == start + len(content):
                         content += payload
-                        step_size += len(payload)
-                    records.append(
-                        record._replace(payload_offset=offset, payload_size=len(payload))
-                    )
                 await asyncio.to_thread(_write_range, step_path, start, content)
-            await asyncio.to_thread(_write_range, step_path, 0, encode_table(records, step_size))
+            table = encode_table(records, layout.file_size)
+            await asyncio.to_thread(_write_range, step_path, 0, table)
         return (
             await asyncio.to_thread(self._insert_file, model_path, CANDIDATE_KIND),
             await asyncio.to_thread(self._insert_file, step_path, CANDIDATE_STEP_KIND),

@@ -173,6 +173,21 @@ def get_table_size(record_count: int, is_dithered: bool = False) -> int:
     return _PREFIX.size + record_count * layout.size
 
 
+class PayloadLayout:
+    """Assigns the offsets of a step file's payloads. Equal payloads are stored once."""
+
+    def __init__(self, record_count: int, is_dithered: bool = False) -> None:
+        self.file_size = get_table_size(record_count, is_dithered)
+        self._offset_by_digest: dict[str, int] = {}
+
+    def add_payload(self, digest: str, size: int) -> int:
+        """Return the payload's offset, which for a new `digest` is the previous `file_size`."""
+        if digest not in self._offset_by_digest:
+            self._offset_by_digest[digest] = self.file_size
+            self.file_size += size
+        return self._offset_by_digest[digest]
+
+
 def encode_table(records: Sequence[StepRecord], file_size: int) -> bytes:
     is_dithered = any(record.dither is not None for record in records)
     magic, stop = (_DITHERED_MAGIC, None) if is_dithered else (_PLAIN_MAGIC, -1)
