@@ -70,15 +70,15 @@ async def act_as_member(store, generator):
 
 
 async def act_as_coordinator(store, generator):
-    state, guard_snapshot = await RoundStateReader(store).read_state()
+    state, state_snapshot = await RoundStateReader(store).read_state()
     yield None
     match decide_action(state, 1e9, 1e9).action:
         case "close":
             details = await store.read(*transitions.list_close_ranges(state))
-            yield transitions.close_round(state, guard_snapshot, details, generator.random())
+            yield transitions.close_round(state, state_snapshot, details, generator.random())
         case "commit":
             details = await store.read(*transitions.list_commit_ranges(state))
-            yield transitions.commit_round(state, guard_snapshot, details, generator.random())
+            yield transitions.commit_round(state, state_snapshot, details, generator.random())
         case "publish":
             number, digest = state.published.version + 1, str(generator.random())
             round_key = keys.build_key(keys.ROUNDS, number)
@@ -89,7 +89,7 @@ async def act_as_coordinator(store, generator):
             publication = Publication(digest, 0, updates, rejections, (), 1, (), None, None, {})
             published = Published(number, StoredModel(REFERENCE, digest), 0)
             record = get_record(snapshot, round_key, RoundRecord)
-            yield transitions.publish_round(guard_snapshot, record, publication, published)
+            yield transitions.publish_round(state_snapshot, record, publication, published)
 
 
 async def read_facts(store):

@@ -84,14 +84,14 @@ def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origi
         origin.address,
         credential_name,
     )
-    guards = get_revisions(snapshot, keys.AUDIT_COUNT)
+    revisions = get_revisions(snapshot, keys.AUDIT_COUNT)
     puts = {
         keys.AUDIT_COUNT: encode_json(number),
         keys.build_key(keys.AUDIT_ENTRIES, number): encode_json(entry),
     }
     return replace(
         transaction,
-        expected_revisions={**transaction.expected_revisions, **guards},
+        expected_revisions={**transaction.expected_revisions, **revisions},
         puts={**transaction.puts, **puts},
     )
 

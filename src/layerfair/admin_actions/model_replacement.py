@@ -72,7 +72,7 @@ def request_replacement(
     This pins `best_version`, which retention would otherwise delete once it no longer competes.
     """
     pin = None if best_version is None else set_pinned(best_version, True)
-    guards = (keys.REPLACEMENT, keys.ROLLBACK, keys.OPEN_ROUND)
+    compared_keys = (keys.REPLACEMENT, keys.ROLLBACK, keys.OPEN_ROUND)
 
     def plan_change(snapshot: Snapshot) -> Change:
         refuse_during_replacement(snapshot)
@@ -85,7 +85,7 @@ def request_replacement(
             keys.REPLACEMENT: encode_json(Replacement(version, model)),
             keys.build_key(keys.SCHEMAS, version): encode_json(schema),
         }
-        revisions = get_revisions(snapshot, *guards)
+        revisions = get_revisions(snapshot, *compared_keys)
         if pin and (pinning := pin.plan(snapshot)):
             revisions |= pinning.transaction.expected_revisions
             puts |= pinning.transaction.puts
@@ -98,5 +98,5 @@ def request_replacement(
         }
         return Change(intent.extend(Transaction(revisions, puts)), details)
 
-    ranges = [*guards, *intent.keys, *(pin.ranges if pin else ())]
+    ranges = [*compared_keys, *intent.keys, *(pin.ranges if pin else ())]
     return Action("model.replace", arguments, ranges, plan_change)

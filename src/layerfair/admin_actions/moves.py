@@ -41,17 +41,17 @@ def change_move(requested: Move) -> Action:
                 "run `layerfair move finish` with its directory, or `layerfair move abandon`",
             )
         move = replace(current or requested, state=requested.state)
-        guards = get_revisions(snapshot, keys.MOVE, keys.REPLACEMENT)
+        revisions = get_revisions(snapshot, keys.MOVE, keys.REPLACEMENT)
         match current.state if current else None, requested.state:
             case (None, "copying") | ("sealed", "activated"):
-                transaction = Transaction(guards, {keys.MOVE: encode_json(move)})
+                transaction = Transaction(revisions, {keys.MOVE: encode_json(move)})
             case "copying", "sealed":
                 if snapshot.get(keys.REPLACEMENT):  # No snapshot can be taken meanwhile.
                     raise UnavailableError("the model is being replaced")
-                transaction = Transaction(guards, {keys.MOVE: encode_json(move), keys.SEAL: b""})
+                transaction = Transaction(revisions, {keys.MOVE: encode_json(move), keys.SEAL: b""})
             case "copying" | "sealed", "abandoned":
                 hold_key = keys.build_key(keys.HOLDS, move.move_id)
-                transaction = Transaction(guards, deletes=[keys.MOVE, keys.SEAL, hold_key])
+                transaction = Transaction(revisions, deletes=[keys.MOVE, keys.SEAL, hold_key])
             case _:
                 return None
         return Change(transaction, {"server_urls": move.server_urls})

@@ -31,8 +31,8 @@ def release_version(version: int, evaluations: Sequence[StoredEvaluation]) -> Ac
         )
         retained = get_retained_version(snapshot, version)
         release = change.add_release(retained, evaluations, "administrator", reason)
-        guard = Transaction(get_revisions(snapshot, version_key))
-        return Change(change.build_transaction().merge(guard), _describe_release(release))
+        comparison = Transaction(get_revisions(snapshot, version_key))
+        return Change(change.build_transaction().merge(comparison), _describe_release(release))
 
     return Action("model.release", {"version": version}, [*CHANGE_RANGES, version_key], plan_change)
 

@@ -98,7 +98,7 @@ def reject_round(number: int) -> Action:
     """
     rejections_key = keys.build_key(keys.REJECTIONS, number)
     admissions = keys.build_range(keys.ADMISSIONS, number, keys_only=True)
-    guards = (keys.PUBLISHED, keys.OPEN_ROUND, rejections_key)
+    compared_keys = (keys.PUBLISHED, keys.OPEN_ROUND, rejections_key)
 
     def plan_change(snapshot: Snapshot) -> Change | None:
         open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
@@ -115,9 +115,9 @@ def reject_round(number: int) -> Action:
         if open_round.restoring_version is not None:
             details["cancelled_rollback_version"] = open_round.restoring_version
         puts = {rejections_key: encode_json(reasons)}
-        return Change(Transaction(get_revisions(snapshot, *guards), puts), details)
+        return Change(Transaction(get_revisions(snapshot, *compared_keys), puts), details)
 
-    return Action("round.reject", number, [*guards, admissions], plan_change)
+    return Action("round.reject", number, [*compared_keys, admissions], plan_change)
 
 
 def refuse_during_replacement(snapshot: Snapshot) -> None:
@@ -136,7 +136,7 @@ def request_rollback(version: int, evaluations: Sequence[StoredEvaluation] = ())
     This compares the version's key, and retention compares the rollback key, so whichever of the
     two comes second is planned again.
     """
-    guards = (
+    compared_keys = (
         keys.build_key(keys.VERSIONS, version),
         keys.ROLLBACK,
         keys.REPLACEMENT,
@@ -161,8 +161,8 @@ def request_rollback(version: int, evaluations: Sequence[StoredEvaluation] = ())
         if release := discard_later_versions(change, retained, evaluations, is_automatic):
             details["new_release"] = release.number
         request = Transaction(
-            get_revisions(snapshot, *guards), {keys.ROLLBACK: encode_json(version)}
+            get_revisions(snapshot, *compared_keys), {keys.ROLLBACK: encode_json(version)}
         )
         return Change(request.merge(change.build_transaction()), details)
 
-    return Action("model.rollback", version, [*guards, *CHANGE_RANGES], plan_change)
+    return Action("model.rollback", version, [*compared_keys, *CHANGE_RANGES], plan_change)

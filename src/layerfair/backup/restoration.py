@@ -127,10 +127,12 @@ async def load_metadata(manifest: Manifest, metadata: MetadataStore) -> dict[str
     Each batch is written at most once, so that a delayed attempt cannot reorder evaluations.
     """
     for index, batch in enumerate(_iterate_batches(manifest)):
-        guards = {keys.PUBLISHED: 0, get_batch_key(index): 0}
-        while not await metadata.commit(Transaction(guards, batch | {get_batch_key(index): b""})):
-            snapshot = await metadata.read(*guards)
-            if any(map(snapshot.get, guards)):
+        revisions = {keys.PUBLISHED: 0, get_batch_key(index): 0}
+        while not await metadata.commit(
+            Transaction(revisions, batch | {get_batch_key(index): b""})
+        ):
+            snapshot = await metadata.read(*revisions)
+            if any(map(snapshot.get, revisions)):
                 break  # Otherwise the intent of a large value was aborted.
     return {key: value.encode() for key, value, _ in manifest.entries if _is_final_entry(key)}
 

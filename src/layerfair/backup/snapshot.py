@@ -48,9 +48,9 @@ async def start_backup(
     if snapshot.get(keys.REPLACEMENT):
         await end_backup(metadata, origin.request_id)
         raise UnavailableError("the model is being replaced")
-    guards = get_revisions(snapshot, hold_key)
-    narrowing = Transaction(guards, {hold_key: encode_hold(snapshot.revision)})
-    if guards[hold_key] != hold_revision or not await metadata.commit(narrowing):
+    revisions = get_revisions(snapshot, hold_key)
+    narrowing = Transaction(revisions, {hold_key: encode_hold(snapshot.revision)})
+    if revisions[hold_key] != hold_revision or not await metadata.commit(narrowing):
         raise UnavailableError(f"another attempt is starting backup {origin.request_id}")
 
     published = get_record(snapshot, keys.PUBLISHED, Published)

@@ -42,12 +42,12 @@ async def archive_rounds(term: Term) -> NextWork:
     If there is none, wait for a change.
     """
     input_keys = (keys.ARCHIVE, keys.COMMITTED, *keys.SETTINGS_KEYS)
-    guard_snapshot = await term.metadata.read(*input_keys)
-    archive, settings = get_archive(guard_snapshot), get_settings(guard_snapshot)
+    state_snapshot = await term.metadata.read(*input_keys)
+    archive, settings = get_archive(state_snapshot), get_settings(state_snapshot)
     numbers = range(archive.watermark + 1, archive.watermark + 1 + _BATCH_ROUNDS)
     window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
-    if numbers[-1] + window > get_record(guard_snapshot, keys.COMMITTED, int):
-        return term.metadata.wait_for_change(input_keys, guard_snapshot.revision)
+    if numbers[-1] + window > get_record(state_snapshot, keys.COMMITTED, int):
+        return term.metadata.wait_for_change(input_keys, state_snapshot.revision)
     # Closing the evaluation window first makes the reports final. Version 0 has no round.
     versions = range(archive.watermark, numbers.stop)
     if not await term.commit(
@@ -62,7 +62,7 @@ async def archive_rounds(term: Term) -> NextWork:
         deletes=round_keys + update_keys[:_MAX_DELETES],
         delete_prefixes=[key_range.key for key_range in evaluations],
     )
-    if await append_segment(term, guard_snapshot, keys.ARCHIVE, numbers[-1], content, deletion):
+    if await append_segment(term, state_snapshot, keys.ARCHIVE, numbers[-1], content, deletion):
         # Readers ignore update keys below the watermark, and the next batch retries these.
         for start in range(_MAX_DELETES, len(update_keys), _MAX_DELETES):
             await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))

@@ -11,7 +11,7 @@ from layerfair.rounds.schedule import RoundState
 
 
 async def commit_published_round(
-    term: Term, lookup: RoundLookup, state: RoundState, guard_snapshot: Snapshot
+    term: Term, lookup: RoundLookup, state: RoundState, state_snapshot: Snapshot
 ) -> None:
     details = await term.metadata.read(*transitions.list_commit_ranges(state))
     round_key = keys.build_key(keys.ROUNDS, state.published.version)
@@ -19,4 +19,4 @@ async def commit_published_round(
     if publication and publication.restored_version:
         restored = await lookup.read_round_without_index(term.network, publication.restored_version)
     now = time.time()
-    await term.commit(transitions.commit_round(state, guard_snapshot, details, now, restored))
+    await term.commit(transitions.commit_round(state, state_snapshot, details, now, restored))

@@ -41,17 +41,17 @@ class CandidateDecider:
             self.term, snapshot, keys.CANDIDATE_EVALUATED, keys.CREDENTIALS
         )
 
-    async def _try_decision(self, state: RoundState, guard_snapshot: Snapshot) -> bool:
+    async def _try_decision(self, state: RoundState, state_snapshot: Snapshot) -> bool:
         """Return False if a concurrent change prevented the decision."""
         latest_evaluations = keys.build_range(keys.LATEST_EVALUATIONS)
         details = await self.term.metadata.read(*CHANGE_RANGES, latest_evaluations)
         change = ReleaseChange(details, time.time())
         if (transaction := await asyncio.to_thread(plan_decision, state, change)) is None:
             return True
-        guards = get_revisions(guard_snapshot, keys.RELEASES, *keys.SETTINGS_KEYS)
+        revisions = get_revisions(state_snapshot, keys.RELEASES, *keys.SETTINGS_KEYS)
         if change.releases.restore_round == state.open_round.number:
-            guards |= get_revisions(guard_snapshot, keys.OPEN_ROUND)
-        if not await self.term.commit(transaction.merge(Transaction(guards))):
+            revisions |= get_revisions(state_snapshot, keys.OPEN_ROUND)
+        if not await self.term.commit(transaction.merge(Transaction(revisions))):
             return False
         if closed := change.releases.last_candidate:
             logger.info("candidate %d: %s, as %s", closed.number, closed.outcome, closed.reason)

@@ -26,9 +26,9 @@ class GuardCheck:
     _next_check_at: float = 0.0
 
     async def close_round_if_regressed(
-        self, state: RoundState, guard_snapshot: Snapshot, open_seconds: float
+        self, state: RoundState, state_snapshot: Snapshot, open_seconds: float
     ) -> None:
-        """Call this when the schedule says to wait. `guard_snapshot` gave `state`."""
+        """Call this when the schedule says to wait. `state_snapshot` gave `state`."""
         overdue_seconds = open_seconds - state.settings.round_seconds
         is_overdue = overdue_seconds >= _OVERDUE_SECONDS
         inputs = (state.published.version, state.evaluation_count, is_overdue)
@@ -43,7 +43,7 @@ class GuardCheck:
         details = await self.term.metadata.read(*transitions.list_close_ranges(state))
         if await self._would_restore(state, details, is_overdue):
             await self.term.commit(
-                transitions.close_round(state, guard_snapshot, details, time.time())
+                transitions.close_round(state, state_snapshot, details, time.time())
             )
         else:
             self._checked_inputs = inputs

@@ -55,7 +55,7 @@ class _ComputedRound:
 
 
 async def publish_closed_round(
-    term: Term, job: RoundJob, state: RoundState, guard_snapshot: Snapshot
+    term: Term, job: RoundJob, state: RoundState, state_snapshot: Snapshot
 ) -> None:
     """Compute the closed round, store its objects and commit its publication.
 
@@ -78,7 +78,7 @@ async def publish_closed_round(
         published = _build_version(state.published, computed.plan, stored, publication)
         published = replace(published, checkpoint=checkpoint_reference, direction=objects.direction)
         transaction = publish_round(
-            guard_snapshot, closed.record, publication, published, closed.rejections_revision
+            state_snapshot, closed.record, publication, published, closed.rejections_revision
         ).merge(await plan_version_candidate(term, state, published, checkpoint.state))
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             term.cache_checkpoint(checkpoint_reference, checkpoint)

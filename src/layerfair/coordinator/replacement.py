@@ -30,12 +30,12 @@ from layerfair.storage.writer import create_memory_source, write_object
 logger = logging.getLogger(__name__)
 
 
-async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
+async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
     """In one transaction, publish the model, reject the round's updates and change the identity.
 
     The aggregator starts again, because its history and losses describe the old model.
     """
-    replacement = get_record(guard_snapshot, keys.REPLACEMENT, Replacement)
+    replacement = get_record(state_snapshot, keys.REPLACEMENT, Replacement)
     version = replacement.version
     round_key = keys.build_key(keys.ROUNDS, version)
     rejections_key = keys.build_key(keys.REJECTIONS, version)
@@ -71,7 +71,7 @@ async def publish_replacement(term: Term, guard_snapshot: Snapshot) -> None:
         )
         record = get_record(snapshot, round_key, RoundRecord)
         transaction = publish_round(
-            guard_snapshot, record, publication, published, get_revision(snapshot, rejections_key)
+            state_snapshot, record, publication, published, get_revision(snapshot, rejections_key)
         )
         puts = {keys.DEPLOYMENT: encode_json(replace(identity, schema_version=version))}
         transaction = replace(

@@ -44,8 +44,10 @@ _INTENT_CHECKS_PER_TIMEOUT = 30
 
 async def expire_versions(term: Term) -> NextWork:
     """Drop old versions that are not pinned and not needed for a restore, or await a change."""
-    guards = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
-    snapshot = await term.metadata.read(*guards, keys.PUBLISHED, keys.build_range(keys.VERSIONS))
+    compared_keys = (keys.OPEN_ROUND, keys.ROLLBACK, *keys.SETTINGS_KEYS)
+    snapshot = await term.metadata.read(
+        *compared_keys, keys.PUBLISHED, keys.build_range(keys.VERSIONS)
+    )
     published = get_record(snapshot, keys.PUBLISHED, Published)
     required_versions = {
         (await term.load_checkpoint(published)).state.last_good_version,
@@ -61,8 +63,10 @@ async def expire_versions(term: Term) -> NextWork:
         if retained.version not in required_versions and not retained.is_pinned
     ][:_MAX_DELETES]
     if expired:
-        await term.commit(Transaction(get_revisions(snapshot, *guards, *expired), deletes=expired))
-    input_keys = (*guards, keys.PUBLISHED, keys.VERSIONS)
+        await term.commit(
+            Transaction(get_revisions(snapshot, *compared_keys, *expired), deletes=expired)
+        )
+    input_keys = (*compared_keys, keys.PUBLISHED, keys.VERSIONS)
     return term.metadata.wait_for_change(input_keys, snapshot.revision)
 
 

@@ -141,23 +141,23 @@ class Coordinator:
         term, reader = self.term, RoundStateReader(self.term.metadata)
         while True:
             self._idle_seconds = 0.0
-            state, guard_snapshot = await reader.read_state()
+            state, state_snapshot = await reader.read_state()
             if term.schema_version != state.open_round.schema_version <= state.published.version:
                 return  # This server is about to load the new schema.
             match decide_action(state, *self._measure_ages(state)).action:
                 case "close":
                     details = await term.metadata.read(*transitions.list_close_ranges(state))
                     await term.commit(
-                        transitions.close_round(state, guard_snapshot, details, time.time())
+                        transitions.close_round(state, state_snapshot, details, time.time())
                     )
                 case "commit":
-                    await commit_published_round(term, self._lookup, state, guard_snapshot)
+                    await commit_published_round(term, self._lookup, state, state_snapshot)
                 case "publish" if state.replacement_version == state.published.version + 1:
-                    await publish_replacement(term, guard_snapshot)
+                    await publish_replacement(term, state_snapshot)
                 case "publish":
-                    await self._publish_round(state, guard_snapshot)
+                    await self._publish_round(state, state_snapshot)
                 case "wait":
-                    await self._wait_for_progress(state, guard_snapshot)
+                    await self._wait_for_progress(state, state_snapshot)
 
     def _measure_ages(self, state: RoundState) -> tuple[float, float]:
         """Return the seconds since the round opened, and since the version was published."""
@@ -166,15 +166,15 @@ class Coordinator:
             self._published_age.measure_age(state.published.published_at),
         )
 
-    async def _wait_for_progress(self, state: RoundState, guard_snapshot: Snapshot) -> None:
+    async def _wait_for_progress(self, state: RoundState, state_snapshot: Snapshot) -> None:
         """Return when `state` has changed, or when a transition from it has become due."""
-        metadata, revision, read_at = self.term.metadata, guard_snapshot.revision, time.monotonic()
+        metadata, revision, read_at = self.term.metadata, state_snapshot.revision, time.monotonic()
         while time.monotonic() - read_at < _MAX_STATE_AGE_SECONDS:
             self._idle_seconds = 0.0
             open_seconds, published_seconds = self._measure_ages(state)
             if decide_action(state, open_seconds, published_seconds).action != "wait":
                 return
-            await self._guard_check.close_round_if_regressed(state, guard_snapshot, open_seconds)
+            await self._guard_check.close_round_if_regressed(state, state_snapshot, open_seconds)
             await self._precomputer.start_pass_if_due(state, open_seconds)
             if await self._wait_for_trigger(
                 state, revision, open_seconds, published_seconds
@@ -213,14 +213,14 @@ class Coordinator:
         self._excluded_indexes = excluded
         return job
 
-    async def _publish_round(self, state: RoundState, guard_snapshot: Snapshot) -> None:
+    async def _publish_round(self, state: RoundState, state_snapshot: Snapshot) -> None:
         started_at = time.monotonic()
         await self._precomputer.wait_for_pass()  # Jobs that share `_grams` must not overlap.
         job = self._create_job()
         job.timings["precompute"] = time.monotonic() - started_at
         self.term.is_publishing = True
         try:
-            publication = publish_closed_round(self.term, job, state, guard_snapshot)
+            publication = publish_closed_round(self.term, job, state, state_snapshot)
             await get_first_result([publication, self._watch_servers(job)])
             self._attempts.end_series(time.monotonic(), job.server_indexes)
             self.term.loss_counts.clear()

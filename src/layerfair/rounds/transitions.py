@@ -95,9 +95,9 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
 
 
 def close_round(
-    state: RoundState, guard_snapshot: Snapshot, details: Snapshot, now: float
+    state: RoundState, state_snapshot: Snapshot, details: Snapshot, now: float
 ) -> Transaction:
-    """Freeze the open round and open the next. `guard_snapshot` gave `state`.
+    """Freeze the open round and open the next. `state_snapshot` gave `state`.
 
     Admissions compare the open round's key, so none joins this round afterwards.
     """
@@ -106,7 +106,7 @@ def close_round(
     schema_version = state.replacement_version or state.open_round.schema_version
     next_round = OpenRound(number + 1, now, state.rollback_version, schema_version)
     return Transaction(
-        get_revisions(guard_snapshot, *STATE_KEYS),
+        get_revisions(state_snapshot, *STATE_KEYS),
         puts={
             build_key(keys.ROUNDS, number): encode_json(record),
             keys.OPEN_ROUND: encode_json(next_round),
@@ -116,7 +116,7 @@ def close_round(
 
 
 def publish_round(
-    guard_snapshot: Snapshot,
+    state_snapshot: Snapshot,
     record: RoundRecord,
     publication: Publication,
     published: Published,
@@ -135,7 +135,7 @@ def publish_round(
     if publication.rejections:
         puts[build_key(keys.REJECTIONS, version)] = encode_json(publication.rejections)
     return Transaction(
-        get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED)
+        get_revisions(state_snapshot, keys.PUBLISHED, keys.COMMITTED)
         | {build_key(keys.REJECTIONS, version): rejections_revision},
         puts,
         delete_prefixes=[keys.build_prefix(keys.ADMISSIONS, version)],
@@ -195,7 +195,7 @@ def _find_last_evaluated_versions(
 
 def commit_round(
     state: RoundState,
-    guard_snapshot: Snapshot,
+    state_snapshot: Snapshot,
     details: Snapshot,
     now: float,
     restored: CommittedRound | None = None,
@@ -238,7 +238,7 @@ def commit_round(
         is_rollback_pending=state.has_pending_rollback,
     )
     return Transaction(
-        get_revisions(guard_snapshot, keys.PUBLISHED, keys.COMMITTED),
+        get_revisions(state_snapshot, keys.PUBLISHED, keys.COMMITTED),
         puts={
             keys.COMMITTED: encode_json(version),
             round_key: encode_json(replace(record, commitment=commitment)),

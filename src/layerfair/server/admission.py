@@ -103,9 +103,15 @@ def plan_admission(
         puts[admission_key] = encode_json(admission)
         previous_key = keys.build_key(keys.UPDATES, base.member_id, previous.update_id)
         puts[previous_key] = encode_json(replace(previous, superseded_by=update.update_id))
-    guards = (update_key, admission_key, keys.OPEN_ROUND, keys.ARCHIVE, submission.credential_key)
+    compared_keys = (
+        update_key,
+        admission_key,
+        keys.OPEN_ROUND,
+        keys.ARCHIVE,
+        submission.credential_key,
+    )
     return Transaction(
-        {**get_revisions(snapshot, *guards), **evaluation_writes.expected_revisions},
+        {**get_revisions(snapshot, *compared_keys), **evaluation_writes.expected_revisions},
         {**puts, **evaluation_writes.puts},
     )
 

@@ -76,10 +76,10 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     select_model = partial(
         select_version, node.metadata, request[CALLER], schema_version=node.schema_version
     )
-    return await send_offer(request, select_model, after_version)
+    return await send_selection(request, select_model, after_version)
 
 
-async def send_offer(
+async def send_selection(
     request: web.Request,
     select_model: Callable[[Callable[[ModelSelection], bool]], Awaitable[ModelSelection]],
     after_version: int = -1,

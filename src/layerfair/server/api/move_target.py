@@ -70,8 +70,8 @@ async def put_archive(request: web.Request) -> web.Response:
     """Start indexing the archive before the seal, since uploads would wait minutes for that."""
     node, _ = _authenticate_request(request)
     archive = decode_stored_json(Archive, await request.content.read(), "the archive")
-    guards = {keys.PUBLISHED: 0, restoration.get_batch_key(0): 0}
-    await node.metadata.commit(Transaction(guards, {keys.ARCHIVE: encode_json(archive)}))
+    revisions = {keys.PUBLISHED: 0, restoration.get_batch_key(0): 0}
+    await node.metadata.commit(Transaction(revisions, {keys.ARCHIVE: encode_json(archive)}))
     return web.json_response({"is_indexed": node.lookup.index.get_watermark() >= archive.watermark})
 
 

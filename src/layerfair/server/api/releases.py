@@ -16,7 +16,7 @@ from layerfair.rounds.releases.records import get_releases
 from layerfair.rounds.releases.reports import Reader
 from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api.access import CALLER, get_member_id
-from layerfair.server.api.downloads import send_offer
+from layerfair.server.api.downloads import send_selection
 from layerfair.server.api.parsing import parse_evaluation, parse_integer, read_json_object
 from layerfair.server.api.reports import REPORTS, find_restricted_member_id
 from layerfair.server.node import NODE
@@ -45,7 +45,7 @@ async def get_release(request: web.Request) -> web.StreamResponse:
             )
         return selection
 
-    return await send_offer(request, select_release)
+    return await send_selection(request, select_release)
 
 
 @routes.get("/v1/candidates/{candidate}/model")
@@ -64,7 +64,7 @@ async def get_candidate(request: web.Request) -> web.StreamResponse:
             raise RequestError("model_superseded", f"download candidate {number} again")
         return selection
 
-    return await send_offer(request, select_candidate)
+    return await send_selection(request, select_candidate)
 
 
 @routes.put("/v1/candidates/{candidate}/evaluation")
