@@ -34,7 +34,7 @@ from layerfair.storage.layout import ObjectReference, StoredModel
 
 MEMBER_IDS = ("a", "b", "c/d")
 SETTINGS = RoundSettings(max_staleness=2)
-REFERENCE = ObjectReference("object", 1)
+REFERENCE = ObjectReference("update-1", 1)
 STEP_COUNT = 1500
 
 
