@@ -144,7 +144,7 @@ def time_rounds(arguments, interval):
 
 
 def measure_latency(arguments):
-    for interval in (NO_CANDIDATES, arguments.interval) * arguments.repeats:
+    for interval in arguments.intervals * arguments.repeats:
         seconds, share = time_rounds(arguments, interval)
         print(
             f"release_interval={interval:<8} close to download: "
@@ -163,7 +163,7 @@ if __name__ == "__main__":
     command.set_defaults(measure=measure_bytes)
     command = commands.add_parser("latency")
     command.add_argument("--rounds", type=int, default=16)
-    command.add_argument("--interval", type=int, default=2)
+    command.add_argument("--intervals", type=int, nargs="+", default=[NO_CANDIDATES, 2])
     command.add_argument("--parameters", type=float, default=25e6)
     command.add_argument("--repeats", type=int, default=3)
     command.set_defaults(measure=measure_latency)

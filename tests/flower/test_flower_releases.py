@@ -2,7 +2,7 @@ import os
 
 import numpy as np
 import pytest
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 
 from layerfair import Client
 
@@ -18,6 +18,7 @@ class DistanceClient(flwr.client.NumPyClient):
         return [0.95 * parameters[0] + 0.05, 0.95 * parameters[1] - 0.1], 500, {}
 
     def evaluate(self, parameters, config):
+        self.parameters = parameters
         return float(np.mean((parameters[0] - 1) ** 2 + (parameters[1] + 2) ** 2)), 500, {}
 
 
@@ -35,3 +36,18 @@ def test_an_unchanged_client_compares_candidates(tmp_path):
     assert release.number >= 2
     loss = member.evaluate([release.weights[name] for name in names], {})[0]
     assert report["own_result"]["loss"] == loss
+
+
+@pytest.mark.parametrize("round_count", [3, 6], ids=["version", "average"])
+def test_a_finite_loop_compares_its_last_candidate_and_ends_at_the_version(tmp_path, round_count):
+    names, member = ["weight", "bias"], DistanceClient()
+    weights = {name: np.zeros(4, np.float32) for name in names}
+    settings = {"member_count": 1, "round_seconds": 0.2, "release_interval": 3}
+    with (
+        start_cluster(tmp_path, weights, **settings) as cluster,
+        Client(kit_directory := cluster.member_kits["member-001"]) as client,
+    ):
+        adapter.run_member(kit_directory, member, tensor_names=names, round_count=round_count)
+        wait_until(lambda: (release := client.fetch_release()) and release.version == round_count)
+        latest = client.fetch_model()
+    np.testing.assert_equal(member.parameters, [latest.weights[name] for name in names])

@@ -1,6 +1,7 @@
 """The member loop's comparison of a candidate with the current release."""
 
 import logging
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -20,10 +21,21 @@ logger = logging.getLogger("layerfair.client")
 
 # Longer than a failover. A candidate stays open for several rounds, so the next round retries.
 _RETRY_TIMEOUT_SECONDS = 15.0
+# Building the candidate of a 1 GB model took 11 s.
+_BUILD_TIMEOUT_SECONDS = 30.0
 
 
-def compare_candidate(client: Client, local_model: LocalModel, reporter: ConsoleReporter) -> None:
-    """Evaluate the candidate that awaits this member, if there is one, and the release."""
+def wait_for_due_candidate(client: Client) -> None:
+    started_at = time.monotonic()
+    with _log_failure(client):
+        while (client.get_status().get("releases") or {}).get("is_candidate_due"):
+            if (elapsed_seconds := time.monotonic() - started_at) > _BUILD_TIMEOUT_SECONDS:
+                return
+            time.sleep(0.1 + elapsed_seconds / 4)
+
+
+def compare_candidate(client: Client, local_model: LocalModel, reporter: ConsoleReporter) -> bool:
+    """Evaluate the candidate that awaits this member and the release, or return False."""
     directory, candidate = client.transport.state_directory, None
     local_weights = release_tensors = local_model.get_local_weights()
     with _log_failure(client):
@@ -34,7 +46,7 @@ def compare_candidate(client: Client, local_model: LocalModel, reporter: Console
             save_candidate_tensors(directory, received, local_weights)
             candidate = received
     if candidate is None:
-        return
+        return False
 
     def evaluate_weights(weights: Candidate | Release, tensors: Mapping[str, Any]) -> Evaluation:
         model = Model(weights.version, weights.digest, weights.published_weights)
@@ -49,6 +61,7 @@ def compare_candidate(client: Client, local_model: LocalModel, reporter: Console
     evaluation = evaluate_weights(candidate, local_weights)
     with _log_failure(client), suppress(EvaluationWindowClosedError):
         client.submit_candidate_evaluation(candidate, evaluation, release_evaluation)
+    return True
 
 
 @contextmanager

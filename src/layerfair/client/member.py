@@ -15,7 +15,7 @@ from typing import Any, TypedDict, Unpack
 
 from layerfair.client.api import Client
 from layerfair.client.best_versions import delete_discarded_versions, keep_version
-from layerfair.client.comparison import compare_candidate
+from layerfair.client.comparison import compare_candidate, wait_for_due_candidate
 from layerfair.client.delta_file import UploadDtype
 from layerfair.client.download import Model
 from layerfair.client.errors import (
@@ -133,6 +133,8 @@ class _MemberLoop:
                 base = self._load_model(base)
             evaluation = self._evaluate(base)
             if update_count == round_count:
+                if evaluate_candidates and version >= last_round_number:
+                    self._compare_last_candidate(base)
                 continue
             if evaluation.loss is None and evaluation.sample_count:
                 self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
@@ -147,6 +149,13 @@ class _MemberLoop:
                     compare_candidate(self.client, self.local_model, self.reporter)
             if once:
                 return
+
+    def _compare_last_candidate(self, last_model: Model) -> None:
+        """Let the last version reach a release, and leave it in the member's model."""
+        wait_for_due_candidate(self.client)
+        if compare_candidate(self.client, self.local_model, self.reporter):
+            self.local_model.load_weights(last_model)
+            self.local_model.evaluate_weights()  # A Flower client receives weights only in a call.
 
     @property
     def _outbox_path(self) -> Path:

@@ -107,6 +107,8 @@ class ReleaseStatus(_Document):
     """With manual approval, the latest winner against the current release."""
     pending_candidate: CandidateNotice | None
     """The open candidate, if it awaits the caller's evaluation."""
+    is_candidate_due: bool = False
+    """Whether the coordinator is about to open a candidate."""
     is_stalled: bool
     """Whether several intervals have passed without a candidate that won or lost."""
 

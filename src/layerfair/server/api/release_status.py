@@ -12,6 +12,7 @@ from layerfair.rounds.records import find_record
 from layerfair.rounds.releases.evaluations import find_notice, list_notice_keys
 from layerfair.rounds.releases.records import Candidate, Release, ReleaseEvaluation, get_releases
 from layerfair.rounds.releases.reports import Reader
+from layerfair.rounds.releases.transitions import can_open_candidate, get_schedule
 from layerfair.rounds.reports import describe_member
 from layerfair.rounds.schedule import RoundState
 from layerfair.server.node import Node
@@ -70,6 +71,8 @@ async def read_release_status(
     reader = Reader(member_id, member_id is not None and settings.report_visibility != "named")
     current, recommended = releases.current, releases.recommended_candidate
     opened, last = releases.open_candidate, releases.last_candidate
+    version, interval = state.published.version, settings.release_interval
+    is_due = state.base_release is not None and get_schedule(state).is_due(version, interval)
     return ReleaseStatus(
         current=await _describe_release(node, snapshot, current, reader) if current else None,
         open_candidate=_describe_candidate(opened) if opened else None,
@@ -77,7 +80,8 @@ async def read_release_status(
         last_candidate=_describe_candidate(last) if last else None,
         recommended_candidate=recommended.number if recommended else None,
         pending_candidate=find_notice(snapshot, member_id),
-        is_stalled=releases.is_stalled(state.published.version, settings.release_interval),
+        is_candidate_due=is_due and can_open_candidate(state, version),
+        is_stalled=releases.is_stalled(version, interval),
     )
 
 
