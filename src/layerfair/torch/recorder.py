@@ -151,11 +151,6 @@ class GradientRecorder:
                 if record is None:
                     continue
                 record.detector.begin_step()
-                if not record.gradient_sum.is_same_size(gradient):
-                    record.detector.is_modified = True
-                    continue
-                if not (gradient.is_cpu and record.gradient_sum.is_cpu):
-                    record.gradient_sum = record.gradient_sum.to(gradient.device)
                 if rate > record.peak_rate:
                     record.peak_rate = rate
                 records.append(record)
@@ -306,7 +301,12 @@ def _add_gradients(
     if (loss_scale := getattr(optimizer, "grad_scale", None)) is not None:
         factor /= float(loss_scale)
     sums = [record.gradient_sum for record in records]
-    torch._foreach_add_(sums, gradients, alpha=factor)
+    try:
+        torch._foreach_add_(sums, gradients, alpha=factor)
+    except RuntimeError:  # A parameter was resized or moved to another device between two steps.
+        for record in records:
+            record.detector.is_modified = True
+        return
     decay = 0 if group.get("decoupled_weight_decay") else group.get("weight_decay")
     if decay and _has_l2_penalty(cast(type, type(optimizer))):
         torch._foreach_add_(sums, [r.parameter.detach() for r in records], alpha=float(decay))
