@@ -38,6 +38,12 @@ def test_first_candidate_is_announced_with_the_version_that_it_equals(driver):
     assert driver.admin.get_json("/v1/releases/1") == report
 
 
+def test_decision_does_not_wait_for_a_member_that_never_took_part(driver):
+    driver.members.pop()
+    assert driver.decide_candidate()["missing_member_ids"] == ["member-003"]
+    assert driver.fetch_release() == driver.versions[2]
+
+
 def test_only_a_winner_is_released(driver, cluster):
     first = driver.decide_candidate()
     lost = driver.decide_candidate(0.78, 0.8)

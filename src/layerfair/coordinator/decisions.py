@@ -19,6 +19,7 @@ from layerfair.rounds.state import RoundStateReader
 logger = logging.getLogger(__name__)
 
 _PAIRS = keys.build_range(keys.CANDIDATE_EVALUATIONS, count_only=True)
+_REPORTED_MEMBERS = keys.build_range(keys.LATEST_EVALUATIONS, count_only=True)
 
 
 @dataclass
@@ -29,9 +30,12 @@ class CandidateDecider:
 
     async def decide_candidate(self) -> NextWork:
         """Try after a publication, or once all members have evaluated. Then wait for a change."""
-        state, snapshot = await self.reader.read_state(_PAIRS, *MEMBER_COUNT_RANGES)
+        state, snapshot = await self.reader.read_state(
+            _PAIRS, _REPORTED_MEMBERS, *MEMBER_COUNT_RANGES
+        )
         version = state.published.version
-        is_complete = snapshot.count(_PAIRS.key) >= count_members(snapshot)
+        member_count = min(count_members(snapshot), snapshot.count(_REPORTED_MEMBERS.key))
+        is_complete = snapshot.count(_PAIRS.key) >= member_count
         is_due = is_complete or version != self._checked_version
         if is_due and state.releases.open_candidate and not state.is_sealed:
             if not await self._try_decision(state, snapshot):

@@ -217,6 +217,10 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
         change.decision_state = replace(change.decision_state, decline_count=0)
     snapshot, interval = change.snapshot, state.settings.release_interval
     pairs, member_ids = collect_results(snapshot, candidate).pairs, _list_member_ids(snapshot)
+    latest = list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+    # No decision waits for a member that has never evaluated anything.
+    reported_ids = {entry.member_id for entry in (*latest, *(pair.candidate for pair in pairs))}
+    member_ids = member_ids & reported_ids or member_ids
     result = decide_candidate(
         change.decision_state if candidate.release else ReleaseState(),
         {
@@ -230,8 +234,8 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
         interval=interval,
         has_release=candidate.release is not None,
         active_count=sum(
-            entry.member_id in member_ids and entry.version >= candidate.version - interval
-            for entry in list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+            entry.member_id in member_ids and entry.version >= candidate.opened_version - interval
+            for entry in latest
         ),
     )
     if result is None:
