@@ -3,7 +3,6 @@
 Time is counted in samples, so a pause of the observer or of the whole machine counts as one.
 """
 
-import asyncio
 import ctypes
 import time
 from collections.abc import Callable
@@ -16,7 +15,6 @@ import psutil
 from layerfair._support.concurrency import sleep_until_tick
 
 SAMPLE_SECONDS = 0.25
-_TICK_SECONDS = 0.2
 MAX_IDLE_SECONDS = 5.0
 # A process that uses less CPU time than this in MAX_IDLE_SECONDS only runs its timers.
 _MIN_BUSY_CPU_SECONDS = 0.1
@@ -38,11 +36,11 @@ def _list_thread_states(process: psutil.Process) -> set[str]:
     return states
 
 
-async def count_ticks(ticks: ctypes.c_int64) -> NoReturn:
+async def count_ticks(ticks: ctypes.c_int64, interval: float = 2 * SAMPLE_SECONDS) -> NoReturn:
     """Increment a progress counter in shared memory for as long as the event loop runs."""
     while True:
         ticks.value += 1
-        await asyncio.sleep(_TICK_SECONDS)
+        await sleep_until_tick(interval)
 
 
 def create_cpu_counter(pid: int) -> Callable[[], int]:
@@ -80,13 +78,16 @@ class Watchdog:
 
     async def wait_for_failure(self) -> str:
         """Return a predicate such as "exited", once the process has exited or is hung."""
-        progress, cpu_at_stall, cpu_at_activity = None, None, 0.0
+        progress, cpu_at_stall, cpu_at_activity, is_tick_due = None, None, 0.0, False
         with suppress(psutil.NoSuchProcess):
             while True:
                 await sleep_until_tick(SAMPLE_SECONDS)
                 previous_progress, progress = progress, self.get_progress()
                 if progress != previous_progress:  # The usual case needs no read of /proc.
-                    self.idle_seconds, cpu_at_stall = 0.0, None
+                    self.idle_seconds, cpu_at_stall, is_tick_due = 0.0, None, False
+                    continue
+                if not is_tick_due:  # A worker ticks once in two samples.
+                    self.idle_seconds, is_tick_due = SAMPLE_SECONDS, True
                     continue
                 if self.process.status() == psutil.STATUS_ZOMBIE:
                     break

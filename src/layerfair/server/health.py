@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 _MAX_DISK_PROBE_SECONDS = 10.0
 _DISK_PROBE_WRITE_COUNT = 3
 _DISK_PROBE_SPACING_SECONDS = 0.1
+_LATENCY_RESOLUTION_SECONDS = 0.01
 _MIN_SLOW_DISK_SECONDS = 0.5
 # A frozen disk never yields a median, so one pending write has this multiple of the limits.
 _PENDING_WRITE_RATIO = 10
@@ -169,10 +170,19 @@ class HealthMonitor:
         A slow disk is reported as soon as a lower bound of that median shows it.
         """
         durations = [0.0] * _DISK_PROBE_WRITE_COUNT
+        finished: list[float] = []
+
+        def write_unless_decided() -> float:
+            if 2 * len(finished) > len(durations) and max(finished) < _LATENCY_RESOLUTION_SECONDS:
+                return max(finished)  # No further write could raise the median above this.
+            finished.append(self._write_disk_probe())
+            return finished[-1]
+
         # A stalled disk can block the event loop, which would start each write between two stalls.
-        writes = [self._disk_executor.submit(self._write_disk_probe) for _ in durations]
+        writes = [self._disk_executor.submit(write_unless_decided) for _ in durations]
         for index, write in enumerate(writes):
-            await asyncio.sleep(2 * _DISK_PROBE_SPACING_SECONDS)
+            if not write.done():
+                await asyncio.sleep(2 * _DISK_PROBE_SPACING_SECONDS)
             while not write.done():
                 durations[index] += _DISK_PROBE_SPACING_SECONDS
                 latency = max(statistics.median(durations), durations[index] / _PENDING_WRITE_RATIO)

@@ -17,7 +17,7 @@ from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.cpus import count_usable_cpus
 from layerfair._support.serialization import decode_json
-from layerfair._support.watchdog import count_ticks
+from layerfair._support.watchdog import SAMPLE_SECONDS, count_ticks
 from layerfair.archive.index import prepare_index
 from layerfair.compute.worker import WorkerPool
 from layerfair.config import ServerConfig
@@ -94,7 +94,7 @@ async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
     await _run_until_failure(
         _serve_until_moved(config, table),
         run_supervisor(),
-        count_ticks(ticks),
+        count_ticks(ticks, SAMPLE_SECONDS),
         reload_certificates(config),
     )
 
