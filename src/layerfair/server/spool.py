@@ -65,9 +65,8 @@ class Spool:
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
         while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:
             try:
-                piece = self.body.read_nowait() or await asyncio.wait_for(
-                    self.body.readany(), BODY_TIMEOUT_SECONDS
-                )
+                async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+                    piece = await self.body.readany()
             except TimeoutError:
                 raise RequestError("request_timeout", "the body stopped arriving") from None
             if not piece:

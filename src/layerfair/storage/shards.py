@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 from layerfair._support.files import sync_path
@@ -216,16 +217,25 @@ def merge_ranges(offsets: Iterable[int], size: int, max_gap: int = 0) -> list[ra
     return ranges
 
 
-def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:
-    """Write the chunks with one call and the parity with another."""
-    shard_index, size = write.shard_index, layout.record_size
-    runs: dict[bool, tuple[int, list[memoryview]]] = {}  # (file offset, records)
-    for stripe_index, start in enumerate(range(0, len(records), size), write.first_stripe):
+@lru_cache(maxsize=256)
+def _plan_writes(layout: Layout, shard_index: int, stripes: range) -> list[tuple[int, list[slice]]]:
+    """Return each run's file offset, and where its records are among those of `stripes`."""
+    runs: dict[bool, tuple[int, list[slice]]] = {}
+    for index, stripe_index in enumerate(stripes):
         is_parity = layout.get_fragment_index(shard_index, stripe_index) >= layout.data_count
         if is_parity not in runs:
             runs[is_parity] = (layout.get_record_offset(shard_index, stripe_index), [])
-        runs[is_parity][1].append(records[start : start + size])
-    for offset, pieces in runs.values():
+        start = index * layout.record_size
+        runs[is_parity][1].append(slice(start, start + layout.record_size))
+    return list(runs.values())
+
+
+def _write_records(descriptor: int, layout: Layout, write: ShardWrite, records: memoryview) -> None:
+    """Write the chunks with one call and the parity with another."""
+    size, first_stripe = layout.record_size, write.first_stripe
+    stripes = range(first_stripe, first_stripe - -len(records) // size)
+    for offset, slices in _plan_writes(layout, write.shard_index, stripes):
+        pieces = [records[record] for record in slices]
         if os.pwritev(descriptor, pieces, offset) != len(pieces) * size:
             raise OSError(
                 errno.ENOSPC, f"a shard of {write.reference.object_id} was written only partially"

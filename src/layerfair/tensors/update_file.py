@@ -100,7 +100,7 @@ class UpdateFile:
         self._descriptor = descriptor
         self._locations = _resolve_aliases(header)
         tensors = [t for t in schema.tensors if not t.is_frozen or t.name in self._locations]
-        self._frozen_tensors = [tensor for tensor in tensors if tensor.is_frozen]
+        self.frozen_tensors = [tensor for tensor in tensors if tensor.is_frozen]
         quantized_shapes = {
             tensor.name: get_quantized_shape(tensor.size, self.encoding)
             for tensor in tensors
@@ -141,7 +141,7 @@ class UpdateFile:
 
     def check_frozen_tensors(self) -> None:
         """Raise InvalidUpdateError if the complete file changes a frozen tensor."""
-        for tensor in self._frozen_tensors:
+        for tensor in self.frozen_tensors:
             location = self._locations[tensor.name]
             for start in range(location.start, location.stop, _CHECK_BYTES):
                 content = np.empty(min(_CHECK_BYTES, location.stop - start), np.uint8)
