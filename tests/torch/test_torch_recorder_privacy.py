@@ -134,6 +134,20 @@ def test_a_subclass_contributes_the_gradients_that_it_passes_to_its_base(
     reference.check_gradient(update.delta)
 
 
+def test_a_step_inside_a_recorded_step_is_not_taken_for_a_failure():
+    class DelegatingAdam(optim.Adam):
+        layerfair_record_gradients = True
+
+        def step(self):
+            super().step()
+
+    reference = Reference(model := create_model())
+    with adapter.record_update(model) as update:
+        for optimizer_class in (optim.Adam, DelegatingAdam):
+            reference.train_epoch(optimizer_class(model.parameters()))
+    reference.check_gradient(update.delta)
+
+
 def create_sign_optimizer(model, module_name):
     """Return an optimizer like Lion, whose step is a function of the module `module_name`."""
 
@@ -181,6 +195,20 @@ def test_unchanged_tensors_and_steps_at_rate_zero_disclose_no_gradient():
         assert reference.sums.pop(name).any()
         assert not update.delta[name].any()
     reference.check_gradient(update.delta)
+
+
+@pytest.mark.parametrize("should_continue", [False, True])
+def test_noise_after_a_failed_step_sends_the_change(should_continue):
+    reference = Reference(model := create_model())
+    optimizer = optim.Adam(model.parameters(), capturable=True)
+    with adapter.record_update(model) as update:
+        with pytest.raises(AssertionError, match="capturable"):
+            reference.train_epoch(optimizer)
+        add_noise(model.parameters())
+        optimizer.param_groups[0]["capturable"] = False
+        if should_continue:
+            reference.train_epoch(optimizer)
+    reference.check_change(update.delta)
 
 
 def test_a_manual_update_sends_the_change():

@@ -55,11 +55,14 @@ def hook_inherited_step(optimizer: Optimizer) -> bool:
     return hasattr(base.step, "hooked")
 
 
-def is_hook_of_known_step() -> bool:
-    """Return whether the running step hook belongs to a known step, and not to its override."""
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    wrapper = next((frame for frame in frames if frame.f_code is _HOOK_WRAPPER_CODE), None)
-    return wrapper is not None and _is_known_method(wrapper.f_locals["func"])
+def classify_running_steps(optimizer: Optimizer) -> list[bool]:
+    """Return whether each call of its `step` on the stack is known, innermost first."""
+    has_consent = getattr(optimizer, CONSENT_ATTRIBUTE, False)
+    return [
+        has_consent or _is_known_method(frame.f_locals["func"])
+        for frame, _ in traceback.walk_stack(sys._getframe())
+        if frame.f_code is _HOOK_WRAPPER_CODE and frame.f_locals["args"][0] is optimizer
+    ]
 
 
 def list_inner_optimizers(optimizer: Optimizer) -> list[Optimizer]:

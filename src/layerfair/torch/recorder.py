@@ -21,7 +21,7 @@ from layerfair.client.update_builder import CHECKPOINT_HINT, Arrays, NoGradientE
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import compute_norm, scale_gradient_sums, split_into_runs
 from layerfair.torch.checksums import compute_checksum
-from layerfair.torch.known_steps import CONSENT_ATTRIBUTE
+from layerfair.torch.known_steps import CONSENT_ATTRIBUTE, classify_running_steps
 from layerfair.torch.state_dict import convert_to_array, find_tied_names, view_as_tensor
 from layerfair.torch.step_hooks import StepHooks, watch_optimizers
 from layerfair.torch.write_detector import (
@@ -109,6 +109,7 @@ class GradientRecorder:
         self._free_values = allocate_buffer(4 * value_count).view(np.float32)
         self._records: dict[int, _ParameterRecord] = {}
         self._records_in_step: dict[int, list[_ParameterRecord]] = {}
+        self._has_failed_step = False
         self._unknown_optimizer_name: str | None = None
 
     @contextmanager
@@ -137,7 +138,9 @@ class GradientRecorder:
         cuda: Any = torch.cuda
         if cuda.is_initialized() and cuda.is_current_stream_capturing():
             return
-        is_repeated |= id(optimizer) in self._records_in_step  # Inside `super().step()`.
+        if id(optimizer) in self._records_in_step:  # Inside `super().step()`, or after a failure.
+            self._has_failed_step |= sum(classify_running_steps(optimizer)) < 2
+            is_repeated = True
         # GradScaler leaves skipping and unscaling to a fused optimizer, through two attributes.
         is_applied = not is_repeated and not getattr(optimizer, "found_inf", False)
         records_in_step = self._records_in_step[id(optimizer)] = []
@@ -196,6 +199,8 @@ class GradientRecorder:
             raise NoGradientError(
                 "the client trained over {} copies of the model", _MAX_MODEL_COUNT
             )
+        if self._has_failed_step or self._records_in_step:  # Writes after it went unobserved.
+            raise NoGradientError("an optimizer step raised an exception")
         matches = {}
         change_norms: dict[_ParameterRecord, float] = {}  # A tied parameter counts once.
         for name in base:

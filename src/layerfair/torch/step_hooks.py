@@ -14,9 +14,9 @@ import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 from layerfair.torch.known_steps import (
+    classify_running_steps,
     has_known_step,
     hook_inherited_step,
-    is_hook_of_known_step,
     list_inner_optimizers,
 )
 
@@ -67,7 +67,10 @@ def _run_eagerly(function: Callable[..., Any]) -> Any:
 
 
 def _restrict_to_known_step(hook: Callable[..., Any]) -> Callable[..., Any]:
-    return lambda *arguments: hook(*arguments) if is_hook_of_known_step() else None
+    def call_hook(optimizer: Optimizer, *arguments: object) -> Any:
+        return hook(optimizer, *arguments) if any(classify_running_steps(optimizer)[:1]) else None
+
+    return call_hook
 
 
 class StepHooks(ExitStack):
