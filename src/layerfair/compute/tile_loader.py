@@ -26,7 +26,7 @@ from layerfair.tensors.tiles import Piece
 
 
 class TileLoader:
-    """Reads the tiles in `tile_indexes` of distinct rows. All loaders of a worker share one buffer."""
+    """Reads these tiles of distinct rows. All loaders of a worker share one buffer."""
 
     def __init__(self, worker: Worker, row_ids: Sequence[str], tile_indexes: Sequence[int]) -> None:
         self._worker = worker

@@ -125,3 +125,5 @@ def start_fork_server(*module_names: str) -> None:
     """
     get_process_context().set_forkserver_preload([_SERVER_MODULE, *module_names])
     forkserver.ensure_running()
+    with suppress(OSError):  # The disk may be full.
+        _delete_abandoned_directories()
