@@ -55,6 +55,25 @@ def test_history_fades_with_age_and_expires():
     assert "0009" not in runner.state.stored_member_ids
 
 
+@pytest.mark.parametrize(("step_size", "expected"), [(0.2, 0.9), (1, 0.5), (1.4, 0.3)])
+def test_stored_update_loses_its_weight_as_the_model_moves_along_it(step_size, expected):
+    runner = RoundRunner([2], initial_step_size=step_size, staleness_half_life=1e6)
+    runner.run_round(np.eye(2))
+    record = runner.run_round([[1, 0]])
+    assert record.assessment.priorities[1] == pytest.approx(expected, abs=1e-4)
+
+
+def test_stored_update_constrains_without_weight_and_regains_it_after_an_opposed_step():
+    runner = RoundRunner([2])
+    runner.run_round([[0, 1]] * 2)
+    slightly_opposed, opposed, last = (runner.run_round([[1, y]]) for y in (-0.1, -3, 0))
+    assert slightly_opposed.direction[1] == pytest.approx(0, abs=1e-4)
+    assert opposed.assessment.priorities[1] == pytest.approx(0, abs=1e-4)
+    lost_progress = -opposed.outcome.step_size * opposed.direction[1]
+    assert lost_progress > 0.4
+    assert last.assessment.priorities[1] == pytest.approx(lost_progress / 2, abs=1e-4)
+
+
 def test_step_size_grows_while_updates_agree_and_shrinks_after_overshoots():
     step_sizes = {}
     for sign in (1, -1):
@@ -163,15 +182,20 @@ def test_step_size_recovers_after_opposed_groups_have_alternated():
     assert sizes[0] < 0.1 < 1 < sizes[-1]
 
 
-@pytest.mark.parametrize(("group_loss", "expected"), [(1.0, 1.0), (1.2, 0.5)])
-def test_step_is_shorter_while_a_worse_off_group_is_overdue(group_loss, expected):
-    runner = RoundRunner([SIZE], max_step_ratio=1000)
-    runner.run_round(generate_aligned_deltas(40), [1.0] * 20 + [group_loss] * 20)
-    for seed in range(1, 20):
-        runner.run_round(generate_aligned_deltas(20, seed))
+@pytest.mark.parametrize(
+    ("first_loss", "group_loss", "expected"), [(3, 1, 1), (3, 2, 21 / 41), (2, 2, 1)]
+)
+def test_step_is_shorter_while_a_worse_off_group_whose_loss_fell_is_overdue(
+    first_loss, group_loss, expected
+):
+    runner = RoundRunner([SIZE], max_step_ratio=1000, history_half_life=1e6)
+    for seed, losses in enumerate([first_loss] + [[1] * 21 + [group_loss] * 20] * 70):
+        runner.run_round(generate_aligned_deltas(41, seed), losses)
+    for seed in range(20):
+        runner.run_round(generate_aligned_deltas(21, seed))
     step = runner.state.step
     assert step.applied_size == pytest.approx(expected * step.base_size, rel=0.03)
-    runner.run_round(generate_aligned_deltas(40, seed=20))
+    runner.run_round(generate_aligned_deltas(41, seed=20))
     assert runner.state.step.applied_size == runner.state.step.base_size
 
 

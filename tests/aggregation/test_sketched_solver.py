@@ -11,6 +11,7 @@ from support.sketches import FORCED_SKETCHES
 from layerfair import Encodings, FairAggregator
 from layerfair.aggregation import UpdateSummary
 from layerfair.aggregation.passes import planning
+from layerfair.aggregation.passes.rounding import plan_rounding
 from layerfair.aggregation.solvers.secant import apply_secants
 from layerfair.in_process.row_matrix import RowMatrix
 from layerfair.tensors.sketches import get_signs
@@ -50,6 +51,19 @@ def sketch_widths(monkeypatch):
 
     monkeypatch.setattr(RowMatrix, "compute_grams", record_widths)
     return calls
+
+
+@pytest.fixture
+def roundings(monkeypatch):
+    """List every result of `plan_rounding`. None means that the layer cannot be quantized."""
+    results = []
+
+    def record_rounding(*arguments):
+        results.append(plan_rounding(*arguments))
+        return results[-1]
+
+    monkeypatch.setattr("layerfair.aggregation.passes.planning.plan_rounding", record_rounding)
+    return results
 
 
 def create_aggregator(*sizes, **options):
@@ -92,12 +106,15 @@ def check_round(aggregator, deltas, members):
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("kind", MATRIX_KINDS)
-def test_step_keeps_the_guarantees_and_is_near_the_exact_one(sketch_widths, strategy, kind):
+def test_step_keeps_the_guarantees_and_is_near_the_exact_one(
+    sketch_widths, roundings, strategy, kind
+):
     generator, aggregator = np.random.default_rng(0), create_aggregator(SIZE, strategy=strategy)
     for _ in range(4):
+        roundings.clear()
         members = generator.choice(60, 40, replace=False)
         report = check_round(aggregator, generate_matrix(kind, 40, SIZE, generator), members)
-        is_exact_required = report.status != "solved" or report.step_bit_count == 32
+        is_exact_required = report.status != "solved" or any(item is None for item in roundings)
         assert any(sketch_widths[-1]) != is_exact_required
 
 

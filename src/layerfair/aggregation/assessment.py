@@ -8,7 +8,12 @@ from layerfair.aggregation.geometry import compute_length, invert_norms, is_negl
 from layerfair.aggregation.packed_matrix import SymmetricMatrix
 from layerfair.aggregation.policies.blocking import select_blocking_members
 from layerfair.aggregation.policies.contradictions import update_suspects
-from layerfair.aggregation.policies.history import compute_decay_weight
+from layerfair.aggregation.policies.history import (
+    compute_coverage,
+    compute_decay_weight,
+    compute_staleness_weights,
+    record_progress,
+)
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.policies.norms import (
     MAX_WEIGHTED_NORM_RATIO,
@@ -62,13 +67,9 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
             if suspect.harmed_round_count >= RECENT_ROUND_COUNT and not suspect.rise_score:
                 loss_ratios[index] = min(1.0, loss_ratios[index])
     priorities = compute_priorities(settings, loss_ratios, norms, plain_influences)
-    live_priority = priorities[is_live].sum()
-    # The live members stand in for an absent one, except as far as it is worse off than they are.
-    excess_priorities = np.maximum(priorities - 1, 0) * decay_weights
-    overdue_priority = excess_priorities[rows.ages > RECENT_ROUND_COUNT].sum()
-    # A stored update counts in the mean like a late one. The freshest live update has weight 1.
-    half_lives = np.maximum(rows.ages - rows.ages[is_live].min(), 0) / settings.staleness_half_life
-    priorities *= 0.5**half_lives
+    coverage = compute_coverage(rows, is_live, priorities, decay_weights)
+    absent_history = record_progress(plan, rows, norms)
+    priorities *= compute_staleness_weights(plan, rows, is_live, absent_history)
 
     mean = norms * priorities * is_live / priorities[is_live].sum()
     # A member that joins a converged model needs steps as long as the others' once were.
@@ -92,8 +93,9 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
         typical_norm=max(compute_typical_norm(plan, update_norms, untrusted_ids), weighted_norm),
         # Only an update that was trained on the latest version has seen the last step.
         alignment=_measure_alignment(rows, mean * (rows.ages == 0)),
-        coverage=float(live_priority / (live_priority + overdue_priority)),
+        coverage=coverage,
         live_count=int(is_live.sum()),
+        absent_history=absent_history,
     )
 
 

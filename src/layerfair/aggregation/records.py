@@ -116,6 +116,8 @@ class StoredUpdate:
     """A member's last committed update."""
 
     base_version: int
+    # The sum of the steps' components along this update since it was live, in its clipped norms.
+    progress: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -254,10 +256,12 @@ class Assessment:
     typical_norm: float = 0.0
     # Cosine between the mean fresh update and the previous direction, if both are nonzero.
     alignment: float | None = None
-    # The live members' share of the priority of the live and the overdue members.
+    # The result of `compute_coverage`: below 1 while overdue members have gains to lose.
     coverage: float = 1.0
     # Live updates that are not outliers.
     live_count: int = 0
+    # The next entries of `AggregatorState.history` for the absent members.
+    absent_history: dict[str, StoredUpdate] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -26,6 +26,8 @@ class RowSummary:
     is_direction: BoolArray
     # Versions between the row's base version and the latest.
     ages: FloatArray
+    # The length of the last step, or 0 if the plan has no direction.
+    step_length: float
     outlier_limit: int
     # At most `outlier_limit`, and under a third of the live updates.
     max_relaxed_count: int
@@ -63,6 +65,7 @@ def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
         else:
             base_versions.append(state.history[row.member_id].base_version)
     norms = compute_norms(gram.diagonal(), size=1)
+    is_direction = np.array([row.kind == "direction" for row in plan.rows])
     return RowSummary(
         norms=norms,
         cosines=compute_cosines(gram, norms),
@@ -71,8 +74,9 @@ def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
         is_absent=np.array(
             [row.kind == "stored" and row.member_id not in live_indices for row in plan.rows]
         ),
-        is_direction=np.array([row.kind == "direction" for row in plan.rows]),
+        is_direction=is_direction,
         ages=state.version - np.array(base_versions, np.float64),
+        step_length=state.step.applied_size * float(norms @ is_direction) if state.step else 0.0,
         outlier_limit=compute_outlier_limit(len(state.losses)),
         max_relaxed_count=compute_relaxed_limit(len(state.losses), len(plan.updates)),
         probe_pairs=[

@@ -10,7 +10,7 @@ import numpy as np
 
 from layerfair.aggregation.geometry import compare_with_others, compute_length
 from layerfair.aggregation.packed_matrix import SymmetricMatrix
-from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
+from layerfair.aggregation.policies.losses import EVIDENCE_ROUND_COUNT, SIGNIFICANT_CHANGE
 from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER
 from layerfair.aggregation.records import (
     BoolArray,
@@ -24,6 +24,9 @@ from layerfair.aggregation.solvers.box_qp import BoxProblem, solve_box_qp
 
 # Constraints block training if they leave less than this fraction of the mean update's length.
 BLOCKED_PROGRESS = 0.15
+# Relaxing rows must leave this fraction. A smaller gain would flag rows by chance, where many
+# restrict each other alike.
+_UNBLOCKED_PROGRESS = 0.3
 # Below this fraction, the updates cancel exactly.
 CANCELLED_PROGRESS = BLOCKED_PROGRESS**2
 DUPLICATE_COSINE = 1 - CANCELLED_PROGRESS
@@ -45,7 +48,7 @@ def select_blocking_members(
     }
     counts = {key: suspect.opposed_round_count for key, suspect in sorted(state.suspects.items())}
     for member_id in sorted(counts, key=lambda key: -counts[key]):
-        if 2 * counts[member_id] >= RECENT_ROUND_COUNT:
+        if counts[member_id] + 1 > EVIDENCE_ROUND_COUNT:
             candidates[member_id] = None
     candidates |= {
         key: names for key, names in sorted(state.blocked_layers.items()) if key not in candidates
@@ -115,7 +118,7 @@ def detect_blocking_rows(
             # One solve shows that not even twice the rows that this loop can flag would suffice.
             is_candidate = is_duplicate[np.argsort(scores * is_preferred)[-2 * iteration_count :]]
             is_remaining = is_kept & ~is_candidate.any(axis=0)
-            if _measure_progress(cosines, is_remaining, multipliers)[0] < 2 * BLOCKED_PROGRESS:
+            if _measure_progress(cosines, is_remaining, multipliers)[0] < _UNBLOCKED_PROGRESS:
                 break
         if progress < CANCELLED_PROGRESS:
             # Opposite rows have equal multipliers, so prefer the one that opposes the others more.
@@ -124,10 +127,9 @@ def detect_blocking_rows(
         if not scores[is_preferred].any() or (is_constraint & ~is_kept).sum() > max_count:
             break
         progress, multipliers = _measure_progress(cosines, is_kept, multipliers)
-        # A smaller gain would flag rows by chance, where many restrict each other alike.
-        if progress >= 2 * BLOCKED_PROGRESS:
+        if progress >= _UNBLOCKED_PROGRESS:
             return is_constraint & ~is_kept, first_progress
-        if first_progress < CANCELLED_PROGRESS <= progress / 2 and not is_blocking.any():
+        if first_progress < CANCELLED_PROGRESS <= progress and not is_blocking.any():
             is_blocking = is_constraint & ~is_kept
     return is_blocking, first_progress
 

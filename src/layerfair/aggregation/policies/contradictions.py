@@ -16,6 +16,7 @@ import numpy as np
 
 from layerfair.aggregation.geometry import NEGLIGIBLE_RATIO, compare_with_others
 from layerfair.aggregation.policies.losses import (
+    EVIDENCE_ROUND_COUNT,
     RECENT_ROUND_COUNT,
     SIGNIFICANT_CHANGE,
     compute_loss_ceiling,
@@ -33,12 +34,15 @@ from layerfair.aggregation.row_summary import RowSummary
 
 # Below this cosine with the others' mean, an update opposes them. Noise alone rarely reaches it.
 OPPOSED_COSINE = -0.3
-# Honest updates can be concave too. At -0.7, that named members with wrong labels.
-_NEGATED_COSINE = -0.8
+# Opposite up to noise. Honest updates can be concave too: -0.7 named members with wrong labels.
+_NEGATED_COSINE = SIGNIFICANT_CHANGE - 1
 _DECAY = 1 / RECENT_ROUND_COUNT
-# The most that one step adds to a score. Neither noise nor an abrupt shift of the data gives large
-# changes beyond the earlier range in most of the recent rounds.
-_MAX_EVIDENCE = 2 / (RECENT_ROUND_COUNT + 1)
+# The most that one step adds to a score.
+_MAX_EVIDENCE = 1 / EVIDENCE_ROUND_COUNT
+# A loss that contradicts the updates outweighs this many that follow them. Near convergence, noise
+# makes half of a negating member's rounds consistent.
+_CONTRADICTION_WEIGHT = 2
+_MAX_HARMED_ROUND_COUNT = _CONTRADICTION_WEIGHT * RECENT_ROUND_COUNT
 # By chance, the loss on n rows with random labels falls by up to 10 / n. Fewer rows than this
 # therefore count in proportion.
 _FULL_SAMPLE_COUNT = 50
@@ -101,7 +105,7 @@ def update_suspects(plan: RoundPlan, rows: RowSummary, mean: FloatArray) -> dict
         suspect = replace(
             suspect,
             opposed_round_count=min(RECENT_ROUND_COUNT, max(0, opposed_count)),
-            harmed_round_count=min(2 * RECENT_ROUND_COUNT, max(0, harmed_count)),
+            harmed_round_count=min(_MAX_HARMED_ROUND_COUNT, max(0, harmed_count)),
         )
         is_rising = weighted_similarity < 0 and loss.latest > ceiling
         if similarity < OPPOSED_COSINE or is_rising or is_influential[index] or suspect != _CLEARED:
@@ -116,16 +120,15 @@ def update_suspects(plan: RoundPlan, rows: RowSummary, mean: FloatArray) -> dict
 def _detect_lone_opponents(rows: RowSummary, similarities: FloatArray) -> BoolArray:
     """Flag the opposed updates that stand out from every group that is too large to relax."""
     group_similarity = np.sort(similarities[rows.is_update])[rows.max_relaxed_count]
-    return np.asarray(similarities < min(OPPOSED_COSINE, group_similarity + OPPOSED_COSINE / 2))
+    return np.asarray(similarities < min(OPPOSED_COSINE, group_similarity - SIGNIFICANT_CHANGE))
 
 
 def _describe_step(plan: RoundPlan, rows: RowSummary) -> _Step:
-    step_size = plan.state.step.applied_size if plan.state.step else 0.0
-    length = step_size * float(rows.norms[rows.is_direction].sum())
     median_norm = get_lower_median(rows.norms[rows.is_update])
     falls = np.log([loss.first / loss.latest for loss in rows.losses[: len(plan.updates)]])
     first_loss = get_lower_median(np.array([loss.first for loss in rows.losses]))
-    return _Step(median_norm and length / median_norm, get_lower_median(falls), first_loss)
+    ratio = median_norm and rows.step_length / median_norm
+    return _Step(ratio, get_lower_median(falls), first_loss)
 
 
 def _observe_loss(
@@ -146,7 +149,7 @@ def _measure_harm(suspect: Suspect, observation: _Observation) -> int:
     if not observation.is_paired or suspect.alignment <= NEGLIGIBLE_RATIO:
         return 0
     if observation.change > 0 and observation.alignment > 0:
-        return 2
+        return _CONTRADICTION_WEIGHT
     return -1 if observation.change < 0 else 0
 
 
@@ -210,9 +213,10 @@ def _score_outlier(suspect: Suspect, observation: _Observation) -> Suspect:
     contradiction = alignment * observation.change
     if observation.similarity >= 0:
         evidence = _DECAY if contradiction > 0 else -_DECAY
+    elif contradiction < 0:
+        evidence = -_DECAY
     else:
-        # Near convergence, noise makes half of a negating member's rounds consistent.
-        evidence = -_DECAY if contradiction < 0 else 2 * _DECAY * observation.is_paired
+        evidence = _CONTRADICTION_WEIGHT * _DECAY * observation.is_paired
     return Suspect(outlier_score=_add_evidence(suspect.outlier_score, evidence, limit=1))
 
 

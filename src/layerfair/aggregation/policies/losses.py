@@ -14,7 +14,10 @@ Reports = Mapping[str, tuple[int, float | None]]
 # The time constant of a member's smoothed loss, and the age up to which a member counts as present.
 # It spans a few gaps between ordinary attendances.
 RECENT_ROUND_COUNT = 10
-# A loss or a length that changes by less than this share may be noise, which reached 0.15.
+# Evidence against a member takes effect in the first round beyond this count. Neither noise nor an
+# abrupt shift of the data lasts for most of the recent rounds.
+EVIDENCE_ROUND_COUNT = 5.5
+# A log loss or a cosine that changes by less than this may be noise, which reached 0.15.
 SIGNIFICANT_CHANGE = 0.2
 # Losses below this share of the median first loss often double by chance.
 _LINEAR_SHARE = 0.05

@@ -3,15 +3,19 @@
 The step size follows the alignment, which is the cosine between the mean update and the previous
 direction: positive after a step that was too short, and negative after an overshoot. Losses have no
 part in it, so training never slows to a halt. Releases deal with overfitting.
-Measurements: journal/gradient-policy.md.
+Measurements: journal/gradient-policy.md and journal/absent-members.md.
 """
 
 import math
 from dataclasses import replace
 
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, SIGNIFICANT_CHANGE
+from layerfair.aggregation.policies.norms import MAX_WEIGHTED_NORM_RATIO
 from layerfair.aggregation.records import Assessment, StepState
 from layerfair.aggregation.settings import AggregationSettings
+
+# Opposed groups that attend alternate rounds make the alignment negative at any size.
+_MIN_ADAPTED_SIZE = 0.01
 
 
 def start_step_state(settings: AggregationSettings) -> StepState:
@@ -45,21 +49,18 @@ def choose_step(
         return state
     size, mean_square = state.base_size, state.mean_square_alignment
     if (alignment := assessment.alignment) is not None:
-        # Opposed groups that attend alternate rounds make the alignment negative at any size.
-        min_size = min(size, settings.max_norm_ratio**-2)
-        # The alignment omits overdue members, so by itself it would undo `reduction` below.
+        # The alignment omits overdue members, so by itself it would undo the reduction below.
         target_alignment = SIGNIFICANT_CHANGE * (1 - assessment.coverage) if size > 1 else 0.0
-        size = max(min_size, size * math.exp(alignment - target_alignment))
+        size = max(min(size, _MIN_ADAPTED_SIZE), size * math.exp(alignment - target_alignment))
         mean_square += (min(1.0, max(0.0, alignment)) ** 2 - mean_square) / RECENT_ROUND_COUNT
     # Going farther than the members did is safe only as far as averaging reduces their noise.
     max_ratio = min(settings.max_step_ratio, math.sqrt(assessment.live_count))
     max_size = max_ratio * assessment.typical_norm / length
+    size = min(size, max_size)
     # The model forgets overdue members in proportion to the distance that it moves without them.
-    reduction = assessment.coverage**2
-    # While updates stay aligned, the size can make up for a reduction by half.
-    size = min(size, max_size / max(reduction, 1 / 2))
+    reduced_size = max(size * assessment.coverage, min(size, 1.0))
     recent = state.recent_length or length
-    if length > 2 * recent:
+    if length > MAX_WEIGHTED_NORM_RATIO * recent:
         # The data has changed, so the earlier directions would only delay the response.
         recent, mean_square = length, 1.0
 
@@ -70,7 +71,7 @@ def choose_step(
     return replace(
         state,
         base_size=clamp_size(size),
-        applied_size=min(max_size, clamp_size(max(size * reduction, min(size, 1.0)))),
+        applied_size=min(max_size, clamp_size(reduced_size)),
         mean_square_alignment=mean_square,
         recent_length=math.sqrt(recent**2 + (length**2 - recent**2) / RECENT_ROUND_COUNT),
     )
