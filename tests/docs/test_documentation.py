@@ -1,6 +1,7 @@
 """The links and the examples of the manual."""
 
 import re
+import runpy
 from pathlib import Path
 
 import numpy as np
@@ -66,3 +67,9 @@ def test_aggregator_example_releases_a_trained_model():
     release = namespace["releases"].current
     assert release.number >= 2
     assert max(evaluation.loss for evaluation in evaluate_members(release.weights).values()) < 0.5
+
+
+def test_custom_simulation_example_favours_the_worst_members(capsys):
+    runpy.run_path(REPOSITORY / "examples" / "custom_simulation.py")
+    scores = dict(line.split() for line in capsys.readouterr().out.splitlines())
+    assert float(scores["fair"]) > float(scores["fedavg"]) + 0.05
