@@ -41,7 +41,7 @@ def choose_candidate_version(
     good_version = state.last_good_version
     if has_release and state.has_loss_doubled and good_version != schedule.checked_version:
         return state.version, replace(schedule, checked_version=good_version)
-    # The guard may give up a good version after `RECENT_ROUND_COUNT` rises, so before the first
+    # The guard may replace a good version after `RECENT_ROUND_COUNT` rises, so before the first
     # release, that version cannot wait for a longer interval.
     min_rise_count = interval if has_release else RECENT_ROUND_COUNT
     has_declined = state.rise_count >= min_rise_count and good_version != schedule.proposed_version

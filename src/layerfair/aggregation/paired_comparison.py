@@ -50,7 +50,7 @@ class ScorePairs:
     member_ids: list[str]
     candidate: FloatArray
     release: FloatArray
-    # Row counts relative to the median member's, at most 1: more rows buy no weight.
+    # Row counts relative to the median member's, at most 1: more rows add no weight.
     weights: FloatArray
 
 
@@ -115,13 +115,13 @@ def record_release(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dic
     }
 
 
-def _winsorize(values: FloatArray, outlier_limit: int) -> FloatArray:
+def _winsorize_values(values: FloatArray, outlier_limit: int) -> FloatArray:
     count = min(outlier_limit, (len(values) - 1) // 2)
     return np.clip(values, -get_ranked_value(-values, count), get_ranked_value(values, count))
 
 
 def _estimate_gain(gains: FloatArray, weights: FloatArray, outlier_limit: int) -> Gain:
-    gains, shares = _winsorize(gains, outlier_limit), weights / weights.sum()
+    gains, shares = _winsorize_values(gains, outlier_limit), weights / weights.sum()
     mean = float(shares @ gains)
     return Gain(mean, float(np.linalg.norm(shares * (gains - mean))))
 
@@ -146,7 +146,7 @@ def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int
     Each is presumed to lose up to half of its distance to the median score again.
     """
     scores, missed_counts = np.array([(m.smoothed, m.missed_count) for m in members.values()]).T
-    distances = np.maximum(0, np.median(scores) - _winsorize(scores, outlier_limit))
+    distances = np.maximum(0, np.median(scores) - _winsorize_values(scores, outlier_limit))
     shares = missed_counts / (missed_counts + _HALF_COST_MISSED_COUNT) / 2
     costs = distances * shares * (missed_counts <= MAX_MISSED_COUNT)
     return float(np.sort(costs)[:-outlier_limit].sum() / (len(costs) * _WORST_OFF_SHARE / 2))
@@ -163,8 +163,8 @@ def estimate_unserved_gain(
     Return 0 unless the worst tenth, which includes such members, gains more than `margin`.
     """
     clipped_count = 2 * outlier_limit  # There may be outliers besides such members.
-    other_gains = _winsorize(pairs.candidate - pairs.release, clipped_count)
-    median, lowest = np.median(pairs.release), _winsorize(pairs.release, clipped_count).min()
+    other_gains = _winsorize_values(pairs.candidate - pairs.release, clipped_count)
+    median, lowest = np.median(pairs.release), _winsorize_values(pairs.release, clipped_count).min()
     best_scores = np.array([members[key].best_released for key in pairs.member_ids])
     max_gain = AggregationSettings.max_priority_ratio * np.median(np.abs(pairs.candidate))
     references = np.maximum(best_scores, median - max_gain)

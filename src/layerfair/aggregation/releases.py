@@ -194,7 +194,7 @@ def _compare_scores(
     """Return None for a tie.
 
     The sum of the two gains must exceed its noise by `margin`, unless `credit`, which is the result
-    of `estimate_unserved_gain`, makes up for each of them.
+    of `estimate_unserved_gain`, offsets each of them.
     """
     overall, worst_off = estimate_gains(pairs, members, outlier_limit)
     total, lower_gain = overall.mean + worst_off.mean, min(overall.mean, worst_off.mean)

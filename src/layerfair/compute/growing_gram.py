@@ -25,7 +25,7 @@ from layerfair.aggregation.packed_matrix import (
 )
 from layerfair.aggregation.records import FloatArray
 
-# Leaves room for sums of many partial entries.
+# Low enough that sums of many partial entries do not overflow.
 _MAX_FLOAT32_ENTRY = 1e35
 # Pickling a smaller matrix is faster than passing its file descriptor.
 _MIN_SHARED_BYTES = 2 << 20

@@ -44,7 +44,7 @@ class AttemptHistory:
             self._failed_links.add((self.server_index, self.server_index))
 
     def record_hang(self) -> None:
-        """Give way. The timeout doubles, so that a step that is merely slow can finish."""
+        """Resign. The timeout doubles, so that a step that is merely slow can finish."""
         self._failed_links.add((self.server_index, self.server_index))
         self.hang_timeout *= 2
 

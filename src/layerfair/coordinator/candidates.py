@@ -1,4 +1,4 @@
-"""Build and open candidates beside the rounds, none of which waits for them."""
+"""Build and open candidates in the background. No round waits for them."""
 
 import asyncio
 import time
@@ -99,7 +99,7 @@ async def follow_version(average: VersionAverage, reader: RoundStateReader) -> N
 
 
 def _check_disk_space(term: Term, release: Release) -> None:
-    """Require room for the average, the release, a candidate and its step, beside a round's."""
+    """Require space for the average, the release, a candidate and its step, beside a round's."""
     size = 2 * (get_row_size(term.schema, "float32") + release.model.reference.size)
     if term.network.local.get_free_bytes() < get_reserved_bytes(term.config, term.schema) + size:
         raise UnavailableError(f"a candidate needs {size} bytes of disk space above the reserve")

@@ -36,7 +36,7 @@ class ServerHealth:
     """Its disk is fast enough for the stages, but delays each of a round's many transactions."""
     worker_restart_count: int = 0
     has_stalled_workers: bool = False
-    """A worker does not respond, or no worker of one kind has been running for a while."""
+    """A worker does not respond, or all workers of one kind have stayed down past a timeout."""
 
     down_indexes: tuple[int, ...] = ()
     """The servers that do not answer its heartbeats."""
@@ -55,13 +55,13 @@ class ServerHealth:
 
     has_metadata_contact: bool = True
     is_metadata_slow: bool = False
-    """It has had a slow read from the metadata store, and no fast one for a while since."""
+    """It has had a slow read from the metadata store, and no recent fast one."""
     leader_index: int | None = None
     """The leader that its etcd member follows."""
 
     ranks: Ranks | None = None
     claimed_term: int = 0
-    """The revision of the term that it coordinates, or 0 if it has none or gives way."""
+    """The revision of the term that it coordinates, or 0 if it has none or resigns."""
     observed_term: int = 0
     """The highest `claimed_term` among the reports that it receives."""
     participant_indexes: tuple[int, ...] = ()

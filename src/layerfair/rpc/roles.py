@@ -149,7 +149,7 @@ def _exclude_servers(indexes: Iterable[int]) -> list[Link]:
 def _list_leaders(
     own_index: int, server_count: int, ranks: Mapping[int, Rank], etcd_cut_peers: set[int]
 ) -> tuple[int, ...]:
-    """Return the servers of the best rank among those that `own_index` can hand over to."""
+    """Return the servers of the best rank among those to which `own_index` can transfer a role."""
     linked_indexes = [index for index in range(server_count) if index not in etcd_cut_peers]
     best_rank = min(ranks[index] for index in linked_indexes if index in ranks)
     has_no_group = ranks[own_index] == best_rank and best_rank[0]

@@ -81,7 +81,7 @@ def _detect_protected_rows(rows: RowSummary) -> BoolArray:
     is_compatible = latest + median < (2 - SIGNIFICANT_CHANGE) * median_first
     # A member that is clearly worse off than at the start has no gains to preserve.
     is_compatible &= latest < (1 + SIGNIFICANT_CHANGE) * median_first
-    # A stationary model balances weighted updates, so no honest one singles out the plain mean.
+    # A stationary model balances weighted updates, so no honest one negates the plain mean.
     plain = compare_with_others(rows.cosines, rows.norms * rows.is_update)
     unit = compare_with_others(rows.cosines, rows.is_update)
     is_derived = 1 + plain < CANCELLED_PROGRESS * (1 + unit) - EIGENVALUE_TOLERANCE

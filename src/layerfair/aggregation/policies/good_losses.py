@@ -70,7 +70,7 @@ class LossComparison:
         return bool(np.maximum(gains, -max_loss).sum() >= 0)
 
     def update_references(self, state: AggregatorState) -> dict[str, MemberLoss]:
-        """Make the latest version's losses the good ones. The rises stand in for absent members'.
+        """Make the latest version's losses the good ones. The rises estimate absent members'.
 
         Only a fall that three quarters reach counts. Accepted versions are often low by chance,
         and the median would add that error to the absent members' references again and again.

@@ -1,7 +1,7 @@
 """Layer scale policy: longer steps in the layers that averaging moves slowest.
 
 Members change different rows of an embedding, so the mean moves each row by a fraction of what its
-member asked for. One step size cannot make up for that, because the other layers would overshoot.
+member asked for. One step size cannot offset that, because the other layers would overshoot.
 A positive factor per layer changes no cosine and no history share.
 Measurements: journal/layer-scales.md.
 """

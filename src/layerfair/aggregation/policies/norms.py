@@ -14,7 +14,7 @@ from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median,
 from layerfair.aggregation.records import AggregatorState, Assessment, FloatArray, RoundPlan
 from layerfair.aggregation.settings import AggregationSettings
 
-# A norm grows with the number of local steps, so larger ones would let row counts buy weight. Up to
+# A norm grows with the number of local steps, so larger ones would let row counts add weight. Up to
 # this multiple of the median, it mostly shows how much the member has left to learn.
 MAX_WEIGHTED_NORM_RATIO = 2.0
 # A limit on input that has no other update to be compared with. Training moves weights far less.

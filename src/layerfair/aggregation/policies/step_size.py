@@ -2,7 +2,7 @@
 
 The step size follows the alignment, which is the cosine between the mean update and the previous
 direction: positive after a step that was too short, and negative after an overshoot. Losses have no
-part in it, so training never slows to a halt. Releases deal with overfitting.
+part in it, so noisy losses never stop training. Releases handle overfitting.
 Measurements: journal/gradient-policy.md and journal/absent-members.md.
 """
 

@@ -60,10 +60,10 @@ async def _report_failures(request: web.Request, handler: Handler) -> web.Stream
 def create_route(
     path: str, message_type: type[T], call: Callable[[T], Awaitable[Buffer]]
 ) -> web.RouteDef:
-    async def handle(request: web.Request) -> web.Response:
+    async def handle_request(request: web.Request) -> web.Response:
         return web.Response(body=await call(decode_json(message_type, await request.read())))
 
-    return web.post(path, handle)
+    return web.post(path, handle_request)
 
 
 def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Application:
