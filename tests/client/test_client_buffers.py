@@ -1,4 +1,6 @@
 import gc
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -45,3 +47,23 @@ def test_buffers_of_alternating_sizes_are_all_reused():
     mappings = [allocate_buffer(size).base.obj for size in 2 * [SIZE, 8 * SIZE]]
     assert mappings[2] is mappings[0]
     assert mappings[3] is mappings[1]
+
+
+QUANTIZING_PROGRAM = """
+import resource
+import numpy as np
+from layerfair import Model
+from layerfair.client.delta_file import create_delta_file
+
+weights = {"weight": np.ones(10_000_000, np.float32)}
+model = Model(0, "", weights, quantized_names=frozenset(weights))
+for _ in range(2):
+    initial_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
+    create_delta_file(model, weights, "int4")
+print(resource.getrusage(resource.RUSAGE_SELF).ru_minflt - initial_count)
+"""
+
+
+def test_second_quantization_of_a_new_process_reuses_its_pages():
+    fault_count = int(subprocess.check_output([sys.executable, "-c", QUANTIZING_PROGRAM]))
+    assert fault_count < 3000

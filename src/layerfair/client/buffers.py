@@ -47,6 +47,9 @@ def allocate_buffer(size: int) -> NDArray[np.uint8]:
     """Return uninitialized bytes, which are reused only after the last view of them is gone."""
     if size < _MIN_REUSED_BYTES:
         return np.empty(size, np.uint8)
+    # Freeing this raises glibc's dynamic thresholds (see M_MMAP_THRESHOLD in mallopt(3)). It would
+    # otherwise return the temporary arrays of each run of values to the kernel.
+    np.empty(_MIN_REUSED_BYTES, np.uint8)
     mapping = _acquire_mapping(size)
     buffer = np.frombuffer(mapping, np.uint8, size)
     weakref.finalize(buffer, _release_mapping, mapping).atexit = False
