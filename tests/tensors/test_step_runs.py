@@ -22,7 +22,7 @@ RECORD_COUNT = 200
 FINITE_VALUES = [0.0, -0.0, 1e-42, -1e-42, 1.0, -0.3, 6e4]
 
 
-def create_model_and_step(generator, base_values, step_sizes, is_shuffled=False):
+def create_model_and_step(generator, base_values, step_sizes, is_shuffled=False, has_padding=True):
     model, payloads, records, code, is_variance = b"", b"", [], "F32", False
     table_size = get_table_size(RECORD_COUNT, is_dithered=True)
     for _ in range(RECORD_COUNT):
@@ -31,6 +31,8 @@ def create_model_and_step(generator, base_values, step_sizes, is_shuffled=False)
         is_variance ^= generator.random() < 0.1
         model += bytes(8 * (generator.random() < 0.1))  # An unchanged tensor.
         count, bit_count = int(generator.integers(1, 9000)), int(generator.choice([4, 8, 12, 32]))
+        if not has_padding:
+            count, bit_count = count + -count % 64, 4
         encoder, direction = PayloadEncoder(bit_count), generator.normal(0, 3, count).astype("f4")
         encoder.append_values(direction * (generator.random(count) < 0.7))
         payload, step_size = encoder.build_payload(), float(generator.choice(step_sizes))
@@ -54,10 +56,13 @@ def create_model_and_step(generator, base_values, step_sizes, is_shuffled=False)
         ([*FINITE_VALUES, np.inf, -np.inf, np.nan], [0.0, 0.1]),
     ],
 )
-def test_steps_give_the_documented_bytes(base_values, step_sizes):
+@pytest.mark.parametrize("has_padding", [True, False])
+def test_steps_give_the_documented_bytes(base_values, step_sizes, has_padding):
     text, namespace = (Path(__file__).parents[2] / "docs" / "encodings.md").read_text(), {}
     exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], namespace)
-    model, step = create_model_and_step(np.random.default_rng(0), base_values, step_sizes)
+    model, step = create_model_and_step(
+        np.random.default_rng(0), base_values, step_sizes, has_padding=has_padding
+    )
     with np.errstate(all="ignore"):
         namespace["apply_steps"](expected := bytearray(model), 2 * step)
     apply_step_files(memoryview(2 * step), actual := np.frombuffer(model, np.uint8).copy())

@@ -23,7 +23,7 @@ from layerfair.tensors.quantization import count_blocks, encode_values, get_enco
 UploadDtype = Literal["int4", "int8", "bfloat16", "float32"]
 
 # This many values stay in the CPU cache between subtraction, validation and encoding.
-_RUN_LENGTH = 64 * 1024
+_RUN_LENGTH = 128 * 1024
 _MIN_SEND_BYTES = 64 * 1024
 _MAX_SEND_BYTES = 256 * 1024
 

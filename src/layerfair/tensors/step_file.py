@@ -36,7 +36,7 @@ _RECORD_BY_MAGIC = {
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
 _EXACT_BIT_COUNT = BIT_COUNTS["float32"]
 # The temporary arrays of a run stay in the processor's cache.
-_MAX_RUN_BYTES = 128 * 1024
+_MAX_RUN_BYTES = 512 * 1024
 
 
 class _ZstandardContexts(threading.local):
@@ -142,6 +142,8 @@ def _decode_payloads(entries: Sequence[_Entry]) -> NDArray[np.float32]:
         indexes, code_arrays, scale_arrays = zip(*blocks, strict=True)
         codes, start = _join_arrays(code_arrays), 0
         values = dequantize_values(codes, _join_arrays(scale_arrays), len(codes))
+        if len(blocks) == len(entries) and len(values) == sum(r.value_count for r, _ in entries):
+            return values  # It has no padding to remove.
         for index, record_codes in zip(indexes, code_arrays, strict=True):
             directions[index] = values[start : start + entries[index][0].value_count]
             start += record_codes.size
@@ -246,11 +248,9 @@ def _can_extend_run(first: StepRecord, last: StepRecord, record: StepRecord) -> 
 def _apply_run(run: list[_Entry], model: NDArray[np.uint8]) -> None:
     records = [record for record, _ in run]
     target = model[records[0].model_offset : records[-1].model_stop]
-    if len(run) == 1:
-        direction, step_sizes = decode_payload(*run[0]), None
-    else:
-        direction, counts = _decode_payloads(run), [record.value_count for record in records]
-        step_sizes = np.repeat([record.step_size for record in records], counts)
+    direction = decode_payload(*run[0]) if len(run) == 1 else _decode_payloads(run)
+    sizes, counts = [r.step_size for r in records], [r.value_count for r in records]
+    step_sizes = np.repeat(sizes, counts) if len(set(sizes)) > 1 else None
     target[:] = apply_record(records[0], direction, target, step_sizes)
 
 
