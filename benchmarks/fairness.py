@@ -2,9 +2,9 @@
 
     python benchmarks/fairness.py --cache /tmp/fairness --plot docs/fairness.png
 
-Every figure is a mean over seeds from 1000, which no tuning used. Differences are paired by seed.
+Every figure is a mean over seeds from 3000, which no tuning used. Differences are paired by seed.
 Finished runs are cached: empty the cache after changing how members train. A first run takes about
-50 core-hours.
+20 core-hours.
 """
 
 import argparse
@@ -33,8 +33,7 @@ from fairness_support.tasks import (
 from layerfair.simulation.comparison import StrategyRuns
 from layerfair.simulation.plot import write_plot
 
-SEEDS = get_reported_seeds(10)
-ATTACK_SEEDS = get_reported_seeds(5)
+SEEDS = get_reported_seeds(5)
 # One seed often selects a step size that diverges on others.
 TUNING_SEEDS = range(2)
 # The default settings, with the default encodings of a deployment.
@@ -50,10 +49,7 @@ MIN_GAP = 5
 # other two take too long.
 TUNED_TASK_NAMES = [n for n in REPORTED_TASK_NAMES if n not in ("wages", "strikes", "five-weeks")]
 TUNING_GRIDS = {
-    strategy: [
-        f"{strategy}:step_size={step_size},momentum={momentum}"
-        for step_size, momentum in product((1, 2, 4, 8, 16, 32, 64), (0.7, 0.9))
-    ]
+    strategy: [f"{strategy}:step_size={size},momentum=0.8" for size in (2, 4, 8, 16, 32)]
     for strategy in ("uniform", "loss-weighted")
 }
 RECOVERY_ROUND_COUNT = 5
@@ -159,7 +155,7 @@ def report_shifts(get_runs):
 
 def report_attacks(get_runs):
     names = product(ATTACKED_TASK_NAMES, ("honest", *ATTACK_NAMES))
-    runs = get_runs((("+".join(pair), FAIR) for pair in names), ATTACK_SEEDS)
+    runs = get_runs(("+".join(pair), FAIR) for pair in names)
     rows = []
     for name, attack_name in product(ATTACKED_TASK_NAMES, ATTACK_NAMES):
         results, honest = runs[f"{name}+{attack_name}", FAIR], runs[f"{name}+honest", FAIR]

@@ -1,6 +1,6 @@
 """Train a task through a real local cluster with default settings, and compare it with one process.
 
-    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wages --seeds 1000 1001
+    python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wages --seeds 3000 3001
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task wabash
     python benchmarks/fairness_cluster.py --cache /tmp/fairness --task large --strategies fedavg
 

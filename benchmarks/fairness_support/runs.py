@@ -30,7 +30,7 @@ TORCH_CHECKPOINT_INTERVAL = 5
 # With this suffix on a label, members send their weight changes instead of gradients.
 WEIGHTS_SUFFIX = "@weights"
 # Lower seeds are for tuning and diagnosis.
-FIRST_REPORTED_SEED = 1000
+FIRST_REPORTED_SEED = 3000
 POLICY_SOURCE = b"".join(
     path.read_bytes()
     for pattern in ("aggregation/**/*.py", "in_process/*.py", "simulation/fair.py")
