@@ -51,7 +51,7 @@ Authenticating in the handler's read gains nothing in a burst, whose reads were 
 removes one entry from a lone request. Not measured alone: SQLite's commit signal, the other loops'
 watches, the watchdog's shortcut, and waking the coordinator by a count of watch events.
 
-## Why several servers miss 0.03
+## Wake-ups
 
 The first guess was that Raft entries were the whole cost. What remains is wake-ups, which are
 expensive on these VMs. Three bare etcd members with no client, on the busy VM:
@@ -65,8 +65,26 @@ expensive on these VMs. Three bare etcd members with no client, on the busy VM:
 
 The last two were rejected: one leaves five values for the randomized election timeout, and the other
 gains too little. The control process adds heartbeats and probes of ports and the disk, whose intervals
-determine how soon a failure is detected. So does the readiness probe that each waiting member sends
-every 5 s. It costs about 1 ms, spread over TLS, aiohttp and the middlewares.
+determine how soon a failure is detected.
+
+Most of etcd's 370 wake-ups a second are probably Go's monitor thread, which polls every 20 µs after any activity.
+A timer slack of 1 ms (`PR_SET_TIMERSLACK`) leaves 180, and 5 ms leaves 145 with no further gain. Seven bare clusters of three
+ran at once on the busy VM, each with about 20 entries a second:
+
+| Setting | CPU of a member for an entry (ms) | Median latency (ms) |
+|---|---|---|
+| Four Go threads; one | 2.36; 1.95 | 5.7; 5.3 |
+| The same with the slack (kept) | 1.72; 1.54 | 5.1; 5.5 |
+| The slack and two threads; `GOGC=400`; backend commits every second | 1.61; 1.77; 1.50 | 5.1-5.5 |
+
+A waiting member used to probe `/readyz` every 5 s, at about 1 ms each. The server now writes `100 Continue` to all
+long polls every 4 s while it is ready, and the client probes after the same 5 s of silence as before. With 200 members,
+an HTTP worker fell from 0.044 cores to 0.012. Some proxies cannot relay interim responses, so the request asks
+for them in a hop-by-hop header. Members behind a reverse proxy, and earlier clients, still probe.
+
+Workers tick twice a second instead of five times, with their other timers: an idle HTTP worker fell from 13
+wake-ups a second to 3. Not measured alone: `TCP_DEFER_ACCEPT`, which hides port probes from the probed process, and
+skipping the disk probe's third write when it cannot change the median.
 
 While uploads trickle in, positions and contact probes run at their full rate. They are most of the
 6,666 entries above.

@@ -18,11 +18,34 @@ the hashes and the erasure code together 2%.
 | Read and validate each tensor's run of tiles at once, and compute two file offsets a request instead of one a record. CPU of bursts 2 to 4 of three alternating runs, c6a81d8 against 4a78a60 | 334-388 ms | 247-306 ms |
 | The same: a burst of 45 | 2.2-3.7 s | 1.4-2.8 s |
 
-The rest is flat. About a third of the time under the GIL belongs to the 24 shard requests and their
-thread switches. Two batches instead of three would remove a third of those, but half of an upload would
-then be received before it is queued, which [delays receipts](upload-scheduling.md). Approaching the
-roofline probably needs persistent shard streams on blocking sockets instead of HTTP requests. Neither
-was built. Downloads were left alone: they read, check and send blocks of 512 KiB, and do nothing else.
+The rest is flat. It looked as if the 24 shard requests and their thread switches were a third of it. That
+guess came from `py-spy`, which on a busy machine charges a preemption to the call that woke another thread.
+A sampler of thread CPU time gives TLS and sockets 30%, aiohttp between servers about 20%, shard files 16%,
+the erasure code 5%, and validation and the spool 4% each.
+
+| Attempt | Before | After | Kept |
+|---|---|---|---|
+| An HTTP/1.1 client and server of our own between servers and toward etcd (4c710b0): later bursts of three alternating runs | 154-253 | 142-191 | No: the medians are 168 and 178 |
+| One request a shard instead of three: medians of seven interleaved bursts, busy machine | 268 | 244 | No: it [delays receipts](upload-scheduling.md) |
+| The spool and validation on the event loop instead of in threads, in the same series | 268 | 249 | No: a slow disk would block every request |
+| Also the shard writes that do not sync | 268 | 241 | No, likewise |
+| Receiving 21 MB of TLS alone, with `BufferedProtocol`; with a bare `SSLSocket` | 31-35 | 23-33; 40-41 | No |
+| Writing and syncing 24 MB alone, after `fallocate`; with `O_DIRECT` for the parity too | 17-19 | 14-18; 13 | No: the records are not aligned |
+| Cache the roles and each layout's plan of writes; start no task for a read of the body | | Not measured alone | Yes |
+
+The roofline of 55 ms was therefore wrong for these VMs. Sending and receiving the shards' 21 MB through `ssl`
+and nothing else took 65-72 ms on the busy machine, where a whole upload took 210-240. With the member's 13 MB,
+the files and the hashes, the floor is about half of the measured time.
+
+## Small uploads
+
+With 600 updates of 50,000 parameters at once, TLS handshakes between servers took 45% of the HTTP workers' CPU
+time in a round after a pause, as every real round is. A handshake costs each end 5 ms, and each of a worker's
+64 slots opened a connection to every server. With 8 slots, the first round took 6.7-9.8 s instead of 11.2-15.4,
+and the second 5.1-6.0 s instead of 5.9-6.5 (three alternating runs, which include etcd's
+[timer slack](idle-cost.md#wake-ups) and 4c710b0). Fewer commits then share a Raft entry: 300-330 entries
+a round instead of 190-200. Omitting session tickets saves the accepting server 0.7 ms. Omitting the CA's
+certificate from the chain saved nothing.
 
 ## A member
 
@@ -37,8 +60,23 @@ writing the held model add 70. Among 20 members on 8 cores, the whole takes 400.
 | Divide by repeated scales instead of broadcasting them | 8.7 | 6.6 | Yes |
 | Block maxima with `max(axis=1)`; with shifted maxima | 7.5 | 14.9; 13.4 | No |
 | The dither's hash with `matmul`; with a product and a sum | 9.1 | 18.8; 12.1 | No |
-| Runs of 32K, 128K or 256K values instead of 64K | 92 | 124, 89, 83 | No: within the noise |
+| Runs of 32K, 128K or 256K values instead of 64K | 92 | 124, 89, 83 | Within the noise; see below |
 | Huge pages for the reused buffers, which make `MADV_FREE` cheap: generating, quantizing, releasing, reading and writing | 228 | 186 | No: see below |
+
+A later series, as CPU time on a busy machine:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Quantize runs of 128K values: medians of 11 interleaved runs, which resolve the difference | 118 | 103 | Yes |
+| Apply runs of 512 KiB instead of 128, with a scalar step size where possible | 90 | 74 | Yes |
+| A separate in-place path for float32 | 74 | 65 | No: the arithmetic would be written twice |
+| Free one block of 4 MiB first: quantizing runs of 64K values in a new process | 236-301 | 88-112 | Yes |
+
+Until a process has freed a large block, glibc trims the heap after every run, which caused 36,000-61,000 page faults
+an update. The benchmarks had hidden that, because they free large arrays while they start.
+
+Steps are applied and hashed while they arrive. That saves no CPU time, but on a limited link it leaves only the write
+of the held model after the last byte. Its gain was not measured alone.
 
 New huge pages are [slow after an idle period](client-transfers.md), so the trial converted a buffer with
 `MADV_COLLAPSE` at its first reuse. Rounds 3 to 5 on one machine were a tie: 2.4-3.8 s without it and

@@ -101,3 +101,7 @@ Five servers of 8 cores, 225 uploads from three machines, with the variants inte
 The median gain is about 1 s, and the ranges overlap. A single slow connection occurred in 2 of 26 bursts
 with BBR and in none of 10 with Reno. That is too few to prove anything, so the evidence for Reno is
 the pacing rate above. Long paths keep BBR, for the sake of members on lossy links.
+
+Downloads have the same symptom. In nine bursts on nine servers, 97% of 400 were done after 4.1-4.7 s, and
+the last after 4.6-8.5 s. Servers therefore use Reno on short paths too. A loopback interface limited to
+2.4 Gbit/s did not reproduce the tail: 44 downloads took 3.2 s with either algorithm.
