@@ -1,5 +1,6 @@
 """The recorder never discloses what the member's program withheld."""
 
+import abc
 import functools
 from types import FunctionType
 
@@ -173,6 +174,18 @@ def test_a_known_package_or_the_members_consent_allows_recording(module_name):
     with adapter.record_update(model) as update:
         reference.train_epoch(optimizer)
     reference.check_gradient(update.delta)
+
+
+def test_a_noisy_subclass_of_a_known_abstract_optimizer_sends_the_change():
+    step = abc.abstractmethod(FunctionType((lambda _: None).__code__, {"__name__": "timm.optim.a"}))
+
+    class NoisyOptimizer(abc.ABCMeta("AbstractOptimizer", (optim.Optimizer,), {"step": step})):
+        step = LangevinOptimizer.step
+
+    reference = Reference(model := create_model())
+    with adapter.record_update(model) as update:
+        reference.train_epoch(NoisyOptimizer(model.parameters(), {}))
+    reference.check_change(update.delta)
 
 
 def test_a_known_wrapper_around_a_noisy_optimizer_sends_the_change():

@@ -47,7 +47,8 @@ def hook_inherited_step(optimizer: Optimizer) -> bool:
     """Make a known `super().step()` call the step hooks, or return False if there is none."""
     bases = type(optimizer).__mro__[1:]
     base: Any = next(b for b in bases if _is_known_method(vars(b).get("step")))
-    if base is Optimizer or _overrides_helper(optimizer) or list_inner_optimizers(optimizer):
+    is_abstract = base is Optimizer or inspect.isabstract(base)
+    if is_abstract or _overrides_helper(optimizer) or list_inner_optimizers(optimizer):
         return False
     # PyTorch does this for a class's first instance. It would run the member's own hooks twice.
     if not optimizer._optimizer_step_pre_hooks and not optimizer._optimizer_step_post_hooks:
