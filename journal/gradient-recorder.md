@@ -14,21 +14,47 @@ sent after the program has noised its weights, discloses what the member meant t
 | A global hook after the step | Nesterov SGD with `foreach` has overwritten `grad`, and the optimizer's own post-hooks may already have noised the weights. |
 | **Chosen:** innermost hooks on each optimizer, and a wrapper around the closure | Needs two private attributes for the order. The tests pass on PyTorch 2.4.1 and 2.13. |
 
-An optimizer can also add noise inside `step` and leave `grad` private. That cannot be observed, so only
-the steps of `torch.optim` and transformers are recorded. Members with Lion or 8-bit Adam lose the gain.
+An optimizer can also add noise inside `step` and leave `grad` private. That cannot be observed, so only known
+steps are recorded.
+
+| Which steps | Outcome |
+|---|---|
+| Those of `torch.optim` and transformers | The first version. Lion, 8-bit Adam, `ZeroRedundancyOptimizer` and any subclass that clips before `super().step()` sent weights. |
+| Any step that draws no random number, observed with a dispatch mode | Not built. It misses masks and noise that was drawn earlier. |
+| **Chosen:** a list of packages, the inherited step inside a subclass, and an attribute for consent | 216 optimizer classes of PyTorch and seven packages gave the independently computed sum, and unchanged training. Lookahead, schedule-free and Ranger optimizers still send weights. |
+
+A listed wrapper, such as SAM, does not count as known: around Opacus it would see the private gradient.
+Its inner optimizer is recorded.
 
 ## Detecting other writes
 
 `Tensor._version` misses writes through `.data`, the usual way to add noise. Sampled values miss a
-write to one embedding row. A copy of the parameters would exceed the memory limit. Copy-on-write
-storage is private, and would move memory under NumPy views. None of these was built. The recorder
-takes an XXH3 checksum before and after each step: 5.3 ms per 100 MB, against 5.3 and 4.2 ms for
-weaker integer sums in NumPy and PyTorch. Accelerators use an integer sum, which misses a pure
-permutation; that path was tested only on a CPU.
+write to one embedding row. A copy of the parameters would exceed the memory limit. The first version
+therefore took an XXH3 checksum before and after each step. Accelerators still do so with an integer sum,
+which misses a pure permutation; that path was tested only on a CPU.
 
-The same checksums connect a Flower client's parameters to its arrays, so the module may be created
-inside `fit`. The first version took a personal model's zero biases for the shared model's zero
-BatchNorm means, and fell back to weights. Statistics are now recognized by name.
+Copy-on-write storage was rejected on paper, because it would move memory under NumPy views. That was half
+wrong. A storage's reference count shows such views, and a snapshot that is dropped before the next write
+moves nothing. CPU tensors from 256 KiB now get one after each step, for 2 µs. If the address is the same
+at the next step, no code has requested a mutable pointer. Otherwise the two copies are compared, so a
+checkpoint, an idle clamp or a swapped-in average causes no fallback.
+
+| Hazard | Handling |
+|---|---|
+| A storage from `torch.load` crashed the process when it was copied on write. | A storage that is not resizable is replaced by a clone first. |
+| Compiled kernels and the CPU's LSTM request mutable pointers in every batch. | A tensor gets checksums unless the previous batch only read it. |
+| A Flower client ends with `Tensor.numpy`, which would copy every tensor. | It gets snapshots only for sparse gradients. |
+| The functions are private, and conda-forge's PyTorch 2.4.1 lacks one. | A self-test selects checksums. |
+| After a step that raised, neither a snapshot nor a checksum covered later noise. | The weight change is sent. |
+| Native code that keeps a raw pointer without its tensor | Not detected. |
+
+Twenty-two kinds of layer in three precisions trained bit-identically with snapshots, as did Inductor,
+accelerate, PEFT, SAM, weight averages, steps inside the backward pass and checkpoints in a thread.
+
+Checksums also connect a Flower client's parameters to its arrays, so the module may be created
+inside `fit`. Equal values caused two needless fallbacks: a personal model's zero biases against the shared
+zero BatchNorm means, which are now recognized by name; and several LayerNorm weights whose steps were all
+rounded away, which need no gradient.
 
 ## Weight decay and parameter groups
 

@@ -17,6 +17,14 @@ chosen by argument; only the last section was run.
 | Local tensors of a release | The latest: they have adapted to newer shared weights, which biases the comparison against the release, and the deployed model is one that nobody evaluated. The better of the saved and the latest: a third evaluation, and one release number would load different weights on different days. | Those with which it was evaluated as a candidate. They then improve only with the next release. |
 | Discarded versions in `keep_best_of` | The reports: a restored version is downloaded before its report exists, and a stopped loop reads none. | `discarded_versions` in the status, read by the loop and at loading. |
 
+## The last candidate
+
+A loop with `round_count` exited after evaluating its last version. Users choose 10, 20 or 100 rounds, so a
+candidate was always open then, and ten rounds gave no release at all. The loop now compares it. An
+averaged candidate opens after its version, so the status has `is_candidate_due`, on which the loop
+waits for up to 30 s. A Flower client receives weights only in a call, so the last version is evaluated
+once more afterwards. Comparing before that version's first evaluation would delay the round's commit.
+
 ## Results
 
 Eight rounds with and without comparisons publish the same digests, with Adam, BatchNorm, and an

@@ -30,8 +30,32 @@ publication, so that members learn of it while they hold it.
 
 The guess was that long absences would cost most. Short ones do: the version's download is capped at one
 model after 7 rounds, and the release's only after 7 releases. A daily member downloads both whole.
-Four bits instead of five would save about a fifth, with twice the rounding error, and was not tried. A
-byte budget in the member loop would bound the share, but would leave the rarest members out of decisions.
+
+## Rare members
+
+A release and a version share none of their low bits, so a member that has neither needs about two models.
+
+| Option | Result |
+|---|---|
+| Four bits for large layers | On a 512-wide perceptron (digits, ten chained candidates, three seeds), 3.3 bits a value after compression instead of 4.2, and a loss within 0.06% of the unrounded one (five bits: 0.05%; three: 0.33%). The rounding error doubles to 12% of the change, and a test bounds it by 6%. It also does nothing about the whole release. Committed in 7c3cfcd, and reverted. |
+| Releases whose weights are quantized | Not built. A whole release would be a third of the size, but a worse model. |
+| **A byte budget in the client** | It asks for the sizes first, and skips a comparison that would take releases over 20% of its training bytes. |
+
+The budget was first rejected because it leaves the rarest members out of decisions. But a daily member
+saw only 4% of the candidates before, and by the same arithmetic sees 1.4% now. Exempt are a member's first
+comparison, since a newcomer would otherwise wait about 17 rounds; one step from the held release; and any
+comparison after an undecided candidate, so that releases continue if all members are rare.
+
+With the budget, five bits and `--seed 1`, 71 releases in five days:
+
+| Attendance | Added bytes |
+|---|---|
+| Every round | 4.9% |
+| Rotating | 5.7-7.8% |
+| Absent for days | 0-12.2% |
+| Absent for hours | 11.9-15.1% |
+| One round an hour | 8.9-9.1% |
+| One round a day | 20.0-20.1%, the size of the exempt first comparison. Over fewer days its share is higher. |
 
 ## The average
 
@@ -44,7 +68,15 @@ Six processes peaked at 105 MB or less. One had reached 1,051 MB before the firs
 
 `release_cost.py latency` (100 MB, three servers, four members) was inconclusive at a load average of 50
 to 140 on 32 cores. Medians were 1.97, 1.45 and 1.07 s without candidates, and 1.01, 2.41 and 0.93 s with
-`release_interval=2`, alternately.
+`release_interval=2`, alternately. On an idle machine (35f05b6, `--rounds 12`, the last eight rounds of three alternating runs), the
+ranges overlap:
+
+| | Medians | Worst rounds |
+|---|---|---|
+| No candidates | 0.88, 0.86, 0.93 s | 0.93, 0.92, 1.01 s |
+| `release_interval=2` | 0.95, 0.86, 0.89 s | 1.13, 0.88, 0.99 s |
+
+That is the reference model, but four members and not 400. Building a candidate does not depend on their number.
 
 ## Mistakes
 
