@@ -36,6 +36,7 @@ def test_servers_are_upgraded_to_a_later_version_one_at_a_time(tmp_path, kind):
         wait_until(lambda: re.search(rf"the {kind} version is \d+", last.log_path.read_text()))
         connect_members(cluster, 2)[0].complete_round()
         assert RawApi(cluster.admin_kit, 2).wait_for_report(1)["policy_version"] == POLICY_VERSION
+        wait_until(lambda: first.log_path.read_text().count("listening at") == 2)
         assert not first.is_ready()
         assert RawApi(cluster.admin_kit).request("PUT", "/v1/admin/versions/1/pin").status == 503
 
