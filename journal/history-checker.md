@@ -420,3 +420,6 @@ session, and peers reused connections from before a power loss.
 
 In one other campaign (seed 70002, an overloaded machine), `model_replaced_then_fault` went 18.8 s without applying
 an update. That spanned a failover, a restore from a release, an empty round and the replacement.
+The last two reject or have no updates by design, and the workers then restart, so the time adds up on busy CPUs.
+That seed did not repeat it, although the original order of faults was not recorded: 21 faults on four shared cores
+stalled for at most 8.1 s, and eight replacements with all three servers on one shared core for at most 12.8 s.

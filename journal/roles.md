@@ -66,8 +66,31 @@ and 400 members on four cores and no fault, 188 probes failed, servers refused t
 roles moved three times. The kernel acknowledges packets however busy its process is, so a probe now counts
 only if it had unacknowledged packets for half of its time. A slow read counts only if it takes 20 times as
 long as a local status request. In three more such runs, no probe failed and no role moved. The two changes
-were not measured apart. The cost: a throttling TCP proxy looks like a busy process, and only the hedge
-times find it.
+were not measured apart.
+
+A throttling TCP proxy also acknowledges packets at once, so it looked like a busy process. The guess that
+the hedge times would cover it was wrong. While a server probes links, it now also probes itself, and reports
+whether that took under 0.5 s. Two consecutive timeouts between two such servers make their link slow.
+
+| Behind a 1 Mbit/s proxy for 30 s, of five servers | Longest wait before | After |
+|---|---|---|
+| The coordinator | 19.4 s | 6.9 s |
+| etcd's leader | 35.3 s | 11.3 s; 14.6 s with another seed |
+| A follower | 17.6 s | 9.7 s |
+
+These are single runs on four shared cores (`--kinds proxied_coordinator proxied_etcd_leader proxied_follower`).
+With seven servers and 3M values on two cores, one probe failed in three minutes, and every round used all
+servers. The run with 400 members was not repeated. Overloaded servers still cannot recognize such a proxy.
+
+A probe also fails on a link that is cut. After six of six partitions, the returning server therefore reported
+slow links for another 0.2 to 0.9 s. A probe without heartbeats now counts only while its peer is down: none of six.
+
+## A coordinator that hangs
+
+Heartbeats renew the lease, so a coordinator whose round loop awaited something for ever kept its term. A step
+that lasts 8 s without a pending request to any server is now cancelled, and the coordinator gives way. A fixed
+deadline for a step would not do, since a publication can take minutes. The timeout doubles each time, so a
+step that is merely slow finishes. On a single server, a stage that hangs has only its timeout of one hour.
 
 ## Cost
 
@@ -104,7 +127,7 @@ one that it hears from, receives the coordinator's heartbeats.
 | Defect | Is found when |
 |---|---|
 | Blocked port | A TCP connection to `peer_port` or `etcd_peer_port`, tried every 2 s, fails or takes 2 s. |
-| Slow link | After a request has taken 0.5 s, a probe gets under 4 Mbit/s. This does not count if the link carries 20 Mbit/s of other data or, on Linux, if the probe waited for the receiving process. |
+| Slow link | After a request has taken 0.5 s, a probe gets under 4 Mbit/s. This does not count if the link carries 20 Mbit/s of other data or, on Linux, if the probe waited for the receiving process, unless that happens twice between responsive servers. |
 | Slow disk | Two probes take over 0.1 s and four times the others' median. The server stays `healthy`. |
 | Slow etcd | A read has taken 0.5 s, none has taken under 0.25 s for 2 s, and local load does not explain it. If a majority has this for 2 s more, the leader gives way. |
 | Timeout | A server finishes after the majority by 3 s (a read or write), 6 s (a fetch of results) or 10 s (a stage), and by four times the majority's time. |
