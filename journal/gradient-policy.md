@@ -3,6 +3,7 @@
 Figures are points of the worst 10% on tuning seeds 0-13, for a moving average of the versions or the
 release, unless stated. An average over tasks has a standard error of about 0.3, and one task of 1 to 2.
 fairness-results.md has the final figures, and blocking-members.md the new relaxation.
+absent-members.md has later changes to history and coverage, and the count of constants.
 
 ## Problem
 
@@ -67,10 +68,3 @@ History gains 4.2 on seven such tasks, and no stronger form of it gained more:
 | Damping both ways along overdue updates, as in elastic weight consolidation | -0.5 to +0.2 |
 
 `flights` is limited by the number of steps instead: 100 rounds against pooled training's 6,000 steps.
-
-## The count
-
-tests/aggregation/test_constant_count.py counts 30: the ten numeric settings, and every other literal of
-the policy, the guard and the releases. It leaves out 0, 1, inline halves, doubles and squares, numerical
-tolerances and format versions. Some of those factors of 2 are choices, such as the jump that restarts the
-momentum. `RECENT_ROUND_COUNT`, `SIGNIFICANT_CHANGE` and `max_norm_ratio` each serve several rules.

@@ -2,7 +2,7 @@
 
 The first campaign, on seeds 1000-1009, showed the four problems below. Those seeds therefore chose what to
 work on, and we read `large`'s curves on them. Every variant was compared on seeds 0-23, and
-fairness-results.md was rerun on seeds from 2000. Figures are paired changes of the release's worst 10%.
+a second campaign ran on seeds from 2000. Figures are paired changes of the release's worst 10%.
 
 ## Behind version 3 in `bookings-kinds`, `five-weeks` and `long-absence`
 
@@ -34,7 +34,7 @@ rule. No variant improved the release of `bookings-kinds` beyond noise.
 
 On seeds 2000-2009, the leads over version 3 are +2.1 ± 0.7 in `long-absence`, +2.5 ± 1.2 in `five-weeks` and
 -6.8 ± 4.4 in `bookings-kinds`. But `deep`, which was not among the 18 tasks, is now at -4.2 ± 1.0 (mean -1.8 ± 0.3),
-after -0.5 ± 2.5 (mean -0.2 ± 0.3) on the earlier seeds. The target is the likely cause; no paired run has checked that.
+after -0.5 ± 2.5 (mean -0.2 ± 0.3) on the earlier seeds. The target was the cause: see absent-members.md.
 
 ## `large`
 
