@@ -21,7 +21,8 @@ from layerfair.protocol.encodings import (
 from layerfair.tensors import ModelSchema, TensorSpec
 from layerfair.tensors.quantization import BLOCK_SIZE, MIN_QUANTIZED_SIZE, Rounding, round_values
 
-_BATCH_VALUE_COUNT = 4096 * BLOCK_SIZE
+# Larger temporary arrays need new pages. With smaller ones, threads queue for the GIL.
+_BATCH_VALUE_COUNT = 1 << 21
 
 
 @dataclass(frozen=True)
@@ -78,7 +79,7 @@ class Encodings:
         max_scale: float = np.inf,
         rounding: Rounding = "nearest",
     ) -> None:
-        """Round in place, in batches that stay in the processor's cache."""
+        """Round in place, with one call for each batch of spans, each padded to whole blocks."""
         if bit_count == BIT_COUNTS["float32"]:
             return
         parts = [
@@ -89,12 +90,14 @@ class Encodings:
         ]
         while parts:
             batch, size = [], 0
-            while parts and size < _BATCH_VALUE_COUNT:
+            while parts and size < _BATCH_VALUE_COUNT // 4:
                 batch.append((size, part := parts.pop()))
                 size += len(part) + -len(part) % BLOCK_SIZE
-            padded = np.zeros(size, np.float32)
-            for offset, part in batch:
-                padded[offset : offset + len(part)] = part
+            padded = part
+            if len(batch) > 1:
+                padded = np.zeros(size, np.float32)
+                for offset, part in batch:
+                    padded[offset : offset + len(part)] = part
             padded = round_values(padded, bit_count, max_scale, rounding)
             for offset, part in batch:
                 part[:] = padded[offset : offset + len(part)]
