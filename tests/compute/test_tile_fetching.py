@@ -28,6 +28,7 @@ LAYOUT = get_tile_layout(SCHEMA, SERVER_COUNT)
 class CountingNetwork(ShardNetwork):
     stores: list = field(default_factory=list)
     transferred_stripes: list = field(default_factory=list)
+    fragment_indexes: list = field(default_factory=list)
 
     async def list_shards(self, server_index, query):
         return answer_query(self.stores[server_index], query)
@@ -35,6 +36,10 @@ class CountingNetwork(ShardNetwork):
     async def read_records(self, server_index, addresses):
         if server_index != self.server_index:
             self.transferred_stripes.extend(i for item in addresses for i in item.stripe_indexes)
+        for item in addresses:
+            self.fragment_indexes.extend(
+                LAYOUT.get_fragment_index(item.shard_index, i) for i in item.stripe_indexes
+            )
         return self.stores[server_index].read_records(addresses)
 
 
@@ -71,3 +76,14 @@ async def test_third_and_fourth_failure_fetch_no_stripe_again(tmp_path):
                 assert group.records[0, RECORD_PREFIX_BYTES:].tobytes() == expected
         stripes = list({index // LAYOUT.data_count for index in tile_indexes})
         assert sorted(transferred) == sorted(stripes * (LAYOUT.data_count - 1))
+
+
+async def test_one_failure_reads_one_parity_record_for_each_lost_tile(tmp_path):
+    reference = create_row_reference("update", SCHEMA, "int4")
+    worker = create_worker(tmp_path, reference, bytes(reference.size))
+    worker.network.table.mark_down(8)
+    tile_indexes = assign_chunks(LAYOUT, tuple(range(8)))[0].substitute
+    holders = await list_holders(worker, [reference.object_id])
+    await save_absent_tiles(worker, *holders, tile_indexes)
+    is_parity = np.array(worker.network.fragment_indexes) >= LAYOUT.data_count
+    assert is_parity.sum() == len(tile_indexes) > 0

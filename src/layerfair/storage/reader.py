@@ -5,6 +5,7 @@ import random
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cache
 
 from layerfair._support.quorum import get_minority_count
 from layerfair.errors import UnavailableError
@@ -142,7 +143,7 @@ class ObjectReader:
     ) -> dict[int, _Reads]:
         """Return the next reads by server, and record them in `states` unless this raises.
 
-        A request's stripes share their first sources. After a failure, each stripe has its own.
+        A request's stripes are planned together at first, and one at a time after a failure.
         """
         choices = []
         for state in states:
@@ -191,8 +192,9 @@ class ObjectReader:
         if missing.keys() <= best_holders.keys():
             options.append(({best_holders[shard]: item for shard, item in missing.items()}, 0))
         if len(best_holders) >= (required_count := data_count - len(available)):
-            holders = list(best_holders.values())[:required_count]
-            options.append((dict.fromkeys(holders, stripes), len(stripes)))
+            holders = [*best_holders.values()]
+            sources = self._choose_sources(request, stripes, holders, required_count, avoided)
+            options.append((sources, len(stripes)))
         if not options and not self.unresponsive_servers:
             raise ObjectLostError(request.reference.object_id)
         if not options:
@@ -208,6 +210,35 @@ class ObjectReader:
                 option[1] + sum(len(item) for h, item in option[0].items() if h[0] != own_index),
             ),
         )[0]
+
+    def _choose_sources(
+        self,
+        request: FragmentRequest,
+        stripes: list[int],
+        holders: list[_Holder],
+        count: int,
+        avoided: set[int],
+    ) -> dict[_Holder, list[int]]:
+        """Choose `count` holders for each stripe. Prefer chunks: parity is read from the disk."""
+        layout, own_index = self.network.get_layout(request.reference), self.network.server_index
+        last_resorts = avoided | self.unresponsive_servers
+
+        @cache
+        def choose_holders(stripe_index: int) -> list[_Holder]:
+            return sorted(
+                holders,
+                key=lambda holder: (
+                    holder[0] in last_resorts,
+                    holder[0] != own_index,
+                    layout.get_fragment_index(holder[1], stripe_index) >= layout.data_count,
+                ),
+            )[:count]
+
+        stripes_by_holder = defaultdict(list)
+        for index in stripes:
+            for holder in choose_holders(index % layout.server_count):  # The layout's period.
+                stripes_by_holder[holder].append(index)
+        return stripes_by_holder
 
     def _unwrap_records(self, reads: _Reads, records: memoryview) -> None:
         offset = 0
