@@ -1,6 +1,6 @@
 """Measure how well releases are chosen. journal/release-decision.md explains the columns.
 
-Example: python benchmarks/releases.py --seeds 1000 1001 -- demo wages-overfit demo-long/force
+Example: python benchmarks/releases.py --seeds 3000 3001 -- demo wages-overfit demo-long/force
 """
 
 import argparse
@@ -23,7 +23,7 @@ from layerfair.simulation.fair import AggregatorStrategy
 from layerfair.simulation.runner import generate_versions, summarize_accuracies
 
 # A run continues until its last candidate is decided, and for longer after a shift.
-DECISION_ROUND_COUNT = DEFAULT_RELEASE_INTERVAL // 2
+DECISION_ROUND_COUNT = DEFAULT_RELEASE_INTERVAL
 RECOVERY_ROUND_COUNT = 4 * DEFAULT_RELEASE_INTERVAL
 CHECKPOINT_INTERVAL = 5
 FIRST_LIAR_INDEX = 5
@@ -32,7 +32,7 @@ LIAR_TASK_NAMES = ("demo-long", "demo-overfit", "wabash-short", "wabash-adamw")
 DEFAULT_NAMES = [
     *REPORTED_TASK_NAMES,
     *RELEASE_TASKS,
-    *(f"{name}/{lie}" for name in LIAR_TASK_NAMES for lie in ("honest", "force", "block")),
+    *(name + lie for name in LIAR_TASK_NAMES for lie in ("", "/force", "/block")),
     *SHIFT_TASKS,
 ]
 
@@ -101,10 +101,11 @@ def compute_largest_falls(curves):
 
 def summarize_stable_runs(runs):
     """Return the falls of each seed and of the seeds' mean, the gaps, and the final scores."""
-    first_index = (DEFAULT_RELEASE_INTERVAL + DECISION_ROUND_COUNT) // CHECKPOINT_INTERVAL - 1
+    first_index = DEFAULT_RELEASE_INTERVAL // CHECKPOINT_INTERVAL
+    stop_index = -DECISION_ROUND_COUNT // CHECKPOINT_INTERVAL
     curves = runs[:, first_index:, 1].mean(2)
     gaps = [
-        run[run[:-1, 0, half].argmax(0), 0, 1 - half, [0, 1]] - run[-1, 1, 1 - half]
+        run[run[:stop_index, 0, half].argmax(0), 0, 1 - half, [0, 1]] - run[-1, 1, 1 - half]
         for run in runs
         for half in (0, 1)
     ]
@@ -124,7 +125,7 @@ def summarize_shifted_runs(runs, shift_rounds):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=DEFAULT_NAMES)
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(1000, 1005))
+    parser.add_argument("--seeds", nargs="+", type=int, default=range(3000, 3005))
     parser.add_argument("--processes", type=int)
     parser.add_argument(
         "--output-directory",
@@ -140,7 +141,7 @@ def main():
             name: executor.map(
                 partial(load_or_run_task, arguments.output_directory, name), arguments.seeds
             )
-            for name in arguments.names
+            for name in dict.fromkeys(arguments.names)
         }
         for name, runs in results.items():
             if shift_rounds := getattr(get_task(name), "shift_rounds", ()):

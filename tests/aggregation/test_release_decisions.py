@@ -27,7 +27,7 @@ class Decisions:
         self.row_counts = np.broadcast_to(row_counts, len(scores))
         assert self.decide_candidate(scores, None, absent).outcome == "won"
 
-    def decide_candidate(self, candidate, release, absent=(), age=6):
+    def decide_candidate(self, candidate, release, absent=(), age=9):
         evaluations = {
             member_id: PairedEvaluation(
                 self.report(candidate[index], self.row_counts[index]),
@@ -181,7 +181,10 @@ def test_decision_waits_for_missing_members_and_a_quorum_for_bounded_times():
     decisions = Decisions(release)
     assert decisions.decide_candidate(candidate, release, age=0).outcome == "won"
     assert decisions.decide_candidate(candidate, release, [3], age=5) is None
-    assert decisions.decide_candidate(candidate, release, [3]).missing_member_ids == ("m3",)
+    assert decisions.decide_candidate(candidate, release, [3], age=6).missing_member_ids == ("m3",)
+    close = release + np.resize([0.03, -0.015], 10)
+    assert decisions.decide_candidate(close, release, [3], age=8) is None
+    assert decisions.decide_candidate(close, release, [3], age=9).outcome != "undecided"
     assert decisions.decide_candidate(candidate, release, range(8), age=10) is None
     assert decisions.decide_candidate(candidate, release, range(8), age=11).outcome == "undecided"
 

@@ -32,6 +32,8 @@ Outcome = Literal["won", "lost", "undecided"]
 _STALLED_INTERVAL_COUNT = 3
 # A change of the mean score by this much is clear, and so is a change of the loss by half.
 _CLEAR_CHANGE = 0.05
+# A strong win exceeds this multiple of the noise, and twice the margin for absent members.
+_STRONG_NOISE_RATIO = 3
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,8 @@ class _Result(NamedTuple):
     # Whether the overall score differs by more than `_CLEAR_CHANGE`, beyond its noise.
     is_clear: bool = False
     is_delayed: bool = False
+    # Whether it won by so much that the missing members would hardly reverse that.
+    is_strong: bool = False
 
 
 def have_releases_stalled(version: int, decided_version: int, interval: int) -> bool:
@@ -123,8 +127,10 @@ def decide_candidate(
     }
     state = replace(state, members=members)
     result, state = _compare_models(state, measured, has_release, outlier_limit, quorum)
+    # A close result waits for returning members, until just before the next candidate is due.
+    min_age = interval / 2 if result.is_clear or result.is_strong else interval - 2
     is_certain = result.is_clear and 2 * len(measured) > active_count
-    if missing_ids and age < interval / 2 and not is_certain:
+    if missing_ids and age < min_age and not is_certain:
         return None
     if result.has_won:
         return ReleaseDecision("won", result.reason, missing_ids), reset_comparisons(state)
@@ -148,7 +154,7 @@ def _compare_models(
     """Return the result, and `state` with the members' scores. A tie goes to the next metric."""
     result = _compare_failures(measured, outlier_limit)
     if not has_release:
-        result = result or _Result(True, "it is the first release")
+        result = result or _Result(True, "it is the first release", is_strong=True)
     if all_pairs := list_score_pairs(measured, quorum):
         pairs = all_pairs[0]
         if pairs.metric != state.metric:
@@ -206,7 +212,8 @@ def _compare_scores(
         reason = "for the worst-off, and no worse overall"
         if not worst_off.mean:
             reason = "overall, and no worse for the worst-off"
-        return _Result(True, f"{subject} is better {reason}", is_clear)
+        is_strong = total > _STRONG_NOISE_RATIO * noise + 2 * margin
+        return _Result(True, f"{subject} is better {reason}", is_clear, is_strong=is_strong)
     if credit and credit + lower_gain > 0:
         return _Result(True, f"{subject} improves more for the worst-off than it falls for others")
     if overall.mean < 0:
