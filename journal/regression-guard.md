@@ -75,12 +75,29 @@ releases are being decided. Without them it still needs a rule:
 Wrong guesses:
 
 - A sudden doubling could also be left to releases, but a broken model would then train for two more
-  intervals. It is still restored at once, which costs one round after a shift of most members' data.
+  intervals. See the next section.
 - Eight variants in which every member had all five fraud patterns did not reproduce the repeated restore.
   It appeared once members had their own mixtures, so that only some of them gained.
 
 Not solved: a member that reports an ever falling loss can excuse a slow decline in the unpaired guard. It
 looks like the newcomer.
+
+## A doubling: broken weights, or new data
+
+Restoring at once cost a round after every shift of most members' data: 4.5 points five rounds later in `drift-shift`.
+
+| Option | Result |
+|---|---|
+| A higher threshold with paired evaluations | Wrong: the median loss rises 9 to 430 times in five shift tasks, and a broken version's 25 times. |
+| Make the latest version a candidate at once, and restore only if it is clearly worse | No restore in `drift-shift` and `demo-shift`, instead of one a run. But in `digits-40-join-300` the first step with the new member overshoots, and without the restore's shorter step that member ended at 63 instead of 93 (four seeds). |
+| **The same, but restore at once after a step over twice as long as the one before** | The shifts are unchanged, and that member ends at 92 against 93 (eight seeds). |
+
+Keeping the good version through rises of 0.001 also cost that member 7 points, because restores went further back.
+With paired evaluations the good version now ages ten times as fast, and yields to a gain of the worst-off.
+
+With paired evaluations, the guard is thus left with failed evaluations and overshoots. Its code did not shrink:
+clients that evaluate no candidates still need every unpaired rule above. It is now two modules, one for the members'
+references and one for the decision.
 
 ## Bounds on steps and buffers
 

@@ -11,7 +11,7 @@ Training hardly depends on the decisions. So each run recorded every member's sc
 averages, and a prototype replayed rules on those records: seeds 21-26 with policy 3 less its step limit,
 then seeds 32-37 with the first policy 4. Compare figures only within a row.
 
-## The rule
+## The first rule
 
 | Option | Worst 10%: largest fall, and distance to the best version | Kept |
 |---|---|---|
@@ -33,12 +33,74 @@ then seeds 32-37 with the first policy 4. Compare figures only within a row.
 - **A bound of 80 candidates** instead of 15 brought `long-absence` from 11.7 to 4.3 points behind, but `deep`
   from 1.8 to 5.9. A group that has left for good would also delay releases for over five days.
 - **Winsorizing hides a lone newcomer.** With one new member of five, the release stayed 88 points behind.
-  The rule for newcomers removes that gap. Its price is that a liar can force one release, for which the
-  others together lose at most what it claims to gain.
+  A rule for new members removes that gap.
+
+## Retuning on policy 4
+
+The first rule met all four aims on 24 of 37 tasks. We recorded 155 runs of 31 tasks (seeds 40-45), and after the
+policy's last change 117 runs of 18 mostly hard ones (seeds 50-56). No held-out task was used. Figures are the worst 10%'s
+largest fall and final distance to the best version, averaged over tasks. Differences of 0.2 are noise.
+
+| Option, each alone | First records | Second records | Kept |
+|---|---|---|---|
+| The first rule | 2.3, 0.8 | 4.0, 0.4 | |
+| The same, if absent members could evaluate | 1.7, 0.5 | | |
+| No margin for absence | | 5.4, 0.5 | |
+| **A margin that grows fastest at first.** The rows below change this rule, or one close to it. | 1.9, 0.5 | 3.7, 0.9 | Yes |
+| Its factor learned from returning members, with a weak or a strong prior | 2.4, 0.6; 2.2, 0.7 | | |
+| By rounds since the last update, not by missed candidates | 2.2, 0.8 | | |
+| Also for absent members above the median | 1.7, 1.3 | | |
+| By member, so that one's return offsets no other's absence | 1.9, 0.5 | 3.5, 0.7 | |
+| A whole standard error instead of half | 1.6, 0.8 | 3.1, 1.2 | |
+| Also comparing the lowest tenths of the two score distributions | 1.8, 0.9 | | |
+| Within noise, the newer candidate if the loss agrees | 1.9, 0.5 | | |
+| **A close result stays open until the next candidate is due** | 1.8, 0.7 | 3.3, 0.9 | Yes |
+
+- **Most options only trade falls for distance.** In 500 random combinations of twelve options, waiting had the largest
+  effect that held on both sets of records. With the deadlines as built, it took 3.4, 1.4 to 3.5, 0.8 on the hard
+  tasks of the first set, and 3.6, 1.0 to 3.2, 0.6 on the second.
+- **The new margin's gain did not hold by itself** on the second records, where `wabash-adamw` ended 3.8 behind instead
+  of 1.7. With waiting it was 1.5.
+- **Wrong guess: learn the margin.** It was worse than a constant with both priors.
+- **Absence is not the only cause.** With every member evaluating, `bookings-rates` still fell by 10.4. There one to three of 30
+  members collapse, which looks like lying and is clipped.
+- **A tolerance of one standard error** on each gain showed no benefit (1.9, 0.5 either way), and was removed.
+- **An average with twice the horizon** changed twelve hard tasks from 3.7, 1.1 to 3.6, 2.1.
+- **Deciding clear results early** costs 0.1 of fall, and releases a fast-improving model three rounds sooner. More frequent
+  early candidates would shorten the lag further, but `release_interval` would no longer bound members' bytes.
+
+## A liar that poses as a new member
+
+The first rule compared the claimed gain with the others' mean loss, after clipping 2k members. Three holes followed:
+
+| Hole | Now |
+|---|---|
+| The losses of a tenth of the members were clipped away, whatever their size. | The claimed gain must also offset the loss of the worst-off, with the usual clipping. |
+| A member could report a good score of a release, and later a score of 0 for the same one. | Every reported score of a release counts as having served it. |
+| With equal accuracies the loss decided, without any record, so a false loss won every time. | Only the first metric credits new members. |
+
+A liar that reports like a new member from its first evaluation cannot be told from one, and still wins. All its claims
+together offset at most the median score times the liars' share: 2.3 points of the mean for one of 40 at a score of 90,
+and 1.8 for 12 of 600. One tenth of the members can lose three times that. Where only losses are reported, a claim
+counts up to 25 median losses.
+
+## Versions as candidates
+
+Averages at fixed times miss a short peak: the release ended at up to 1.54 times the best loss, and pretrained weights
+were never compared at all. The regression guard already tracks and retains the version with the lowest losses, so
+that version is now proposed after a lasting rise, and the paired comparison decides.
+
+- Releasing version 0 first would have been simpler, but members would deploy random weights for an interval.
+- Proposing the good version after every restore delayed a new member's release, because clipped losses ignore that
+  member. It now takes two restores in an interval, or a discarded candidate.
+- A restore withdraws only a candidate whose version it discards. Before, restores every two to five rounds withdrew all.
+- Such a candidate is a whole download. It was 1% of all candidates in the second records.
+- Not solved: with one report of ten members a round, or 30 of 600, a peak at version 23 was missed in two of six scripted
+  declines, at 1.06 and 1.45 times the best loss. The guard's references for absent members are estimates.
 
 ## A moving average, or the latest version
 
-Commit c5eb7c0 builds candidates from the latest version. With that change applied to the final rule, on
+Commit c5eb7c0 builds candidates from the latest version. With that change applied to the first rule, on
 seeds 1000-1004 and 36 tasks (those below without liars, shifts, `long-absence` and `wabash-2000`):
 
 | Candidate | Largest fall | Below the best version | Last release |
