@@ -55,14 +55,21 @@ def accumulate_products(
     products: FloatArray, block: NDArray[np.float32], vectors: NDArray[np.float32]
 ) -> None:
     """Add `vectors @ block.T`. For so few vectors, this is faster and more precise than gemm."""
-    products += np.vecdot(block[:, None], vectors, order="C").T
+    products += _sum_products(block[:, None], vectors[None]).T
 
 
 def sum_squares(block: NDArray[np.float32]) -> FloatArray:
-    """Return the squared norm of each row. Only short runs of values are added in float32."""
-    stop = block.shape[1] - block.shape[1] % _RUN_LENGTH
-    runs, rest = (
-        block[:, :stop].reshape(len(block), stop // _RUN_LENGTH, _RUN_LENGTH),
-        block[:, stop:],
-    )
-    return np.asarray(np.vecdot(runs, runs).sum(axis=1, dtype=np.float64) + np.vecdot(rest, rest))
+    """Return the squared norm of each row."""
+    return _sum_products(block, block)
+
+
+def _sum_products(left: NDArray[np.float32], right: NDArray[np.float32]) -> FloatArray:
+    """Return `np.vecdot(left, right)`. Only short runs of values are added in float32.
+
+    NumPy also releases the GIL only for hundreds of dot products, however long they are.
+    """
+    run_count = left.shape[-1] // _RUN_LENGTH
+    stop = run_count * _RUN_LENGTH
+    runs = (x[..., :stop].reshape(*x.shape[:-1], run_count, _RUN_LENGTH) for x in (left, right))
+    sums = np.vecdot(next(runs), next(runs), order="C").sum(axis=-1, dtype=np.float64)
+    return np.asarray(sums + np.vecdot(left[..., stop:], right[..., stop:]))

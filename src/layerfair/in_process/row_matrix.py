@@ -133,8 +133,7 @@ class RowMatrix:
                 round_direction(self.schema, direction, slice(*task[1:]), layer_sum)
             vectors = layer_sum.select_measured(sums, quantized)
             products = create_products(vectors, len(matrix))
-            for columns in _split_blocks(matrix):
-                accumulate_products(products[:, :-1], matrix[:, columns], vectors[:, columns])
+            accumulate_products(products[:, :-1], matrix, vectors)
             return products
 
         totals: dict[int, FloatArray] = {}
