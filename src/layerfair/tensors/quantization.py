@@ -98,8 +98,8 @@ def quantize_values(
     scales[scales < _MIN_NORMAL_SCALE] = 0
     float_scales = expand_scales(scales)
     divisors = np.where(scales, float_scales, np.float32(np.inf))
-    codes = divisors.repeat(BLOCK_SIZE).reshape(-1, BLOCK_SIZE)
-    np.divide(values.reshape(codes.shape), codes, out=codes)
+    # `divisors.repeat` is slightly faster than broadcasting, but holds the GIL.
+    codes = values.reshape(-1, BLOCK_SIZE) / divisors[:, None]
     if rounding == "stochastic":
         codes += _draw_dither(magnitudes)
         # The largest code of a scale that was rounded up could take a legal update over the limit.
