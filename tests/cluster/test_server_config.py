@@ -99,7 +99,7 @@ def test_kit_round_trips_and_hides_its_credential(tmp_path):
     [
         ("kit.json", '{"format_version": 9}', "format_version 9"),
         ("kit.json", '{"format_version": 1, "server_urls": ["http://a"]}', "https://"),
-        ("kit.json", "{", "cannot read"),
+        ("kit.json", "{", r"kit\.json is not valid JSON"),
         ("credential", "", "one line"),
     ],
 )
