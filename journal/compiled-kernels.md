@@ -45,10 +45,24 @@ Not built: keeping verified rows in memory between passes, which takes 0.9 to 2.
 After the close the reference load is read 3.1 times: once for the last sketches, twice for all layers,
 and once for the smaller ones. That is 22-43 core-seconds, or 0.3-0.6 s on 72 cores and 4-7 s on 6.
 
+Microseconds for one record of a pass with three vectors, in six processes, three runs each:
+
+| | Reading and verifying | The whole pass |
+|---|---|---|
+| As built | | 14.9-15.5 |
+| Fewer Python calls for each record | 5.8-6.8 | 14.7-15.2 |
+| That, and summing 16 rows while they are in the L2 cache | | 15.0-16.0 |
+| That, and reading them again for the products | 4.4-5.5 | 18.0-20.7 |
+| Mappings that outlive the pass, with checksums | 2.4-3.4 | |
+
+None was kept. Lasting mappings would save about a fifth, but turn a read error into SIGBUS. Decoding the high
+and low nibbles into separate planes saved 0.5, and batches of eight rows nothing.
+
 ## Loading
 
-Numba takes 0.9 s and 52 MB in each worker with a warm cache, and 3.6 s without. So only compute workers
-load it, only for models of at least 524,288 quantized values, and before the server reports ready.
+Numba takes 0.9 s and 52 MB in each worker with a warm cache, and 3.6 s without. So the fork server loads
+it once for all workers, only for models of at least 524,288 quantized values, and before the server reports
+ready. That cut a compute worker from 101-107 to 58-65 MB in a round of 400 rows.
 Float32 rows need no decoding and keep NumPy's kernels, so `FairAggregator` never loads Numba, and it is a
 dependency on Linux only.
 

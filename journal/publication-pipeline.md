@@ -49,7 +49,10 @@ at a time did not help. Hashing in a process of its own was not tried. The pipel
 building waits for the network or for new pages; [performance](../docs/performance.md) has the figures
 from separate machines.
 
-It did remove a race. A model enters the cache only after its shards are stored, so another job can no
+SHA-256 later got a thread that neither reads nor computes block checksums. The stage then took 1.03-1.07 s for
+1 GB on 8 idle cores, in four rounds that did not alternate with the 1.2-1.5 s above.
+
+The pipeline did remove a race. A model enters the cache only after its shards are stored, so another job can no
 longer recycle the file while it is read.
 
 ## The coordinator's own work

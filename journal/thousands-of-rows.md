@@ -49,4 +49,24 @@ The measurements above had almost none. With 1,800 of 5,000 active, in CPU secon
 | A layer's solve and margin: that, and bordering the last factor while under a fifth of the variables change | 2.2 | 1.2-1.6 |
 | The assessment: one solve without the 52 likeliest blocking rows, in place of 26 solves that flagged nobody | 16 | 2.2-4.3 |
 
-Still there: dense float64 cosines of 200 MB, so that only three layers are solved at a time.
+## Solving in packed storage
+
+Solving still took 6-8 s on nine servers, and a server 4.4 GB. In a profile of the stages after the close, 30%
+of the CPU time was page faults: new memory took up to 4 s per GB in these VMs. Each solve pickled 50 MB and
+unpacked them into 200 MB, only three ran at a time, and each task held an 87 MB tile of all rows.
+
+| Change | Before | After |
+|---|---|---|
+| Above 1,024 rows, the solvers use the packed matrix, which workers map read-only. New rows take the slots of removed ones, so nothing is compacted. Solve stage: time; system time | 6.1-6.9 s; 5.5-10.3 core-s | 3.3-3.6 s; 1.9-2.3 core-s, with the next row |
+| Repeated products are cached, and a failed margin's multipliers start or rule out the next. One layer | 1.4 s | 0.7 s |
+| Gram tasks take blocks of kept rows, in reused buffers. The stage | 5.1-5.7 s; 25-29 core-s | 4.3-4.4 s; 22 core-s |
+| Passes read blocks of 40 MB, all but one twice. The stage, which is **slower** | 1.0-1.2 s | 1.3-1.4 s |
+| All of these, and [one copy of Numba](compiled-kernels.md). Memory of a server | 2.25 GB | 1.55 GB |
+
+The stages ran twice each, on three servers with 8 workers that shared six busy cores: 5,000 rows of which 150
+were new, and 830,000 values in 13 layers. A whole round of 5,000 members and 2.5M values on nine servers, with
+three workers each, then took 3.7 s to solve and 1.9 GB. Its 32 cores did not keep up with the uploads, so 26 s
+of Gram rows remained at the close.
+
+Packed storage alone made one solve slower (1.2 to 1.4 s), because each product converts its strips to float64.
+A dense float32 matrix would have been simpler, but doubles the memory of every layer between rounds.
