@@ -2,6 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Mapping, Sequence
+from functools import lru_cache
 from typing import Any
 
 import torch
@@ -13,6 +14,8 @@ from layerfair.torch.state_dict import unwrap_module
 _LABEL_KEYS = ("labels", "label", "targets", "target", "y")
 _IGNORED_LABEL = -100  # The default ignore_index of PyTorch and Hugging Face.
 _PREDICT_HINT = "pass predict=lambda model, batch: (logits, labels)"
+# Inspection takes longer than a small model's batch.
+_get_cached_signature = lru_cache(maxsize=4)(inspect.getfullargspec)
 
 
 def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
@@ -62,6 +65,8 @@ def _get_signature(forward: Any) -> inspect.FullArgSpec:
     if schema := getattr(forward, "schema", None):  # A TorchScript method.
         names = [argument.name for argument in schema.arguments]
         return inspect.FullArgSpec(names, None, None, None, [], None, {})
+    if inspect.ismethod(forward):  # Its function, unlike the method, keeps no module alive.
+        return _get_cached_signature(inspect.unwrap(forward.__func__))
     return inspect.getfullargspec(inspect.unwrap(forward))
 
 
