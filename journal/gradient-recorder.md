@@ -83,22 +83,33 @@ therefore sends its weight change, up to rounding.
 
 ## Cost
 
-The memory is one float32 sum per trained value. The target for time was 5%, and perceptrons with
-small batches miss it. `python benchmarks/recorder.py --repeats 9`, on one thread of a busy machine,
-gave these medians of the added CPU time. Single pairs ranged from -35% to 92%.
+The targets are one copy of the trainable tensors and 5% of the time.
 
-| Model | Parameters | Batch | AdamW | SGD |
-|---|---|---|---|---|
-| Perceptron | 1,186 | 32 | 10% | 13% |
-| Perceptron | 100,866 | 64 | 8% | 11% |
-| Perceptron | 25 million | 64 | 19% | 16% |
-| Perceptron | 25 million | 256 | 2% | 7% |
-| Convolutional | 223,490 | 32 | -1% | -3% |
-| Transformer | 3.2 million | 32 | 6% | 4% |
+**The roofline.** For 100 MB on one core, the addition takes 6.2 ms and a checksum 5.8 ms, against 3.5 ms
+for the fastest read. With batches of 64, an AdamW step of the 25M perceptron takes 280 ms. The addition
+alone is 2.2% of that. Two checksums make it 6.4%, and even two bare reads 4.7%, before the work of each
+round. For 100,866 parameters, bare hooks that only add and hash cost 3-4% with AdamW and 4-7% with SGD.
 
-Whole member loops with AdamW and batches of 64 took 16% (-3 to 27) more CPU time at 100,866
-parameters, and 11% (-6 to 33) at 25 million, in seven alternating pairs. Timers inside the recorder,
-which miss its effect on the caches, gave 6.2% and 8.4% of the training. For the large model that is
-2.2% for the additions, 3.0% for the checksums, and 3.2% once per round of five steps. The checksums
-stay, because the privacy rule rests on them. New pages for the sums cost 63 ms per 100 MB, and a
-reused buffer 12 ms.
+`benchmarks/recorder.py` gave these medians of the added CPU time, for each run on an otherwise idle
+virtual machine. Several tasks ran at once, and single pairs ranged from -41% to 89%.
+
+| Model, with AdamW | Training, checksums only | Training, with snapshots | Whole rounds, with snapshots |
+|---|---|---|---|
+| Perceptron, 25M | 22, 15, 31% | 11, 2, -5% | 5.1, 4.7, 2.4% |
+| Transformer, 3.2M | 6, 2, 4% | 6, 5, 2% | -10, 3, -1% |
+| Perceptron, 100,866 | 12, 6, 7% | 8, 9, 10% | 8, 6, 9%; in longer runs 4.5, 2.3, 2.9% |
+| Perceptron, 1,186 | 8, 8, 9% | 8, 10, 9% | |
+| Sparse embedding, 25M, Adagrad | 185% (one run, busy machine) | 42% (the same) | 26, 22% |
+
+With SGD, the two small perceptrons' training takes 10-17% longer. On the busy machine, the 25M one's took 14%
+longer instead of 18%, and the sparse embedding's 156% instead of 1,120%. Small models still miss 5%, since they
+have no tensor that is worth a snapshot. So do sparse embeddings, whose addition repeats the work of an SGD step.
+
+Reusing lists of checksum functions between steps, with no Python code for each tensor, took the
+100,866-parameter step from 8.5% to 6.7% with AdamW, and from 12.1% to 11.7% with SGD. That was not worth
+its 60 lines and its second copy of the detectors' state.
+
+**Memory.** `record_update` needs the base for the norm and for a fallback, and now keeps its large tensors in a
+temporary file. Writing 100 MB there took 36 ms, and a new NumPy copy 76 ms. Its added peak fell from 202 to
+106 MB with `MALLOC_MMAP_THRESHOLD_=131072`, and from 238 to 147-160 MB with glibc's default. New pages for the
+sums cost 63 ms per 100 MB, and a reused buffer 12 ms.
