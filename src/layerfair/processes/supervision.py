@@ -56,10 +56,12 @@ async def _kill_hung_fork_server() -> NoReturn:
                     child.kill()
 
 
-async def _start_process(process: BaseProcess) -> psutil.Process:
+async def _start_process(process: BaseProcess, child_connection: socket.socket) -> psutil.Process:
     """Return a handle that, unlike `process`, also works after the fork server has failed."""
-    start = asyncio.wrap_future(_start_executor.submit(process.start))
-    await get_first_result([start, _kill_hung_fork_server()])
+    start = _start_executor.submit(process.start)
+    # The thread outlives a cancellation, and the fork server exits if the descriptor is invalid.
+    start.add_done_callback(lambda _: child_connection.close())
+    await get_first_result([asyncio.wrap_future(start), _kill_hung_fork_server()])
     return psutil.Process(process.pid)
 
 
@@ -111,13 +113,10 @@ class SupervisedWorker:
         ticks = RawValue(ctypes.c_int64)
         connection, child_connection = socket.socketpair()
         with connection:
-            with child_connection:
-                arguments = (self.config, self.serve, child_connection, ticks)
-                # The child exits when this object is garbage-collected.
-                child = get_process_context().Process(
-                    target=_run_worker, args=arguments, daemon=True
-                )
-                process = await _start_process(child)
+            arguments = (self.config, self.serve, child_connection, ticks)
+            # The child exits when this object is garbage-collected.
+            child = get_process_context().Process(target=_run_worker, args=arguments, daemon=True)
+            process = await _start_process(child, child_connection)
             self._missing_since = float("inf")
             if self.restart_count:
                 self._failure_reported_until = time.monotonic() + _RESTART_REPORT_SECONDS

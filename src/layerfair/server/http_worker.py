@@ -140,6 +140,7 @@ async def serve_http(
         )
     except ConfigurationError as error:
         await parent.send(error)
+        await parent.receive()  # Until it is killed. The parent would log an exit as a crash.
         return
     await parent.send(None)
     await reload_certificates(config)
