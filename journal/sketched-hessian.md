@@ -79,10 +79,25 @@ The first three rows are of 52dd720, which quantized a pass later in close cases
   active rows alone, estimated at a tenth of the passes' time; and stored sketches, which would be about
   as large as the 4-bit rows.
 
+## FairAggregator
+
+It uses exact matrices by default, since its steps are float32. With a deployment's encodings it must sketch
+as the servers do, which reads its float32 rows once or twice more. **Large rounds are still about a quarter
+slower than at 328eec1.** `benchmarks/aggregator.py --encoding int4 --layers 4` on 8 cores, without its
+verification, in three alternating runs; seconds for the second and third rounds:
+
+| Updates x values | 328eec1 | 783a65d |
+|---|---|---|
+| 64 x 600,000 | 0.37-0.56 | 0.33-0.44 |
+| 100 x 4M | 1.8-2.4 | 2.6-3.0 |
+| 400 x 1.5M | 2.6-4.0 | 3.8-4.8 |
+
+First rounds take equally long. Rounding the updates is about half of a round. Two calls held the GIL:
+`ndarray.repeat` in that rounding, and `np.vecdot` with few rows. Replacing both gained under a tenth. Rounding
+in cache-sized batches made rounds up to 1.9 times slower, with several times the context switches. Not built:
+keeping the rows in four bits, with the servers' kernels, which exist only on Linux.
+
 ## Limits
 
-- `FairAggregator` uses exact matrices by default, since its steps are float32. With a deployment's
-  encodings it must sketch as the servers do, and passes over float32 rows are bound by memory: on 8 cores
-  such rounds took from as long to 1.6 times as long as before, although 20% less on one core.
 - The sketch is public. A member can put part of its update in the null space, which costs passes or the
   fallback, and hides that part from the cross-layer evidence. Its norm and its constraint stay exact.
