@@ -115,103 +115,87 @@ and with 22 `drift` no longer followed within two intervals.
 
 ## Results
 
-`python benchmarks/releases.py`, seeds 1000-1004, about 8 core-hours. `benchmarks/fairness_support/release_tasks.py`
-defines the additional tasks. In `/force` and `/block`, one of 40 or 12 of 600 members lie about every candidate.
-"Largest fall" is the mean of each seed's; the next column is the fall of the seeds' mean. Runs continue
-for five rounds, until their last candidate is decided, and the best version is among every fifth one
-before that.
+`python benchmarks/releases.py` at commit ed9fbb7, seeds 3000-3004, default encodings, about 5 core-hours.
+`benchmarks/fairness_support/release_tasks.py` defines the additional tasks. In `/force` and `/block`, one of 40 or 12 of
+600 members lie about every candidate. Scores are test points, absent members included.
 
-Of the 37 tasks without liars, shifts and `long-absence`, 24 meet all four aims, or 29 with the fall of the
-mean curve. No mean falls by over 2 points. The likely causes of the misses:
+"Largest fall" is the mean of each seed's, from the best release so far; the next column is the fall of the seeds' mean.
+Runs continue for ten rounds, until their last candidate is decided. The best version is among every fifth one before
+that: it is chosen on half of the test rows, and compared on the other half. "Latest" includes those ten rounds.
 
-- Absent groups: `wabash`, `deep`, `fraud`, `fraud-3-positives`, `wrong-labels`, `multiclass`. The final policy
-  changed after the margin was tuned, and falls on these tasks are mostly larger than on the tuning seeds.
-  Blocking liars improve `wabash-short`, which suggests that the margin is now too small.
-- A worst 10% of a few members with few rows: `flights`, `flights-overfit`, `bookings`, `bookings-rates`, `clinics`.
-- A peak near or before the first candidate: `wages-2-members`, `regression-overfit`.
+Of the 37 tasks down to `wabash-2000`, without `long-absence`, 27 meet all four aims, or 30 with the fall of the mean
+curve. The first rule met 24 and 29, on other seeds and with an earlier policy. On average, the largest fall is
+0.3 / 2.1 (before: 0.4 / 3.2), and the last release is 0.1 / 0.6 below the best version (0.2 / 1.3).
+Every miss is of the worst 10%. Likely causes, from the tuning records:
+
+- Absent groups, which the rule either lets the release forget, or waits for: `wabash-adamw`, `wabash-kinds`,
+  `wrong-labels`, `multiclass`, `fraud-3-positives`.
+- A worst 10% of a few members, whose changes are clipped or noisy: `flights-optimizers`, `flights-overfit`,
+  `bookings-kinds`, `bookings-transformer`, and presumably the held-out `lectures`.
 
 The second table shows how far the release is, at most, behind the latest version of 20 rounds earlier,
-from 25 to 40 rounds after a shift starts.
+from 25 to 40 rounds after a shift starts. Only in `drift-gradual`, whose data is then still changing, is that over a point.
 
 | Task | Largest fall | Of the mean curve | Below the best | Release | Latest |
 | --- | --- | --- | --- | --- | --- |
-| `wages` | 0.4 / 1.8 | 0.3 / 1.5 | -0.2 / -0.3 | 74.7 / 59.3 | 73.4 / 56.4 |
-| `flights` | 1.8 / 10.0 | 0.0 / 2.5 | -1.3 / 0.3 | 79.3 / 52.0 | 75.9 / 42.5 |
-| `bookings` | 0.4 / 5.6 | 0.4 / 4.8 | 0.3 / 4.4 | 94.7 / 68.3 | 94.3 / 68.2 |
-| `votes` | 0.0 / 0.3 | 0.0 / 0.1 | -0.1 / 0.3 | 69.5 / 60.9 | 68.8 / 60.1 |
-| `ratings` | 0.0 / 0.5 | 0.0 / 0.0 | 0.1 / 0.0 | 66.2 / 37.5 | 66.4 / 37.7 |
-| `strikes` | 0.0 / 0.0 | 0.0 / 0.0 | -0.2 / -0.2 | 81.9 / 78.9 | 82.2 / 79.3 |
-| `stops` | 0.1 / 0.5 | 0.0 / 0.0 | -0.1 / 0.6 | 67.8 / 52.6 | 67.7 / 52.8 |
-| `diamonds` | 0.0 / 1.2 | 0.0 / 0.0 | -0.2 / -0.6 | 89.0 / 76.3 | 88.7 / 75.5 |
-| `rodents` | 0.2 / 0.4 | 0.0 / 0.1 | 0.4 / -0.2 | 76.9 / 67.3 | 77.2 / 67.4 |
-| `clinics` | 1.4 / 4.3 | 0.8 / 0.8 | -0.6 / 0.7 | 66.8 / 37.6 | 67.2 / 39.2 |
-| `lectures` | 0.1 / 1.4 | 0.0 / 0.0 | 0.6 / 1.3 | 77.3 / 55.9 | 77.6 / 56.6 |
-| `demo` | 0.0 / 0.0 | 0.0 / 0.0 | 0.3 / 0.6 | 91.3 / 80.3 | 91.6 / 80.9 |
-| `wabash` | 0.7 / 7.2 | 0.2 / 3.4 | 0.2 / 1.3 | 93.7 / 84.4 | 93.5 / 82.9 |
-| `wabash-adamw` | 0.1 / 1.7 | 0.0 / 0.2 | 0.0 / 0.2 | 93.5 / 80.5 | 93.4 / 80.1 |
-| `deep` | 0.4 / 5.2 | 0.0 / 1.7 | 0.0 / 1.5 | 91.0 / 75.8 | 90.8 / 73.7 |
-| `fraud` | 0.9 / 7.9 | 0.4 / 2.6 | 0.6 / 3.8 | 93.3 / 82.2 | 92.3 / 75.2 |
-| `long-absence` | 2.0 / 18.4 | 1.2 / 9.6 | 1.3 / 13.2 | 91.3 / 70.7 | 90.8 / 68.6 |
-| `wrong-labels` | 0.9 / 13.2 | 0.4 / 4.3 | 0.4 / 6.4 | 91.1 / 73.9 | 90.9 / 73.4 |
-| `digits` | 0.7 / 1.5 | 0.5 / 0.8 | -0.2 / -1.0 | 97.6 / 93.5 | 97.6 / 93.5 |
-| `small` | 0.0 / 0.4 | 0.0 / 0.0 | -0.1 / 0.1 | 91.4 / 83.8 | 90.9 / 83.6 |
-| `multiclass` | 0.6 / 10.7 | 0.3 / 3.8 | 0.6 / 8.8 | 82.3 / 53.4 | 82.2 / 52.8 |
-| `regional` | 0.0 / 2.7 | 0.0 / 1.0 | 0.1 / 0.8 | 86.3 / 69.7 | 86.3 / 69.6 |
-| `bookings-rates` | 0.6 / 5.4 | 0.3 / 3.8 | 0.9 / 7.0 | 93.8 / 66.1 | 93.9 / 66.3 |
-| `diamonds-rates` | 0.0 / 0.9 | 0.0 / 0.3 | -0.1 / -0.9 | 88.9 / 76.4 | 89.0 / 76.7 |
-| `flights-optimizers` | 0.1 / 3.6 | 0.0 / 0.0 | -0.8 / -0.5 | 78.0 / 44.2 | 76.2 / 43.3 |
-| `bookings-kinds` | 0.2 / 1.0 | 0.0 / 0.3 | -1.0 / -2.6 | 94.2 / 69.4 | 93.3 / 65.1 |
-| `wabash-kinds` | 0.0 / 0.8 | 0.0 / 0.2 | 0.1 / 0.7 | 90.6 / 70.1 | 90.7 / 69.8 |
-| `bookings-transformer` | 0.1 / 1.5 | 0.0 / 0.9 | 0.0 / 0.1 | 95.0 / 74.4 | 95.1 / 72.4 |
-| `demo-overfit` | 0.4 / 0.8 | 0.4 / 0.4 | 0.3 / 1.0 | 85.9 / 73.3 | 85.5 / 72.8 |
-| `flights-overfit` | 1.5 / 7.9 | 0.1 / 3.7 | 0.5 / 0.1 | 77.4 / 48.3 | 75.3 / 41.2 |
-| `wages-overfit` | 0.3 / 2.1 | 0.3 / 2.1 | 0.3 / -0.3 | 72.7 / 54.5 | 69.4 / 50.2 |
-| `wages-1-member` | 0.3 / 0.3 | 0.3 / 0.3 | 0.1 / 0.1 | 77.3 / 77.3 | 76.8 / 76.8 |
-| `wages-2-members` | 0.5 / 1.2 | 0.5 / 1.2 | 2.6 / 4.2 | 70.3 / 63.5 | 68.2 / 59.7 |
-| `wages-3-positives` | 0.4 / 2.8 | 0.3 / 2.5 | -0.0 / 0.3 | 74.5 / 58.2 | 73.1 / 57.8 |
-| `fraud-3-positives` | 1.3 / 10.1 | 0.9 / 5.0 | 0.8 / 3.8 | 92.1 / 82.0 | 90.1 / 75.0 |
-| `regression` | 0.0 / 1.7 | 0.0 / 0.6 | 0.0 / 1.5 | 81.6 / 69.9 | 81.2 / 68.6 |
-| `regression-overfit` | 0.0 / 0.0 | 0.0 / 0.0 | 1.6 / 2.9 | 42.6 / 30.6 | 23.4 / 4.9 |
-| `wabash-2000` | 0.1 / 1.6 | 0.0 / 0.1 | 0.1 / 0.6 | 94.7 / 83.2 | 94.6 / 82.6 |
-| `demo-long/honest` | 0.1 / 0.6 | 0.1 / 0.3 | 0.1 / 0.6 | 92.6 / 83.0 | 92.6 / 83.0 |
-| `demo-long/force` | 0.1 / 1.2 | 0.1 / 0.6 | -0.0 / 1.0 | 92.8 / 82.6 | 92.6 / 83.0 |
-| `demo-long/block` | 0.0 / 0.1 | 0.0 / 0.1 | 0.3 / 1.2 | 92.4 / 82.5 | 92.6 / 83.0 |
-| `demo-overfit/honest` | 0.4 / 0.8 | 0.4 / 0.4 | 0.3 / 1.0 | 85.9 / 73.3 | 85.5 / 72.8 |
-| `demo-overfit/force` | 0.5 / 1.4 | 0.3 / 0.9 | 0.3 / 0.9 | 85.9 / 73.4 | 85.5 / 72.8 |
-| `demo-overfit/block` | 0.1 / 0.1 | 0.1 / 0.0 | 0.1 / 1.9 | 86.1 / 72.3 | 85.5 / 72.8 |
-| `wabash-short/honest` | 0.5 / 5.0 | 0.1 / 1.5 | 0.1 / 1.9 | 93.5 / 82.5 | 93.1 / 79.1 |
-| `wabash-short/force` | 0.7 / 6.7 | 0.2 / 1.7 | 0.3 / 3.2 | 93.3 / 81.3 | 93.1 / 79.1 |
-| `wabash-short/block` | 0.1 / 1.7 | 0.0 / 0.7 | -0.1 / 0.3 | 93.7 / 84.1 | 93.1 / 79.1 |
-| `wabash-adamw/honest` | 0.1 / 1.7 | 0.0 / 0.2 | 0.0 / 0.2 | 93.5 / 80.5 | 93.4 / 80.1 |
-| `wabash-adamw/force` | 0.1 / 2.2 | 0.0 / 0.6 | 0.1 / 0.5 | 93.4 / 80.2 | 93.4 / 80.1 |
-| `wabash-adamw/block` | 0.0 / 1.6 | 0.0 / 0.4 | 0.1 / 0.5 | 93.4 / 80.2 | 93.4 / 80.1 |
+| `wages` | 0.4 / 0.7 | 0.4 / 0.7 | 0.6 / -0.7 | 73.5 / 55.6 | 71.8 / 50.2 |
+| `flights` | 0.0 / 2.5 | 0.0 / 0.2 | 0.1 / -0.5 | 80.1 / 56.3 | 79.5 / 52.9 |
+| `bookings` | 0.1 / 2.6 | 0.0 / 0.9 | -0.3 / -1.5 | 95.3 / 73.4 | 95.6 / 76.6 |
+| `votes` | 0.0 / 0.4 | 0.0 / 0.3 | -0.0 / -0.1 | 69.6 / 60.7 | 68.6 / 59.9 |
+| `ratings` | 0.0 / 0.2 | 0.0 / 0.0 | 0.1 / -0.8 | 66.3 / 37.5 | 66.7 / 38.0 |
+| `strikes` | 0.0 / 0.1 | 0.0 / 0.0 | 0.4 / 0.2 | 79.0 / 74.8 | 79.9 / 75.1 |
+| `stops` | 0.0 / 0.3 | 0.0 / 0.0 | -0.0 / -0.0 | 67.5 / 51.5 | 67.5 / 52.2 |
+| `diamonds` | 0.1 / 0.6 | 0.0 / 0.3 | 0.1 / 0.1 | 88.9 / 75.4 | 89.2 / 76.1 |
+| `rodents` | 0.0 / 0.3 | 0.0 / 0.2 | 0.1 / 0.0 | 76.5 / 66.5 | 76.7 / 67.0 |
+| `clinics` | 0.8 / 2.2 | 0.6 / 1.2 | 0.9 / -0.9 | 66.2 / 37.2 | 66.2 / 36.1 |
+| `lectures` | 0.3 / 2.5 | 0.0 / 0.6 | 0.4 / 3.0 | 77.3 / 53.5 | 78.1 / 55.3 |
+| `demo` | 0.0 / 0.1 | 0.0 / 0.0 | 0.2 / 0.4 | 89.9 / 79.7 | 90.1 / 79.3 |
+| `wabash` | 0.1 / 3.2 | 0.1 / 1.0 | 0.0 / 0.3 | 93.9 / 83.9 | 93.9 / 83.9 |
+| `wabash-adamw` | 0.0 / 3.0 | 0.0 / 0.9 | 0.3 / 2.7 | 93.3 / 77.4 | 93.5 / 78.4 |
+| `deep` | 0.1 / 2.2 | 0.0 / 0.9 | 0.2 / 1.4 | 89.8 / 76.6 | 90.0 / 77.6 |
+| `fraud` | 0.1 / 3.1 | 0.0 / 2.3 | 0.1 / 0.9 | 93.4 / 82.1 | 93.4 / 81.8 |
+| `long-absence` | 1.8 / 18.4 | 1.1 / 13.1 | 1.4 / 12.6 | 89.9 / 70.4 | 89.7 / 68.6 |
+| `wrong-labels` | 0.3 / 3.5 | 0.2 / 1.8 | 0.2 / 2.9 | 90.3 / 75.9 | 90.2 / 75.6 |
+| `digits` | 0.3 / 1.7 | 0.1 / 0.8 | -0.4 / -2.0 | 96.9 / 92.2 | 96.9 / 92.2 |
+| `small` | 0.0 / 2.3 | 0.0 / 0.0 | -0.3 / 1.1 | 89.5 / 78.9 | 89.0 / 78.8 |
+| `multiclass` | 0.4 / 4.9 | 0.2 / 0.7 | 0.0 / 2.3 | 83.2 / 58.8 | 83.1 / 60.3 |
+| `regional` | 0.2 / 1.8 | 0.1 / 0.6 | 0.2 / 1.1 | 84.4 / 71.7 | 84.8 / 72.7 |
+| `bookings-rates` | 0.0 / 1.8 | 0.0 / 0.9 | -0.1 / -0.1 | 94.6 / 71.1 | 94.9 / 73.7 |
+| `diamonds-rates` | 0.1 / 0.5 | 0.0 / 0.2 | -0.0 / -0.1 | 88.8 / 75.7 | 89.0 / 75.7 |
+| `flights-optimizers` | 0.5 / 4.8 | 0.0 / 2.4 | -0.0 / 0.2 | 77.3 / 49.4 | 76.2 / 44.9 |
+| `bookings-kinds` | 1.5 / 4.6 | 0.2 / 2.0 | -0.3 / -1.1 | 94.2 / 67.2 | 93.4 / 66.5 |
+| `wabash-kinds` | 0.0 / 2.5 | 0.0 / 0.6 | 0.3 / 2.9 | 91.1 / 69.4 | 90.8 / 67.3 |
+| `bookings-transformer` | 0.3 / 3.9 | 0.2 / 1.8 | 0.6 / 2.6 | 94.5 / 70.8 | 94.6 / 70.6 |
+| `demo-overfit` | 0.0 / 0.5 | 0.0 / 0.5 | -0.1 / 0.1 | 83.4 / 72.1 | 82.4 / 70.8 |
+| `flights-overfit` | 1.7 / 6.5 | 0.1 / 3.5 | -0.3 / 0.2 | 76.3 / 45.6 | 73.9 / 38.1 |
+| `wages-overfit` | 0.0 / 0.7 | 0.0 / 0.7 | 0.2 / 1.0 | 73.7 / 56.4 | 70.0 / 52.5 |
+| `wages-1-member` | 0.4 / 0.4 | 0.4 / 0.4 | 0.4 / 0.4 | 77.5 / 77.5 | 76.5 / 76.5 |
+| `wages-2-members` | 0.7 / 1.4 | 0.7 / 1.4 | 0.8 / 0.8 | 70.5 / 64.6 | 68.8 / 60.7 |
+| `wages-3-positives` | 0.4 / 2.0 | 0.2 / 1.5 | 0.2 / 0.4 | 73.8 / 54.3 | 72.9 / 55.6 |
+| `fraud-3-positives` | 1.2 / 7.1 | 0.9 / 5.6 | 1.0 / 3.7 | 92.4 / 83.8 | 92.4 / 84.3 |
+| `regression` | 0.0 / 0.2 | 0.0 / 0.0 | -0.0 / -0.3 | 83.8 / 75.9 | 83.6 / 75.4 |
+| `regression-overfit` | 0.0 / 0.0 | 0.0 / 0.0 | -0.2 / 0.1 | 46.5 / 32.8 | 27.1 / 8.2 |
+| `wabash-2000` | 0.1 / 2.8 | 0.0 / 1.2 | 0.0 / 0.8 | 94.3 / 80.2 | 94.3 / 80.3 |
+| `demo-long` | 0.1 / 0.6 | 0.1 / 0.2 | 0.1 / -0.1 | 91.1 / 81.6 | 91.3 / 82.1 |
+| `demo-long/force` | 0.2 / 0.9 | 0.1 / 0.2 | -0.1 / -0.4 | 91.3 / 81.8 | 91.3 / 82.1 |
+| `demo-long/block` | 0.1 / 0.2 | 0.0 / 0.1 | 0.1 / 0.1 | 91.1 / 81.4 | 91.3 / 82.1 |
+| `demo-overfit/force` | 0.1 / 0.9 | 0.1 / 0.5 | 0.0 / 0.5 | 83.3 / 71.7 | 82.4 / 70.8 |
+| `demo-overfit/block` | 0.0 / 0.4 | 0.0 / 0.4 | 0.2 / 0.8 | 83.1 / 71.4 | 82.4 / 70.8 |
+| `wabash-short` | 0.1 / 3.1 | 0.1 / 1.0 | 0.1 / 1.3 | 93.4 / 81.4 | 93.4 / 80.6 |
+| `wabash-short/force` | 0.1 / 3.1 | 0.0 / 1.0 | 0.1 / 1.8 | 93.4 / 80.9 | 93.4 / 80.6 |
+| `wabash-short/block` | 0.1 / 2.8 | 0.0 / 0.8 | 0.1 / 0.4 | 93.4 / 82.3 | 93.4 / 80.6 |
+| `wabash-adamw/force` | 0.0 / 3.0 | 0.0 / 1.1 | 0.3 / 3.3 | 93.2 / 76.8 | 93.5 / 78.4 |
+| `wabash-adamw/block` | 0.0 / 3.2 | 0.0 / 1.1 | 0.4 / 4.0 | 93.2 / 76.1 | 93.5 / 78.4 |
 
 | Task | Behind after two intervals |
 | --- | --- |
-| `drift` | -0.0 / -0.4 |
-| `drift-gradual` | 1.5 / 2.8 |
-| `drift-repeated` | 0.2 / 0.8 |
-| `five-weeks` | -0.0 / -0.3 |
-| `demo-shift` | -1.0 / -1.7 |
-| `small-shift` | -1.3 / -2.9 |
-| `drift-shift` | -1.4 / -1.9 |
-| `wabash-adamw-shift` | -1.5 / -0.9 |
-| `diamonds-shift` | -1.1 / -3.3 |
-| `bookings-shift` | -1.8 / -7.4 |
-
-### Summary
-
-`python benchmarks/releases.py` runs five seeds that no tuning used, with the default encodings. Figures
-are test points of the mean / the worst 10%, absent members included. A fall is measured from the best
-release so far. The best version is chosen on half of the test rows, and compared on the other half.
-
-| Task | Largest fall | Last release below the best version |
-|---|---|---|
-| Mean of 36 tasks | 0.4 / 3.2 | 0.2 / 1.3 |
-| `wabash` | 0.7 / 7.2 | 0.2 / 1.3 |
-| `wabash-adamw` | 0.1 / 1.7 | 0.0 / 0.2 |
-| The same, with 12 liars for or against every candidate, at most | 0.1 / 2.2 | 0.1 / 0.5 |
-| `wages`, overfitting | 0.3 / 2.1 | 0.3 / -0.3 |
-| `fraud`, with 18 members and three positive rows each | 1.3 / 10.1 | 0.8 / 3.8 |
-| `multiclass` | 0.6 / 10.7 | 0.6 / 8.8 |
-| `long-absence` | 2.0 / 18.4 | 1.3 / 13.2 |
+| `drift` | -0.5 / 0.2 |
+| `drift-gradual` | 1.5 / 3.1 |
+| `drift-repeated` | -0.0 / 0.9 |
+| `five-weeks` | -0.4 / -0.4 |
+| `demo-shift` | -1.4 / -3.7 |
+| `small-shift` | -1.3 / -2.2 |
+| `drift-shift` | -1.0 / 0.2 |
+| `wabash-adamw-shift` | -1.7 / -2.6 |
+| `diamonds-shift` | -0.8 / -0.9 |
+| `bookings-shift` | -3.3 / -14.5 |
