@@ -86,6 +86,10 @@ Workers tick twice a second instead of five times, with their other timers: an i
 wake-ups a second to 3. Not measured alone: `TCP_DEFER_ACCEPT`, which hides port probes from the probed process, and
 skipping the disk probe's third write when it cannot change the median.
 
+Together, in three alternating runs of b74cfa6 and 37d5286, an idle server among three fell from 0.043-0.048 cores to
+0.031-0.039. A round over 570 s fell from 139 core-seconds to 114 (one run each, concurrently, on the busy VM).
+Among nine, the control process alone takes 0.022-0.030 cores, with 64 heartbeats and 8 port probes a second.
+
 While uploads trickle in, positions and contact probes run at their full rate. They are most of the
 6,666 entries above.
 

@@ -91,3 +91,21 @@ With 20 members and five servers on 8 cores, the third round of d0ebbb3 took 2.6
 every version verified. Two runs of Flower between those took 21.2 and 23.7 s: a ratio of 8.0 to 9.6,
 against a target of 10. The servers use 10 core-seconds and the members about 8, which 8 cores cannot
 do in under 2.25 s.
+
+With the later changes above, 69fc6cd took 2.90, 2.66 and 2.69 s against Flower's 24.5, 23.0 and 21.8: a ratio of 8.5.
+Those changes are a tie in whole rounds. Alternating b74cfa6 and 37d5286, rounds 2 to 4 took 2.4-3.6 s and 2.5-3.3 s,
+and an upload on nine servers 158-246 ms and 152-247 ms. Uploads take 1.0 s of the round, downloads 0.75 s, and
+building the model 0.5 s, since each of the five servers applies the step, hashes and erasure-codes 100 MB on the
+same 8 cores. A ratio of ten needs most of that last part removed.
+
+## A small model
+
+600 members with 50,000 parameters on 8 cores, alternating, with the same benchmark and workload:
+
+| Commit | First round (s) | Second | Third | Servers' CPU in the third (core-s) |
+|---|---|---|---|---|
+| 328eec1 | 24.6, 19.5, 13.5 | 10.0, 10.1, 8.7 | 8.1, 8.7, 6.9 | 40, 43, 34 |
+| 69fc6cd | 9.4, 8.6, 7.7 | 8.2, 6.4, 6.1 | 7.5, 6.0, 5.8 | 34, 28, 27 |
+
+Every version of 69fc6cd was verified. The checker of 328eec1 reported a cosine of -0.11 in one of its own layers under
+this workload, which was not investigated.
