@@ -133,6 +133,10 @@ Every miss is of the worst 10%. Likely causes, from the tuning records:
 - A worst 10% of a few members, whose changes are clipped or noisy: `flights-optimizers`, `flights-overfit`,
   `bookings-kinds`, `bookings-transformer`, and presumably the held-out `lectures`.
 
+The stricter rule has a price. In the fairness campaign, on the same seeds, the release of `wabash-adamw` has a worst 10%
+1.8 ± 0.8 below the first rule's, while the latest versions tie. And when `strikes` stops at round 30, four of five runs
+still have their first release, against one before; three are about 3 points of mean AUC behind. That cause is not known.
+
 The second table shows how far the release is, at most, behind the latest version of 20 rounds earlier,
 from 25 to 40 rounds after a shift starts. Only in `drift-gradual`, whose data is then still changing, is that over a point.
 
