@@ -85,11 +85,11 @@ at 8, and costs `regional` 1.2. Weighting long updates down further gains no mor
 ## The count of constants
 
 The earlier count of 30 left out inline factors of 2. With those that are choices, the policy that computes a step had
-41, and now has 30. The guard and the release rule are not in that count. tests/aggregation/test_constant_count.py lists
+40, and now has 30. The guard and the release rule are not in that count. tests/aggregation/test_constant_count.py lists
 the constants and every exemption.
 
 - Three were deleted: the two above, and a margin on the progress after an exact cancellation.
-- Eight were merged into constants with a similar meaning and value. `SIGNIFICANT_CHANGE`, `RECENT_ROUND_COUNT` and
+- Seven were merged into constants with a similar meaning and value. `SIGNIFICANT_CHANGE`, `RECENT_ROUND_COUNT` and
   `max_norm_ratio` each serve several rules, so the policy has more rules than constants.
 - Wrong guess: that the bound on a smoothed loss, twice the latest plus the median, had no effect. Without it `mlarge` lost
   3.3 ± 1.3. Smoothing loss ratios instead cost 5.5 ± 2.5 in `bookings` with a member that sends -10 times the mean.
