@@ -36,8 +36,8 @@ Memory rose from 1.5-1.6 to 2.1-2.4 GB, and a healthy burst's acknowledgement p9
 
 ## After the work on lost tiles and packed matrices
 
-Commit 69fc6cd, with 40 cores for the members instead of 80. That lengthens the transfers, so compare the first three rows
-only within this table. Runs alternated twice. The first pair lost its reports, so its times count from the last
+Commit 69fc6cd, on other machines, with only 40 cores for the members. That lengthens the transfers, so compare whole
+rounds only within this table. Two changes to downloads were [reverted](transfer-cpu.md) after these runs. Runs alternated twice. The first pair lost its reports, so its times count from the last
 acknowledgement, its models were not verified, and 32 of 328eec1's downloads were cut off.
 
 | | 328eec1 | 69fc6cd | Target |

@@ -75,8 +75,10 @@ A later series, as CPU time on a busy machine:
 Until a process has freed a large block, glibc trims the heap after every run, which caused 36,000-61,000 page faults
 an update. The benchmarks had hidden that, because they free large arrays while they start.
 
-Steps are applied and hashed while they arrive. That saves no CPU time, but on a limited link it leaves only the write
-of the held model after the last byte. Its gain was not measured alone.
+Commit 2c3053a applied and hashed steps while they arrived. That saves no CPU time, but on a limited link it should leave
+only the write of the held model after the last byte. Together with Reno for downloads (424e22c), 400 downloads on
+separate machines took 5.9-9.8 s, against 5.5-6.7 s at 328eec1. Before both changes, the two had tied. Those members
+had fewer cores than in the earlier runs, so the cause is uncertain. Neither change had shown a gain, and both were reverted.
 
 New huge pages are [slow after an idle period](client-transfers.md), so the trial converted a buffer with
 `MADV_COLLAPSE` at its first reuse. Rounds 3 to 5 on one machine were a tie: 2.4-3.8 s without it and

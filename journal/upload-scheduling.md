@@ -103,5 +103,5 @@ with BBR and in none of 10 with Reno. That is too few to prove anything, so the 
 the pacing rate above. Long paths keep BBR, for the sake of members on lossy links.
 
 Downloads have the same symptom. In nine bursts on nine servers, 97% of 400 were done after 4.1-4.7 s, and
-the last after 4.6-8.5 s. Servers therefore use Reno on short paths too. A loopback interface limited to
+the last after 4.6-8.5 s. Reno for them was [tried and reverted](transfer-cpu.md). A loopback interface limited to
 2.4 Gbit/s did not reproduce the tail: 44 downloads took 3.2 s with either algorithm.

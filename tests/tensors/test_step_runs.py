@@ -1,17 +1,14 @@
 """Applying adjacent records together gives the bytes of the function in docs/encodings.md."""
 
-import hashlib
 import re
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from layerfair.client.step_application import StepApplication
 from layerfair.tensors.schema import DTYPE_BY_CODE
 from layerfair.tensors.step_file import (
     PayloadEncoder,
-    StepFileError,
     StepRecord,
     apply_step_files,
     encode_table,
@@ -22,7 +19,7 @@ RECORD_COUNT = 200
 FINITE_VALUES = [0.0, -0.0, 1e-42, -1e-42, 1.0, -0.3, 6e4]
 
 
-def create_model_and_step(generator, base_values, step_sizes, is_shuffled=False, has_padding=True):
+def create_model_and_step(generator, base_values, step_sizes, has_padding=True):
     model, payloads, records, code, is_variance = b"", b"", [], "F32", False
     table_size = get_table_size(RECORD_COUNT, is_dithered=True)
     for _ in range(RECORD_COUNT):
@@ -43,8 +40,6 @@ def create_model_and_step(generator, base_values, step_sizes, is_shuffled=False,
         values = generator.choice([-2, 0, 5] if code == "I32" else base_values, count)
         model += values.astype(DTYPE_BY_CODE[code]).tobytes()
         payloads += payload
-    if is_shuffled:
-        records = [records[index] for index in generator.permutation(RECORD_COUNT)]
     return model, encode_table(records, table_size + len(payloads)) + payloads
 
 
@@ -68,24 +63,3 @@ def test_steps_give_the_documented_bytes(base_values, step_sizes, has_padding):
     apply_step_files(memoryview(2 * step), actual := np.frombuffer(model, np.uint8).copy())
     assert expected != model
     np.testing.assert_array_equal(actual, np.frombuffer(expected, np.uint8))
-
-
-@pytest.mark.parametrize("is_shuffled", [False, True])
-@pytest.mark.parametrize("file_count", [0, 1, 2])
-def test_steps_are_applied_and_hashed_while_they_arrive(file_count, is_shuffled):
-    generator = np.random.default_rng(1)
-    model, step = create_model_and_step(generator, FINITE_VALUES, [0.1], is_shuffled)
-    content = file_count * step
-    apply_step_files(memoryview(content), expected := np.frombuffer(model, np.uint8).copy())
-    buffer, actual = bytearray(len(content)), np.frombuffer(model, np.uint8).copy()
-    application, offset = StepApplication(memoryview(buffer), actual), 0
-    while offset < len(content):
-        application.apply_received_steps(offset)
-        start, offset = offset, min(len(content), offset + int(generator.choice([1, 20, 3000])))
-        buffer[start:offset] = content[start:offset]
-    assert not file_count or actual.tobytes() != model
-    application.apply_received_steps(offset)
-    assert application.get_verified_model(hashlib.sha256(expected).hexdigest()) is actual
-    np.testing.assert_array_equal(actual, expected)
-    with pytest.raises(StepFileError, match="SHA-256 differs"):
-        application.get_verified_model(hashlib.sha256(b"").hexdigest())

@@ -58,7 +58,7 @@ def replace_bbr_on_short_path(connection: socket.socket) -> None:
     On long paths it stays, since it is far faster than Reno there when packets are lost.
     """
     if sys.platform == "linux":
-        with suppress(OSError, ValueError, struct.error):
+        with suppress(OSError, struct.error):
             algorithm = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3)
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_MIN_RTT.size)
             if algorithm == b"bbr" and _TCPI_MIN_RTT.unpack(info)[0] < _MAX_LOCAL_RTT_MICROSECONDS:

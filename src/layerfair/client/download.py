@@ -4,7 +4,6 @@ import hashlib
 import json
 import logging
 from collections.abc import Mapping
-from contextlib import suppress
 from dataclasses import dataclass, field
 from email.message import Message
 from functools import cached_property
@@ -27,11 +26,11 @@ from layerfair.client.errors import (
 from layerfair.client.held_model import HeldModel
 from layerfair.client.high_water_mark import HighWaterMark
 from layerfair.client.progress import ModelKind, ProgressCallback, TransferProgress
-from layerfair.client.step_application import StepApplication
+from layerfair.client.subnormals import preserve_subnormals
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import get_frozen_names, view_weights
-from layerfair.tensors.step_file import StepFileError
+from layerfair.tensors.step_file import StepFileError, apply_step_files
 
 logger = logging.getLogger("layerfair.client")
 
@@ -74,7 +73,6 @@ class PartialDownload:
         self.content = allocate_buffer(int(headers["Layerfair-Size"] or headers["Content-Length"]))
         self.offset = 0
         self.hasher = hashlib.sha256()
-        self.application: StepApplication | None = None
         self.settings: dict[str, Any] = {}
 
 
@@ -157,20 +155,18 @@ class Download:
         models = [HeldModel(self.state_directory, kind) for kind in reversed(self.held_kinds)]
         return {digest: model for model in models if (digest := model.read_digest())}
 
-    def _start_application(self, partial: PartialDownload) -> StepApplication | None:
-        if held_model := self._find_held_models().get(partial.base_digest or ""):
-            with suppress(OSError):
-                return StepApplication(partial.content.data, held_model.read_content())
-        return None
-
     def _apply_steps(self, partial: PartialDownload) -> NDArray[np.uint8] | None:
         """Return the verified model, or None if it has to be downloaded whole."""
-        reason = "the held copy has been replaced, or is unreadable"
+        reason = "the held copy has been replaced"
         try:
-            if partial.application:
-                partial.application.apply_received_steps(partial.offset)
-                return partial.application.get_verified_model(partial.digest)
-        except StepFileError as error:
+            if held_model := self._find_held_models().get(partial.base_digest or ""):
+                content = held_model.read_content()
+                with preserve_subnormals():
+                    apply_step_files(partial.content.data, content)
+                if hashlib.sha256(content.data).hexdigest() == partial.digest:
+                    return content
+                reason = "the SHA-256 differs"
+        except (OSError, StepFileError) as error:
             reason = str(error)
         logger.info("%s %d is downloaded whole: %s", self.kind, partial.number, reason)
         self._is_held_model_usable = False
@@ -211,8 +207,6 @@ class Download:
                 partial = PartialDownload(response.headers, held_digests)
                 if self.high_water_mark:
                     self.high_water_mark.check_number(state, number, partial.digest)
-                if partial.has_steps:
-                    partial.application = self._start_application(partial)
                 self.partial = partial
             # A resumed download may have a later number, since equal weights share an entity tag.
             self.partial.version = int(response.headers["Layerfair-Version"])
@@ -224,8 +218,6 @@ class Download:
     def _read_content(self, call: Call, connection: Connection, partial: PartialDownload) -> None:
         content = partial.content.data
         while partial.offset < len(content):
-            if partial.application:
-                partial.application.apply_received_steps(partial.offset)
             call.check_deadline()
             block = content[partial.offset : partial.offset + _BLOCK_BYTES]
             count = connection.read_into(block)

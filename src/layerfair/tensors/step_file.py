@@ -7,7 +7,6 @@ import struct
 import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -71,13 +70,6 @@ class StepRecord(NamedTuple):
     @property
     def model_stop(self) -> int:
         return self.model_offset + self.value_count * DTYPE_BY_CODE[self.dtype_code].itemsize
-
-
-class StepProgress(NamedTuple):
-    required_size: int
-    """The leading bytes of the step files that the next iteration reads."""
-    final_size: int
-    """The leading bytes of the model that no later iteration changes."""
 
 
 _Entry = tuple[StepRecord, memoryview]  # A record and its payload.
@@ -204,20 +196,14 @@ def iterate_records(content: memoryview) -> Iterator[tuple[StepRecord, NDArray[n
         yield record, decode_payload(record, payload)
 
 
-def _parse_prefix(content: memoryview) -> tuple[struct.Struct, int, int]:
-    """Return the first file's record layout, the offset of its first payload, and its size."""
-    magic, record_count, file_size = _PREFIX.unpack_from(content)
-    table_size = get_table_size(record_count, magic == _DITHERED_MAGIC)
-    if magic not in _RECORD_BY_MAGIC or not table_size <= file_size <= len(content):
-        received = bytes(content[: _PREFIX.size])
-        raise StepFileError(f"expected one of {list(_RECORD_BY_MAGIC)}, received {received!r}")
-    return _RECORD_BY_MAGIC[magic], table_size, file_size
-
-
 def _iterate_entries(content: memoryview) -> Iterator[_Entry]:
     while len(content):
-        layout, table_size, file_size = _parse_prefix(content)
-        for row in layout.iter_unpack(content[_PREFIX.size : table_size]):
+        magic, record_count, file_size = _PREFIX.unpack_from(content)
+        table_size = get_table_size(record_count, magic == _DITHERED_MAGIC)
+        if magic not in _RECORD_BY_MAGIC or not table_size <= file_size <= len(content):
+            received = bytes(content[: _PREFIX.size])
+            raise StepFileError(f"expected one of {list(_RECORD_BY_MAGIC)}, received {received!r}")
+        for row in _RECORD_BY_MAGIC[magic].iter_unpack(content[_PREFIX.size : table_size]):
             record = StepRecord(row[0], row[1], row[2].decode().rstrip(), *row[3:])
             yield record, content[record.payload_offset :][: record.payload_size]
         content = content[file_size:]
@@ -256,27 +242,8 @@ def _apply_run(run: list[_Entry], model: NDArray[np.uint8]) -> None:
 
 def apply_step_files(content: memoryview, model: NDArray[np.uint8]) -> None:
     """Apply concatenated step files to a model file's bytes in place, or raise StepFileError."""
-    for _ in iterate_step_application(content, model):
-        pass
-
-
-def iterate_step_application(
-    content: memoryview, model: NDArray[np.uint8]
-) -> Iterator[StepProgress]:
-    """Like `apply_step_files`, for a buffer `content` that is filled between the iterations."""
-    start = 0
     try:
-        while start < len(content):
-            yield StepProgress(start + _PREFIX.size, 0)
-            _, table_size, file_size = _parse_prefix(content[start:])
-            yield StepProgress(start + table_size, 0)
-            stop = start + file_size
-            runs = list(_iterate_runs(content[start:stop]))
-            min_offsets = list(accumulate((run[0][0].model_offset for run in reversed(runs)), min))
-            for run, min_offset in zip(runs, reversed(min_offsets), strict=True):
-                size = max(record.payload_offset + record.payload_size for record, _ in run)
-                yield StepProgress(start + size, min_offset if stop == len(content) else 0)
-                _apply_run(run, model)
-            start = stop
+        for run in _iterate_runs(content):
+            _apply_run(run, model)
     except (ValueError, KeyError, struct.error, zstandard.ZstdError) as error:
         raise StepFileError(f"cannot apply the step file: {error!r}") from error

@@ -8,7 +8,6 @@ from functools import partial
 
 from aiohttp import web
 
-from layerfair._support.sockets import replace_bbr_on_short_path
 from layerfair.errors import UnavailableError
 from layerfair.protocol.encodings import (
     BASE_DIGEST_HEADER,
@@ -156,8 +155,6 @@ async def _send_representation(
     response = web.StreamResponse(status=206 if byte_range else 200, headers=headers)
     start, stop = (byte_range.start, byte_range.stop) if byte_range else (0, body.size)
     response.content_length = stop - start
-    if connection := request.get_extra_info("socket"):
-        replace_bbr_on_short_path(connection)
     for file in () if request.method == "HEAD" else body.files:
         size = file.reference.size
         await _send_file(request, response, file, range(max(0, start), min(size, stop)))
