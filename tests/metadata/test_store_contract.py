@@ -20,6 +20,7 @@ from layerfair.metadata import (
     Range,
     Transaction,
 )
+from layerfair.metadata.gateway import MAX_CONNECTIONS
 from layerfair.supervisor.stores import open_metadata_store
 
 PREFIX = Range("t/", is_prefix=True)
@@ -262,3 +263,11 @@ async def test_stopped_backend_is_unavailable(tmp_path, server_count):
     await store.wait_for_change("t/", 0, 0.1)
     await store.close()
     cluster.close()
+
+
+async def test_waiting_on_many_prefixes_in_turn_leaves_connections_for_requests(store):
+    for index in range(2 * MAX_CONNECTIONS):
+        revision = await store.commit(Transaction(puts={f"t/{index}/key": b"1"}))
+        assert await store.wait_for_change(f"t/{index}/", revision, 0.001) is False
+    await store.commit(Transaction(puts={"t/0/key": b"2"}))
+    assert await store.wait_for_change("t/0/", revision, 30)

@@ -17,6 +17,9 @@ IDLE_TIMEOUT_SECONDS = 30.0
 RECONNECT_DELAY_SECONDS = 0.25
 
 _HISTORY_LENGTH = 1024
+# Each stream holds a connection to etcd, and each round has new prefixes. Beyond this count, the
+# least recently used streams without waiters end, so that short rounds do not exhaust the pool.
+_MAX_STREAM_COUNT = 64
 
 
 class Change(NamedTuple):
@@ -98,8 +101,10 @@ class ChangeNotifier:
         return self._subscriptions[prefix]
 
     def _unsubscribe_idle(self) -> None:
-        for prefix in [prefix for prefix, item in self._subscriptions.items() if item.is_idle()]:
-            self._unsubscribe(prefix)
+        newest_first = sorted(self._subscriptions.items(), key=lambda pair: -pair[1].used_at)
+        for rank, (prefix, item) in enumerate(newest_first):
+            if item.is_idle() or (rank >= _MAX_STREAM_COUNT and not item.waiters):
+                self._unsubscribe(prefix)
 
     def _unsubscribe(self, prefix: str) -> None:
         if self._subscriptions.pop(prefix, None) is not None:
