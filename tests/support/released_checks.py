@@ -83,6 +83,20 @@ def check_responses(cluster, expected):
     assert get_archive(read_metadata(cluster)).watermark == 8
 
 
+def check_history_constrains_step(client, administrator, base):
+    """Send an update that conflicts with the stored ones, and return the resulting version."""
+    delta = {
+        name: np.full(array.shape, 0 if name in base.frozen_names else -0.01, np.float32)
+        for name, array in base.weights.items()
+    }
+    client.submit_delta(base, delta, EVALUATION)
+    model = client.fetch_model(base.version, timeout=60)
+    client.submit_evaluation(model, EVALUATION)
+    report = administrator.wait_for_report(model.version)
+    assert all(layer["history_share"] > 0 for layer in report["layers"])
+    return model
+
+
 def check_training_continues(cluster, expected):
     """The next round has the pending update, the client's saved update and the stored history."""
     assert list(iterate_versions(cluster.member_kits["Tromsø/2"], None, once=True)) == []
@@ -101,10 +115,13 @@ def check_training_continues(cluster, expected):
             "regular": f"update-{LAST_VERSION}",
             "Tromsø/2": f"version-{LAST_VERSION}-{base.digest[:12]}",
         }
-        assert all(layer["history_share"] > 0 for layer in report["layers"])
+        assert not report["dropped_member_ids"]
 
         model = client.fetch_model(model.version, timeout=60)
         client.submit_evaluation(model, EVALUATION)
+        # This leaves only the stored update that the earlier release wrote.
+        run_command(cluster.admin_kit, "member", "revoke", "Tromsø/2")
+        model = check_history_constrains_step(client, administrator, model)
         run_command(cluster.admin_kit, "model", "rollback", PINNED_VERSION)
         model = client.fetch_model(model.version, timeout=60)
         assert model.digest == expected["responses"][f"/v1/reports/{PINNED_VERSION}"]["digest"]

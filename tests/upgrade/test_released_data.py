@@ -15,13 +15,14 @@ from support.released_checks import (
     EVALUATION,
     LAST_VERSION,
     assert_contains,
+    check_history_constrains_step,
     check_responses,
     check_training_continues,
     check_updates,
     get_when_available,
 )
 
-from layerfair import FairAggregator, MemberUpdate
+from layerfair import Client, FairAggregator, MemberUpdate
 from layerfair._support.serialization import decode_json
 from layerfair.archive.index import ArchiveIndex, prepare_index
 from layerfair.backup.manifest import compute_file_digest
@@ -68,7 +69,9 @@ def test_released_backup_is_restored(release, tmp_path):
         member.put_evaluation(member.fetch_model(base.version), loss=EVALUATION.loss)
         report = administrator.wait_for_report(base.version + 1)
         assert [update["update_id"] for update in report["updates"]] == [f"update-{LAST_VERSION}"]
-        assert all(layer["history_share"] > 0 for layer in report["layers"])
+        assert not report["dropped_member_ids"]
+        with Client(cluster.member_kits["regular"]) as client:
+            check_history_constrains_step(client, administrator, client.fetch_model())
 
 
 def test_export_of_a_released_deployment_keeps_its_schema_and_digest(tmp_path):
@@ -101,6 +104,8 @@ def test_released_aggregator_file_is_loaded(release, tmp_path):
     result = aggregator.aggregate([MemberUpdate("regular", delta, 0.1, 100)])
     assert result.version == 7
     assert np.mean(result.weights["fc1.weight"] - base["fc1.weight"]) > 0.002
+    opposed = MemberUpdate("regular", {name: -array for name, array in delta.items()}, 0.1, 100)
+    result = FairAggregator.load(tmp_path / "aggregator.safetensors").aggregate([opposed])
     assert all(layer.history_share > 0 for layer in result.layers)
     restored = aggregator.aggregate([], restore_version=5)
     np.testing.assert_equal(restored.weights, load_file(tmp_path / "version-5.safetensors"))
