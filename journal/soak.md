@@ -127,6 +127,16 @@ The timeout of an abandoned write was kept in the coordinator's memory. With a c
 more often than every 300 s, the shards of a crashed writer were never collected. A mark in metadata
 now carries the timeout across terms.
 
+## Watch streams exhausted the connections to etcd
+
+At 35f05b6, a run on an overloaded machine ended at round 11,330, because the three servers were never healthy at once.
+Python's memory was level: 373, 396, 401, 403, 403 and 404 MB, by 2,000 rounds. But the coordinator had changed every
+15 to 30 s from the start, and server 1 had between 250 and 490 descriptors.
+
+Each round has two prefixes of its own, and a prefix's watch stream stayed open for 30 s. After about 55 fast rounds,
+the streams held all 128 connections, and reads timed out. The tests have fewer rounds. A process now keeps at most 64 streams, besides those with waiters.
+Wrong guess: that the varying descriptor count of an earlier, shorter run came from the machine's load.
+
 ## Resources in the run of 20,000 rounds
 
 ```sh

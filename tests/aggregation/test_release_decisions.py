@@ -184,7 +184,7 @@ def test_decision_waits_for_missing_members_and_a_quorum_for_bounded_times():
     assert decisions.decide_candidate(candidate, release, [3], age=6).missing_member_ids == ("m3",)
     close = release + np.resize([0.03, -0.015], 10)
     assert decisions.decide_candidate(close, release, [3], age=8) is None
-    assert decisions.decide_candidate(close, release, [3], age=9).outcome != "undecided"
+    assert decisions.decide_candidate(close, release, [3], age=9).outcome == "lost"
     assert decisions.decide_candidate(candidate, release, range(8), age=10) is None
     assert decisions.decide_candidate(candidate, release, range(8), age=11).outcome == "undecided"
 

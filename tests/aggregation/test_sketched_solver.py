@@ -110,12 +110,17 @@ def test_step_keeps_the_guarantees_and_is_near_the_exact_one(
     sketch_widths, roundings, strategy, kind
 ):
     generator, aggregator = np.random.default_rng(0), create_aggregator(SIZE, strategy=strategy)
+    avoidable_fallback_count = 0
     for _ in range(4):
         roundings.clear()
         members = generator.choice(60, 40, replace=False)
         report = check_round(aggregator, generate_matrix(kind, 40, SIZE, generator), members)
         is_exact_required = report.status != "solved" or any(item is None for item in roundings)
         assert any(sketch_widths[-1]) != is_exact_required
+        is_quantized = report.status == "solved" and report.step_bit_count != 32
+        assert is_quantized or is_exact_required
+        avoidable_fallback_count += is_quantized and is_exact_required
+    assert avoidable_fallback_count <= 1
 
 
 def test_opposed_history_is_limited_to_its_share(sketch_widths):

@@ -83,17 +83,18 @@ def check_responses(cluster, expected):
     assert get_archive(read_metadata(cluster)).watermark == 8
 
 
-def check_history_constrains_step(client, administrator, base):
-    """Send an update that conflicts with the stored ones, and return the resulting version."""
+def check_history_constrains_step(client, administrator, model):
+    """Send updates that conflict with the stored ones, and return the resulting version."""
     delta = {
-        name: np.full(array.shape, 0 if name in base.frozen_names else -0.01, np.float32)
-        for name, array in base.weights.items()
+        name: np.full(array.shape, 0 if name in model.frozen_names else -0.01, np.float32)
+        for name, array in model.weights.items()
     }
-    client.submit_delta(base, delta, EVALUATION)
-    model = client.fetch_model(base.version, timeout=60)
-    client.submit_evaluation(model, EVALUATION)
+    for _ in range(2):  # The momentum cancels most of the first one.
+        client.submit_delta(model, delta, EVALUATION)
+        model = client.fetch_model(model.version, timeout=60)
+        client.submit_evaluation(model, EVALUATION)
     report = administrator.wait_for_report(model.version)
-    assert all(layer["history_share"] > 0 for layer in report["layers"])
+    assert all(layer["history_share"] > 0 for layer in report["layers"]), report["layers"]
     return model
 
 
