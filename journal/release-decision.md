@@ -136,8 +136,9 @@ Every miss is of the worst 10%. Likely causes, from the tuning records:
 The stricter rule has a price. In the fairness campaign, on the same seeds, the release of `wabash-adamw` has a worst 10%
 1.8 ± 0.8 below the first rule's, while the latest versions tie. And when `strikes` stops at round 30, four of five runs
 still have their first release, against one before; three are about 3 points of mean AUC behind.
-In reruns of three of those seeds, two had a second release by round 23. In the third, the candidate of round 20 had a lower
-AUC for two of three members, on 64 validation rows each. The first candidate was version 7 in two runs, because the loss had risen.
+`strikes` does not repeat exactly: in a rerun, three of five kept their first release, and those were the three in which the
+guard had restored. In the one examined, that happened at round 5, the first release was version 7, and the candidate of round 20
+had a lower AUC for two of three members, on 64 validation rows each.
 
 The second table shows how far the release is, at most, behind the latest version of 20 rounds earlier,
 from 25 to 40 rounds after a shift starts. Only in `drift-gradual`, whose data is then still changing, is that over a point.
