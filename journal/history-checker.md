@@ -412,11 +412,16 @@ nothing from layerfair. They detected all 26 corruptions of a record. The load w
 | 6ddd17c | Both | 5 | 13 | 265,101 | 10.5 s |
 | 7a2e560 | Both | 5 | 7 | 103,961 | 7.7 s |
 | 780b258 | The second | 1 | 3 | 43,952 | 5.8 s |
+| 0fb1706 | Both | 5 | 12 | 97,346 | 12.1 s |
 | a0f73e4 | The campaign, seeds 9101-9103 | 1 each | 118 | 168,809 | 9.6 s |
 | 6ddd17c | The campaign, seeds 9201-9203 | 1 each | 118 | 154,323 | 9.2 s; 11.2 s for one member |
 
 The first run found two causes of failed attempts, both fixed: a rejoining server that owned no layer got no
 session, and peers reused connections from before a power loss.
+
+The second checker, extended to detect 55 corruptions, also passed 78,524 requests at b4dc883 on one machine. At cf8765e,
+with a load average near 77, one round took 25.7 s, of which all five servers were up for 18 s. Three repeats on a less busy
+machine took at most 5.4 s, so a lack of CPU is the likely cause.
 
 In one other campaign (seed 70002, an overloaded machine), `model_replaced_then_fault` went 18.8 s without applying
 an update. That spanned a failover, a restore from a release, an empty round and the replacement.

@@ -135,6 +135,7 @@ Python's memory was level: 373, 396, 401, 403, 403 and 404 MB, by 2,000 rounds. 
 
 Each round has two prefixes of its own, and a prefix's watch stream stayed open for 30 s. After about 55 fast rounds,
 the streams held all 128 connections, and reads timed out. The tests have fewer rounds. A process now keeps at most 64 streams, besides those with waiters.
+With that, 2,001 rounds and five faults had no violation and about 230 descriptors, and one coordinator through the 1,830 rounds checked.
 Wrong guess: that the varying descriptor count of an earlier, shorter run came from the machine's load.
 
 ## Resources in the run of 20,000 rounds
