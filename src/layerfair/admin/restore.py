@@ -141,7 +141,7 @@ def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> Res
     identities = access.access_list.encode_records()
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     model_path = backup.directory / get_object_name(model.reference)
-    bootstrap = BootstrapFile(1, "", {}, restoring_server=servers[0].name)
+    bootstrap = BootstrapFile(1, "", {}, restoring_server=servers[0].name, nonce=uuid.uuid4().hex)
     with stage_deployment(deployment) as staged:
         write_successor(staged, plan.source, backup.manifest, servers, model_path, bootstrap)
         copy_kits(staged, plan.source, access.kit_credential)

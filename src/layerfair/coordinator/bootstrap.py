@@ -34,6 +34,8 @@ class BootstrapFile:
     """The server that loads a backup instead."""
     move_credential_hash: str | None = None
     """Of the credential with which `layerfair move finish` loads the deployment instead."""
+    nonce: str | None = None
+    """Makes the file of a restore unique, as the credential hashes make the others."""
 
 
 async def wait_for_peers(table: PeerTable) -> None:
