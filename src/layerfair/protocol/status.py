@@ -45,6 +45,8 @@ class ServerStatus(_Document):
 
     name: str
     url: str
+    generation: int = 0
+    """How often the server had been replaced when the machine in this `state` was set up."""
     state: ServerState
     problems: tuple[ServerProblem, ...] = ()
     free_disk_bytes: int | None = None

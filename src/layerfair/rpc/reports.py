@@ -23,6 +23,8 @@ class Ranks:
 class ServerHealth:
     """The content of a server's heartbeat."""
 
+    generation: int = 0
+    """Of the machine that sends it."""
     is_ready: bool = False
     is_complete: bool = False
     """It holds nearly all of its shards, so it can compute its own coordinate ranges."""

@@ -165,6 +165,7 @@ class ControlPlane:
         is_confirmed = self._identity.stored_identity and self._election.is_deployment_initialized
         report = replace(
             table.get_health(own_index),
+            generation=self._node.config.address.generation,
             is_ready=monitor.has_contact and bool(is_confirmed),
             has_metadata_contact=monitor.has_contact,
             is_metadata_slow=monitor.is_slow(),

@@ -45,11 +45,16 @@ def list_server_statuses(
         # The state stays, so that `cluster wait` lets edited files be applied one at a time.
         if detail := settings_differences.get(address.name):
             problems += (ServerProblem(code="settings_mismatch", detail=detail),)
-        health = node.table.get_health(index)
+        health, is_up = node.table.get_health(index), node.table.is_up(index)
         fields = {name: getattr(health, name) for name in _ADMINISTRATOR_FIELDS if is_administrator}
         statuses.append(
             ServerStatus(
-                name=address.name, url=address.url, state=state, problems=problems, **fields
+                name=address.name,
+                url=address.url,
+                generation=health.generation if is_up else address.generation,
+                state=state,
+                problems=problems,
+                **fields,
             )
         )
     return tuple(statuses)
