@@ -15,8 +15,8 @@ from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 
-FORMAT_VERSION: Final = 3
-PROTOCOL_VERSION = 3
+FORMAT_VERSION: Final = 4
+PROTOCOL_VERSION = 4
 IDENTITY_FILE_NAME = "deployment.json"
 
 
@@ -30,7 +30,7 @@ class DeploymentIdentity:
     """The first model version with the current schema."""
     protocol_version: int = PROTOCOL_VERSION
     """Covers every message between servers."""
-    format_version: Literal[2, 3] = FORMAT_VERSION
+    format_version: Literal[2, 3, 4] = FORMAT_VERSION
     """Covers every metadata key and value."""
     policy_version: int = 3
     """Of the aggregation, in which every server takes part. The default is that of format 2."""

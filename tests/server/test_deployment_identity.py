@@ -85,8 +85,8 @@ def test_server_with_swapped_addresses_is_refused_by_its_peers(cluster):
 @pytest.mark.parametrize(
     ("key", "fields", "expected_text"),
     [
-        ("deployment", {"format_version": 4, "region": 1}, "has format_version 4; expected 2 or 3"),
-        ("deployment", {"protocol_version": 4}, "protocol version is 3 for this server, but 4"),
+        ("deployment", {"format_version": 5, "region": 1}, "format_version 5; expected 2, 3 or 4"),
+        ("deployment", {"protocol_version": 5}, "protocol version is 4 for this server, but 5"),
         ("deployment", {"policy_version": 99}, "for this server, but 99"),
         ("published", {"format_version": 4}, "has format_version 4; expected 1, 2 or 3"),
         ("published", {"signature": ""}, "has the unknown field 'signature'"),
@@ -108,8 +108,8 @@ def test_newer_metadata_is_refused(single_server, key, fields, expected_text):
 @pytest.mark.parametrize("name", ["schema.json", "bootstrap.json", "data/deployment.json"])
 def test_newer_file_is_refused(single_server, name):
     path = single_server.config.directory / name
-    with edit_file(path, lambda document: document.update(format_version=4)):
-        assert_refused(single_server, f"{name} has format_version 4")
+    with edit_file(path, lambda document: document.update(format_version=5)):
+        assert_refused(single_server, f"{name} has format_version 5")
 
 
 def test_record_with_an_unknown_field_is_not_decoded():

@@ -15,7 +15,7 @@ from layerfair.cluster.provisioning import Deployment
 from layerfair.config import PORT_NAMES
 
 REPOSITORY = Path(__file__).parents[2]
-COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1"}
+COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1", "0.3.0": "ce98c64"}
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 

@@ -1,4 +1,4 @@
-"""Write the archives in `fixtures/RELEASE/` with the code of release 0.1.0 or 0.2.0.
+"""Write the archives in `fixtures/RELEASE/` with the code of release 0.1.0, 0.2.0 or 0.3.0.
 
     git archive COMMIT src | tar -x -C DIRECTORY    # `support/released.py` lists the commits.
     PYTHONPATH=DIRECTORY/src python tests/upgrade/write_fixtures.py RELEASE
@@ -41,6 +41,7 @@ else:
 OUTPUT_DIRECTORY = Path(__file__).parent / "fixtures" / RELEASE
 MEMBER_IDS = ("regular", "Tromsø/2", "absent", "revoked")
 LAST_ROUND_BY_MEMBER = {"absent": 40, "revoked": 20}
+RELEASED_VERSIONS = (10, 38)
 ROLLBACK_ROUND = 30
 ROUND_COUNT = 42
 RETRIED_VERSIONS = (0, 35, ROUND_COUNT)
@@ -58,6 +59,11 @@ def create_weights():
     }
 
 
+def run_command(admin_kit, *arguments):
+    command = [sys.executable, "-m", "layerfair.cli", *arguments, "--kit", admin_kit]
+    subprocess.run(command, check=True)
+
+
 def use_format_2_features(admin_kit, directory):
     """Replace the model by one with a quantized tensor, a declared buffer and a frozen tensor."""
     path = directory / "replacement.safetensors"
@@ -69,8 +75,9 @@ def use_format_2_features(admin_kit, directory):
         ["member", "rotate", "absent"],
         ["cluster", "rotate-admin"],
     ):
-        command = [sys.executable, "-m", "layerfair.cli", *arguments, "--kit", admin_kit]
-        subprocess.run(command, check=True)
+        run_command(admin_kit, *arguments)
+    if RELEASE == "0.3.0":
+        run_command(admin_kit, "credential", "add", "monitor", "--role=metrics")
     path.unlink()
 
 
@@ -140,6 +147,8 @@ def train_rounds(session, clients, directory):
             time.sleep(0.02)
         if version == 2:
             session.apply("PUT", "/v1/admin/versions/2/pin")
+        if version in RELEASED_VERSIONS and RELEASE == "0.3.0":
+            run_command(session.transport.kit.directory, "model", "release", str(version))
         if version == LAST_ROUND_BY_MEMBER["revoked"]:
             session.apply("POST", "/v1/admin/members/revoke", {"member_id": "revoked"})
         if version + 1 == ROLLBACK_ROUND:
@@ -159,6 +168,9 @@ def read_responses(session, clients, requests):
             request["receipt"] = vars(client.get_receipt(request["update_id"]))
     paths = [f"/v1/reports/{number}" for number in range(1, ROUND_COUNT + 1)]
     paths += [f"/v1/admin/{name}" for name in ("members", "versions", "settings", "audit")]
+    if RELEASE == "0.3.0":
+        numbers = [release["number"] for release in session.get("/v1/releases")["releases"]]
+        paths += ["/v1/admin/credentials", *(f"/v1/releases/{number}" for number in numbers)]
     return {
         "updates": [request for request in requests if "receipt" in request],
         "responses": {path: session.get(path) for path in [*paths, "/v1/report-summaries"]},

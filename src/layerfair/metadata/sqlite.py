@@ -23,7 +23,7 @@ from layerfair.metadata.store import (
     normalize_ranges,
 )
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 MIN_CHANGE_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
 

@@ -77,7 +77,7 @@ def append_step(
 
 @dataclass(frozen=True)
 class Published:
-    """The latest version. `format_version` covers every key and record of this package."""
+    """The latest version. From format 4 on, only the identity has the metadata's version."""
 
     version: int
     model: StoredModel
