@@ -26,6 +26,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.schedule import RoundState
+from layerfair.rounds.transitions import summarize_evaluations
 from layerfair.storage.layout import ObjectReference
 
 # One report of a loss may come from a read that raced a repair.
@@ -48,8 +49,12 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
     round_key = keys.build_key(keys.ROUNDS, number)
     admissions = keys.build_range(keys.ADMISSIONS, number)
     rejections_key = keys.build_key(keys.REJECTIONS, number)
-    snapshot = await term.metadata.read(round_key, admissions, rejections_key)
+    evaluations = keys.build_range(keys.EVALUATIONS, previous.version)
+    snapshot = await term.metadata.read(round_key, admissions, rejections_key, evaluations)
     record = get_record(snapshot, round_key, RoundRecord)
+    # A round can close before any member has evaluated its predecessor's version.
+    summaries = summarize_evaluations(snapshot, previous.version)
+    record = replace(record, evaluations=record.evaluations | summaries)
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(previous)
     # Training continues without lost rows. Removing their members keeps the round replayable.

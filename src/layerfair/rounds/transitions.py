@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
-from layerfair.aggregation.records import ReleaseReference
+from layerfair.aggregation.records import EvaluationSummary, ReleaseReference
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
@@ -59,6 +59,12 @@ def list_close_ranges(state: RoundState) -> list[Range]:
     return [build_range(keys.MEMBERS), evaluations, Range(keys.MEMBER_SETTINGS)]
 
 
+def summarize_evaluations(snapshot: Snapshot, version: int) -> dict[str, EvaluationSummary]:
+    """Return the regression guard's inputs: the evaluations of `version` that measured rows."""
+    entries = list_evaluations(snapshot, version)
+    return {entry.member_id: entry.summarize() for entry in entries if entry.sample_count}
+
+
 def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundRecord:
     """Return the open round's record as of `details`, a snapshot of `list_close_ranges`."""
     releases, settings, current = state.releases, state.settings, state.releases.current
@@ -76,11 +82,7 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         round_settings={name: getattr(settings, name) for name in _REPORTED_SETTINGS},
         member_settings_digest=hashlib.sha256(member_settings).hexdigest()[:16],
         current_release=release,
-        evaluations={
-            entry.member_id: entry.summarize()
-            for entry in list_evaluations(details, state.published.version)
-            if entry.sample_count
-        },
+        evaluations=summarize_evaluations(details, state.published.version),
         restore_version=state.rollback_version,
         restore_release=release if should_restore else None,
         has_paired_evaluations=is_automatic
