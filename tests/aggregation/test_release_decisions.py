@@ -64,11 +64,14 @@ def test_liars_neither_force_nor_block_a_release(member_count, liar_count, gain,
     release = np.random.default_rng(0).uniform(0.7, 0.9, member_count)
     is_liar = np.arange(member_count) < liar_count
     decisions = Decisions(release, report, np.where(is_liar, 10**12, 100))
-    for _ in range(3):
+    # A false loss cannot be told from a true one, so it delays one release by three candidates.
+    delay_count = 3 * bool(liar_count)
+    for index in range(delay_count + 5):
         decision = decisions.decide_candidate(
             np.where(is_liar, gain < 0, release + gain), np.where(is_liar, gain > 0, release)
         )
-        assert (decision.outcome == "won", decision.should_restore) == (gain > 0, False)
+        is_win_expected = gain > 0 and index >= delay_count
+        assert (decision.outcome == "won", decision.should_restore) == (is_win_expected, False)
 
 
 @pytest.mark.parametrize(
@@ -210,3 +213,80 @@ def test_only_a_lasting_clear_decline_restores_training_and_only_once(decline, e
     assert (
         np.flatnonzero([result.should_restore for result in results]).tolist() == expected_indices
     )
+
+
+@each_report
+@pytest.mark.parametrize("member_count", [3, 5, 40])
+def test_clear_loss_of_one_member_delays_a_release_whose_reason_states_it(member_count, report):
+    release, candidate = np.full(member_count, 0.9), np.full(member_count, 0.902)
+    candidate[0] = 0.2
+    decisions = Decisions(release, report, 1000)
+    results = [decisions.decide_candidate(candidate, release) for _ in range(4)]
+    assert [result.outcome for result in results] == ["lost"] * 3 + ["won"]
+    assert results[-1].reason.endswith(
+        "but worse on average and for the worst 10%; the largest losses were clipped"
+    )
+
+
+def test_liars_that_take_turns_delay_each_release_by_at_most_three_candidates():
+    decisions, outcomes = Decisions(release := np.full(60, 0.9)), []
+    for index in range(12):
+        candidate = np.where(np.arange(60) == index % 3, 0, release + 0.002)
+        outcomes.append(decisions.decide_candidate(candidate, release).outcome)
+    assert "lost" * 4 not in "".join(outcomes)
+
+
+def test_reason_agrees_with_the_unclipped_scores():
+    generator, reasons = np.random.default_rng(0), set()
+    for _ in range(300):
+        release = generator.uniform(0.6, 0.8, 10)
+        candidate = release + 0.005 + 0.005 * generator.standard_t(2, 10).clip(-30, 30)
+        decisions = Decisions(release, row_counts=generator.integers(10, 1000, 10))
+        decision = decisions.decide_candidate(candidate, release)
+        gains, worst_gain = np.sort(candidate - release), candidate.min() - release.min()
+        reasons.add(reason := decision.reason)
+        if "no worse" in reason:
+            assert min(gains.mean(), worst_gain) >= 0
+        if reason.endswith("is worse for the worst-off"):
+            assert worst_gain < 0
+        if decision.outcome == "won" and gains[0] < 0:
+            assert "losses were clipped" in reason
+    assert len(reasons) > 5
+
+
+def report_one_class(scores, row_count):
+    """`scores` is the accuracy, the balanced accuracy and the AUC. 0 rows means one class."""
+    accuracy, *others = scores
+    return EvaluationSummary(0.5, accuracy, 1000, *(others if row_count else [None] * 2), row_count)
+
+
+@pytest.mark.parametrize(
+    ("one_class_count", "accuracy", "balanced_accuracy", "expected_outcome"),
+    [
+        (14, 0.6, 0.5, "lost"),
+        (2, 0.9, 0.5, "lost"),
+        (14, 0.99, 0.5, "won"),
+        (14, 0.9, 0.8, "won"),  # The release never predicts the rare class.
+        (1, 0.6, 0.5, "won"),  # One member may be lying.
+    ],
+)
+def test_members_without_the_deciding_metric_are_compared_on_their_own(
+    one_class_count, accuracy, balanced_accuracy, expected_outcome
+):
+    def list_scores(of_one_class, of_others):
+        return [of_one_class] * one_class_count + [of_others] * (20 - one_class_count)
+
+    release = list_scores([0.99], [0.97, 0.5, 0.9])
+    candidate = list_scores([accuracy], [0.97, balanced_accuracy, 0.92])
+    decisions = Decisions(
+        release, lambda scores, count: report_one_class(scores, int(count)), list_scores(0, 200)
+    )
+    outcomes = [decisions.decide_candidate(candidate, release).outcome for _ in range(4)]
+    assert outcomes[-1] == expected_outcome
+
+
+def test_liar_offsets_no_more_among_members_with_skewed_row_counts():
+    release, candidate = np.full(40, 0.95), np.full(40, 0.924)
+    release[25], candidate[25] = 0, 0.95
+    decisions = Decisions(release, row_counts=np.geomspace(30, 30_000, 40))
+    assert decisions.decide_candidate(candidate, release).outcome == "lost"

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
 import numpy as np
+from numpy.typing import NDArray
 
 from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import EvaluationSummary, FloatArray
@@ -21,6 +22,10 @@ _WORST_OFF_SHARE = 0.2
 MAX_MISSED_COUNT = 15
 # A member that has missed this many candidates is presumed to have lost half of what it will lose.
 _HALF_COST_MISSED_COUNT = 2
+# A change of a score by this much is clear, and so is a change of the loss by half.
+_CLEAR_CHANGE = 0.05
+# A smaller difference of scores is a rounding error.
+SCORE_TOLERANCE = 1e-12
 
 
 @dataclass(frozen=True)
@@ -50,8 +55,16 @@ class ScorePairs:
     member_ids: list[str]
     candidate: FloatArray
     release: FloatArray
-    # Row counts relative to the median member's, at most 1: more rows add no weight.
-    weights: FloatArray
+    row_counts: FloatArray
+
+    @property
+    def gains(self) -> FloatArray:
+        return self.candidate - self.release
+
+    @property
+    def weights(self) -> FloatArray:
+        """Row counts relative to the median member's, at most 1: more rows add no weight."""
+        return np.minimum(1, self.row_counts / np.median(self.row_counts))
 
 
 @dataclass(frozen=True)
@@ -79,23 +92,27 @@ def list_score_pairs(evaluations: Mapping[str, PairedEvaluation], quorum: int) -
     min_count = max(
         min(quorum, len(evaluations) // 2 + 1), (len(evaluations) - one_class_count) // 2 + 1
     )
-    results = []
-    for metric in get_args(Metric):
-        rows = {}
-        for member_id, pair in evaluations.items():
-            scores = [
-                _get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)
-            ]
-            row_count = pair.candidate.sample_count
-            if metric in ("auc", "balanced_accuracy"):
-                row_count = pair.candidate.balanced_sample_count or row_count
-            if None not in scores:
-                rows[member_id] = (*scores, row_count)
-        if len(rows) >= min_count:
-            candidate, release, row_counts = np.array(list(rows.values()), np.float64).T
-            weights = np.minimum(1, row_counts / np.median(row_counts))
-            results.append(ScorePairs(metric, list(rows), candidate, release, weights))
-    return results
+    all_pairs = (collect_score_pairs(evaluations, metric) for metric in get_args(Metric))
+    return [pairs for pairs in all_pairs if len(pairs.member_ids) >= min_count]
+
+
+def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Metric) -> ScorePairs:
+    """Return the scores of the members that report `metric`, which may be none."""
+    rows = {}
+    for member_id, pair in evaluations.items():
+        scores = [_get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)]
+        row_count = pair.candidate.sample_count
+        if metric in ("auc", "balanced_accuracy"):
+            row_count = pair.candidate.balanced_sample_count or row_count
+        if None not in scores:
+            rows[member_id] = (*scores, row_count)
+    columns = np.array(list(rows.values()), np.float64).reshape(-1, 3).T
+    return ScorePairs(metric, list(rows), *columns)
+
+
+def compute_clear_change(pairs: ScorePairs) -> float:
+    """Return the smallest change of a score in `pairs.metric` that counts as clear."""
+    return float(np.median(np.abs(pairs.release))) / 2 if pairs.metric == "loss" else _CLEAR_CHANGE
 
 
 def record_scores(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
@@ -120,23 +137,45 @@ def _winsorize_values(values: FloatArray, outlier_limit: int) -> FloatArray:
     return np.clip(values, -get_ranked_value(-values, count), get_ranked_value(values, count))
 
 
-def _estimate_gain(gains: FloatArray, weights: FloatArray, outlier_limit: int) -> Gain:
+def estimate_gain(gains: FloatArray, weights: FloatArray, outlier_limit: int) -> Gain:
     gains, shares = _winsorize_values(gains, outlier_limit), weights / weights.sum()
     mean = float(shares @ gains)
     return Gain(mean, float(np.linalg.norm(shares * (gains - mean))))
+
+
+def _select_worst_off(
+    pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int
+) -> NDArray[np.intp]:
+    order = np.argsort([members[key].smoothed for key in pairs.member_ids], kind="stable")
+    return order[: math.ceil(_WORST_OFF_SHARE * len(order)) + 2 * outlier_limit]
 
 
 def estimate_gains(
     pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int
 ) -> tuple[Gain, Gain]:
     """Return the gain of all members, and that of the worst-off, who may include the outliers."""
-    gains = pairs.candidate - pairs.release
-    order = np.argsort([members[key].smoothed for key in pairs.member_ids], kind="stable")
-    worst_off = order[: math.ceil(_WORST_OFF_SHARE * len(gains)) + 2 * outlier_limit]
+    gains, worst_off = pairs.gains, _select_worst_off(pairs, members, outlier_limit)
     return (
-        _estimate_gain(gains, pairs.weights, outlier_limit),
-        _estimate_gain(gains[worst_off], pairs.weights[worst_off], outlier_limit),
+        estimate_gain(gains, pairs.weights, outlier_limit),
+        estimate_gain(gains[worst_off], pairs.weights[worst_off], outlier_limit),
     )
+
+
+def has_clipped_loss(
+    pairs: ScorePairs, members: Mapping[str, MemberScore], outlier_limit: int
+) -> bool:
+    """Return whether `estimate_gains` raises the negative gain of a member."""
+    return any(
+        np.any(gains < np.minimum(0, _winsorize_values(gains, outlier_limit)) - SCORE_TOLERANCE)
+        for gains in (pairs.gains, pairs.gains[_select_worst_off(pairs, members, outlier_limit)])
+    )
+
+
+def compute_reported_gains(pairs: ScorePairs) -> tuple[float, float]:
+    """Return the changes of the mean and of the worst 10%, unweighted and unclipped."""
+    count = math.ceil(len(pairs.member_ids) / 10)
+    worst_gains = np.sort(pairs.candidate)[:count] - np.sort(pairs.release)[:count]
+    return float(pairs.gains.mean()), float(worst_gains.mean())
 
 
 def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int) -> float:
@@ -163,7 +202,7 @@ def estimate_unserved_gain(
     Return 0 unless the worst tenth, which includes such members, gains more than `margin`.
     """
     clipped_count = 2 * outlier_limit  # There may be outliers besides such members.
-    other_gains = _winsorize_values(pairs.candidate - pairs.release, clipped_count)
+    other_gains = _winsorize_values(pairs.gains, clipped_count)
     median, lowest = np.median(pairs.release), _winsorize_values(pairs.release, clipped_count).min()
     best_scores = np.array([members[key].best_released for key in pairs.member_ids])
     max_gain = AggregationSettings.max_priority_ratio * np.median(np.abs(pairs.candidate))
@@ -171,5 +210,5 @@ def estimate_unserved_gain(
     gains = np.minimum(pairs.candidate, median) - references
     is_unserved = median - references > 2 * (median - lowest)
     is_credited = is_unserved & (gains > 2 * np.abs(other_gains).max())
-    mean = float(np.average(gains * is_credited, weights=pairs.weights))
+    mean = float(np.mean(gains * is_credited * pairs.weights))
     return mean if mean > margin * _WORST_OFF_SHARE / 2 else 0.0

@@ -9,16 +9,23 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
-import numpy as np
-
+from layerfair.aggregation.member_harm import (
+    is_group_harmed,
+    list_harmed_members,
+    list_uncompared_groups,
+)
 from layerfair.aggregation.paired_comparison import (
     MAX_MISSED_COUNT,
+    SCORE_TOLERANCE,
     MemberScore,
     Metric,
     ScorePairs,
+    compute_clear_change,
+    compute_reported_gains,
     estimate_absence_cost,
     estimate_gains,
     estimate_unserved_gain,
+    has_clipped_loss,
     list_score_pairs,
     record_release,
     record_scores,
@@ -30,10 +37,12 @@ from layerfair.aggregation.ranks import compute_outlier_limit
 Outcome = Literal["won", "lost", "undecided"]
 
 _STALLED_INTERVAL_COUNT = 3
-# A change of the mean score by this much is clear, and so is a change of the loss by half.
-_CLEAR_CHANGE = 0.05
+# A clipped loss may be a lie, so it delays each release by at most this many candidates.
+_MAX_HARM_DELAY_COUNT = 3
 # A strong win exceeds this multiple of the noise, and twice the margin for absent members.
 _STRONG_NOISE_RATIO = 3
+_CLIPPED_LOSS_NOTE = "; the largest losses were clipped"
+_ADJUSTMENT = "after clipping and weighting by rows"
 
 
 @dataclass(frozen=True)
@@ -51,6 +60,10 @@ class ReleaseState:
     absence_cost: float = 0.0
     # Candidates since then that lost only because members were absent.
     delayed_count: int = 0
+    # Candidates since then that lost only because of clear losses that were clipped.
+    harm_delay_count: int = 0
+    # Members with such a loss from the current release. They cannot delay the next one.
+    overruled_member_ids: tuple[str, ...] = ()
 
     @property
     def is_decline_confirmed(self) -> bool:
@@ -72,7 +85,7 @@ class ReleaseDecision:
 class _Result(NamedTuple):
     has_won: bool
     reason: str
-    # Whether the overall score differs by more than `_CLEAR_CHANGE`, beyond its noise.
+    # Whether the overall score differs by more than a clear change, beyond its noise.
     is_clear: bool = False
     is_delayed: bool = False
     # Whether it won by so much that the missing members would hardly reverse that.
@@ -86,7 +99,7 @@ def have_releases_stalled(version: int, decided_version: int, interval: int) -> 
 
 def reset_comparisons(state: ReleaseState) -> ReleaseState:
     """Return the state after a release or a rollback."""
-    return replace(state, decline_count=0, has_restored=False, delayed_count=0)
+    return replace(state, decline_count=0, has_restored=False, delayed_count=0, harm_delay_count=0)
 
 
 def decide_candidate(
@@ -164,13 +177,50 @@ def _compare_models(
         margin = max(0.0, absence_cost - state.absence_cost)
         margin *= state.delayed_count < MAX_MISSED_COUNT
         credit = estimate_unserved_gain(pairs, state.members, outlier_limit, margin)
-        result = result or _compare_scores(pairs, state.members, outlier_limit, margin, credit)
-        for other in all_pairs[1:]:
-            result = result or _compare_scores(other, record_scores({}, other), outlier_limit)
+        if result is None:
+            deciding = pairs
+            result = _compare_scores(pairs, state.members, outlier_limit, margin, credit)
+            for other in all_pairs[1:]:
+                if result is None:
+                    deciding = other
+                    result = _compare_scores(other, record_scores({}, other), outlier_limit)
+            if result and result.has_won:
+                result, state = _check_harm(result, state, measured, deciding, outlier_limit)
         if result and result.has_won:
             members = record_release(state.members, pairs)
             state = replace(state, members=members, absence_cost=absence_cost)
     return result or _Result(False, "its scores equal the release's"), state
+
+
+def _check_harm(
+    win: _Result,
+    state: ReleaseState,
+    measured: Mapping[str, PairedEvaluation],
+    deciding: ScorePairs,
+    outlier_limit: int,
+) -> tuple[_Result, ReleaseState]:
+    """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`."""
+    groups = list_uncompared_groups(measured, deciding, outlier_limit)
+    for pairs, excused_loss in groups:
+        if is_group_harmed(pairs, excused_loss, outlier_limit):
+            reason = f"is worse for the members that report no {_name_metric(deciding)}"
+            return _Result(False, f"its {_name_metric(pairs)} {reason}"), state
+    harmed_ids = {
+        key for group in ((deciding, 0.0), *groups) for key in list_harmed_members(*group)
+    }
+    is_new_harm = not harmed_ids.issubset(state.overruled_member_ids)
+    if is_new_harm and state.harm_delay_count < _MAX_HARM_DELAY_COUNT:
+        state = replace(state, harm_delay_count=state.harm_delay_count + 1)
+        return _Result(False, "it is clearly worse for a few members"), state
+    if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
+        win = win._replace(reason=win.reason + _CLIPPED_LOSS_NOTE)
+    if any(pair.candidate.loss is None for pair in measured.values()):
+        win = win._replace(reason=f"where its evaluation did not fail, {win.reason}")
+    return win, replace(state, overruled_member_ids=tuple(sorted(harmed_ids)))
+
+
+def _name_metric(pairs: ScorePairs) -> str:
+    return pairs.metric.replace("_", " ")
 
 
 def _compare_failures(
@@ -205,22 +255,38 @@ def _compare_scores(
     overall, worst_off = estimate_gains(pairs, members, outlier_limit)
     total, lower_gain = overall.mean + worst_off.mean, min(overall.mean, worst_off.mean)
     noise = (overall.standard_error + worst_off.standard_error) / 2
-    limit = np.median(np.abs(pairs.release)) / 2 if pairs.metric == "loss" else _CLEAR_CHANGE
-    is_clear = bool(abs(overall.mean) - 2 * overall.standard_error > limit)
-    subject = f"its {pairs.metric.replace('_', ' ')}"
+    is_clear = abs(overall.mean) - 2 * overall.standard_error > compute_clear_change(pairs)
+    subject = f"its {_name_metric(pairs)}"
+    reported_overall, reported_worst = compute_reported_gains(pairs)
+    note = _CLIPPED_LOSS_NOTE * has_clipped_loss(pairs, members, outlier_limit)
     if lower_gain >= 0 and total > noise + margin:
-        reason = "for the worst-off, and no worse overall"
-        if not worst_off.mean:
-            reason = "overall, and no worse for the worst-off"
         is_strong = total > _STRONG_NOISE_RATIO * noise + 2 * margin
-        return _Result(True, f"{subject} is better {reason}", is_clear, is_strong=is_strong)
+        reason = f"{subject} {_describe_win(reported_overall, reported_worst)}{note}"
+        return _Result(True, reason, is_clear, is_strong=is_strong)
     if credit and credit + lower_gain > 0:
-        return _Result(True, f"{subject} improves more for the worst-off than it falls for others")
+        reason = "improves greatly for members that no release has served"
+        if reported_overall >= 0 and reported_worst > 0:
+            reason = "improves more for the worst-off than it falls for others"
+        return _Result(True, f"{subject} {reason}{note}")
     if overall.mean < 0:
-        return _Result(False, f"{subject} is {'clearly ' * is_clear}worse overall", is_clear)
+        reason = f"{subject} is {'clearly ' * is_clear}worse overall"
+        return _Result(False, reason + f" {_ADJUSTMENT}" * (reported_overall >= 0), is_clear)
     if worst_off.mean < 0:
-        return _Result(False, f"{subject} is worse for the worst-off")
+        reason = f"{subject} is worse for the worst-off"
+        return _Result(False, reason + f" {_ADJUSTMENT}" * (reported_worst >= 0))
     if total > noise:
         reason = f"{subject} is only slightly better, and worst-off members are absent"
         return _Result(False, reason, is_delayed=True)
     return _Result(False, f"{subject} is no better beyond noise") if total else None
+
+
+def _describe_win(overall_gain: float, worst_gain: float) -> str:
+    """Describe a win by the result of `compute_reported_gains`, which its report shows."""
+    gains = {"on average": overall_gain, "for the worst 10%": worst_gain}
+    if worse_for := " and ".join(name for name, gain in gains.items() if gain < -SCORE_TOLERANCE):
+        return f"is better {_ADJUSTMENT}, but worse {worse_for}"
+    if worst_gain > SCORE_TOLERANCE:
+        return "is better for the worst-off, and no worse overall"
+    if overall_gain > SCORE_TOLERANCE:
+        return "is better overall, and no worse for the worst-off"
+    return f"is better {_ADJUSTMENT}"

@@ -1,0 +1,77 @@
+"""Find the losses that the clipped gains in the deciding metric do not show."""
+
+from collections.abc import Mapping
+from typing import get_args
+
+import numpy as np
+
+from layerfair.aggregation.paired_comparison import (
+    Metric,
+    PairedEvaluation,
+    ScorePairs,
+    collect_score_pairs,
+    compute_clear_change,
+    estimate_gain,
+)
+from layerfair.aggregation.records import FloatArray
+
+# The share of a clear change that members without the deciding metric may lose on average.
+_TOLERATED_SHARE = 0.2
+
+
+def list_uncompared_groups(
+    evaluations: Mapping[str, PairedEvaluation], deciding: ScorePairs, outlier_limit: int
+) -> list[tuple[ScorePairs, float]]:
+    """Group the members that `deciding` lacks by their first metric, each with an excused loss.
+
+    A model that starts to predict a rare class lowers the accuracy on rows without it. So a group
+    may lose what the compared members lose in its metric, plus their gain in balanced accuracy.
+    """
+    remaining = dict(evaluations)
+    compared = {member_id: remaining.pop(member_id) for member_id in deciding.member_ids}
+
+    def estimate_compared_gain(metric: Metric) -> float:
+        pairs = collect_score_pairs(compared, metric)
+        if not pairs.member_ids:
+            return 0.0
+        return estimate_gain(pairs.gains, pairs.weights, outlier_limit).mean
+
+    groups = []
+    for metric in get_args(Metric):
+        if (pairs := collect_score_pairs(remaining, metric)).member_ids:
+            excused_loss = max(0.0, -estimate_compared_gain(metric))
+            if metric == "accuracy":
+                excused_loss += max(0.0, estimate_compared_gain("balanced_accuracy"))
+            groups.append((pairs, excused_loss))
+            for member_id in pairs.member_ids:
+                del remaining[member_id]
+    return groups
+
+
+def is_group_harmed(pairs: ScorePairs, excused_loss: float, outlier_limit: int) -> bool:
+    """Return whether the group's clipped loss exceeds `excused_loss`, beyond its noise."""
+    # Padding with zero gains ensures that `outlier_limit` members cannot decide for a small group.
+    padding = (0, max(0, 2 * outlier_limit + 1 - len(pairs.member_ids)))
+    gain = estimate_gain(
+        np.pad(pairs.gains + excused_loss, padding),
+        np.pad(pairs.weights, padding, constant_values=1),
+        outlier_limit,
+    )
+    return gain.mean + 2 * gain.standard_error < -_TOLERATED_SHARE * compute_clear_change(pairs)
+
+
+def _estimate_noise(pairs: ScorePairs) -> FloatArray:
+    """Return two standard errors of each member's gain. A loss has none, so it must double."""
+    if pairs.metric == "loss":
+        return np.abs(pairs.release)
+    variances = sum(scores * (1 - scores) for scores in (pairs.candidate, pairs.release))
+    return 2 * np.sqrt(np.maximum(0, variances) / pairs.row_counts)
+
+
+def list_harmed_members(pairs: ScorePairs, excused_loss: float = 0.0) -> list[str]:
+    """Return the members with a clear loss, unless the unclipped mean gain is positive."""
+    gains = pairs.gains + excused_loss
+    if gains.mean() > 0:
+        return []
+    is_harmed = gains + _estimate_noise(pairs) < -compute_clear_change(pairs)
+    return [pairs.member_ids[index] for index in np.flatnonzero(is_harmed)]
