@@ -1,19 +1,22 @@
 """Find the background tasks that keep failing, for a server's health."""
 
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 NextWork = Awaitable[object] | None
 """A step's result: what to await before the next step. The step has succeeded by then."""
 Step = Callable[[], Awaitable[NextWork]]
 _MIN_FAILURE_SECONDS = 10.0
+_MIN_STALL_SECONDS = 30.0
 
 
 @dataclass
 class TaskFailures:
     _first_failure_times: dict[str, float] = field(default_factory=dict)
     _descriptions: dict[str, str] = field(default_factory=dict)
+    _call_start_times: dict[str, float] = field(default_factory=dict)
 
     def track_task(self, name: str, step: Step) -> Step:
         """Return `step`, with its consecutive failures recorded under `name`."""
@@ -34,9 +37,22 @@ class TaskFailures:
         run_step.__qualname__ = name  # For the log of `repeat_forever`.
         return run_step
 
+    @contextmanager
+    def track_disk_call(self, name: str) -> Iterator[None]:
+        """Report the task `name` while a call that normally returns at once is blocked."""
+        self._call_start_times[name] = time.monotonic()
+        try:
+            yield
+        finally:
+            self._call_start_times.pop(name, None)
+
     def list_descriptions(self) -> list[str]:
         """Members read these, so the errors' messages are only logged."""
-        return list(self._descriptions.values())
+        return [*self._descriptions.values()] + [
+            f"{name} has waited more than {_MIN_STALL_SECONDS:.0f} s for the disk"
+            for name, started_at in self._call_start_times.items()
+            if time.monotonic() - started_at > _MIN_STALL_SECONDS
+        ]
 
     def clear_failures(self) -> None:
         self._first_failure_times.clear()

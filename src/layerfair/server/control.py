@@ -62,6 +62,7 @@ class ControlPlane:
             node,
             self._maintainer,
             {"http_worker_unavailable": http_workers, "compute_worker_unavailable": pool.workers},
+            self._maintainer.task_failures,
         )
         self._identity = IdentityMonitor(node)
         self._publisher = ReportPublisher(node.table, node.config.server_index)
@@ -120,7 +121,10 @@ class ControlPlane:
                 track_task("garbage collection", self._collect_garbage), _MAINTENANCE_SECONDS
             ),
             repeat_forever(maintainer.repair_shards, _MAINTENANCE_SECONDS),
-            repeat_forever(maintainer.release_extra_shards, _MAINTENANCE_SECONDS),
+            repeat_forever(
+                track_task("deleting extra shards", maintainer.release_extra_shards),
+                _MAINTENANCE_SECONDS,
+            ),
             self._scrub_periodically(),
         ]
         try:

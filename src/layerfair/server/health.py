@@ -108,7 +108,7 @@ class HealthMonitor:
         report = replace(
             report,
             is_complete=self.maintainer.is_complete,
-            missing_shard_count=len(self.maintainer.missing or ()),
+            missing_shard_count=self.maintainer.missing_shard_count,
             # Figures are rounded, since every peer must decode a report that has changed.
             free_disk_bytes=self._free_disk_bytes - self._free_disk_bytes % 2**20,
             metadata_bytes=self._metadata_bytes,

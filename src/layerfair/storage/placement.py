@@ -26,6 +26,33 @@ def _survives_any_minority(
     )
 
 
+def plan_extra_shards(placement: Placement, server_index: int, server_count: int) -> list[int]:
+    """Return the shards to add to one server, so that every set of survivors with it has k shards.
+
+    The other sets are their own servers' responsibility, so repairs need no coordination.
+    """
+    return list(_plan_extra_shards(frozenset(placement.items()), server_index, server_count))
+
+
+@lru_cache(maxsize=1024)
+def _plan_extra_shards(
+    holdings: frozenset[tuple[int, frozenset[int]]], server_index: int, server_count: int
+) -> tuple[int, ...]:
+    others = dict(holdings)
+    own_shards = others.pop(server_index)
+    other_survivor_count = max(0, len(others) - get_minority_count(server_count))
+    available_count = min(
+        len(own_shards.union(*survivors))
+        for survivors in itertools.combinations(others.values(), other_survivor_count)
+    )
+    # A sole survivor may duplicate the others' shards.
+    used = own_shards.union(*others.values()) if other_survivor_count else own_shards
+    unused = (index for index in itertools.count() if index not in used)
+    return tuple(
+        itertools.islice(unused, max(0, get_majority_count(server_count) - available_count))
+    )
+
+
 def plan_placement(
     server_indexes: Sequence[int], server_count: int, stored: Placement, rotation: int = 0
 ) -> dict[int, frozenset[int]]:

@@ -268,16 +268,16 @@ async def open_reader(
     """
     query, table = ShardQuery(list(object_ids), is_intact_required), network.table
     slow_indexes = set(network.list_reachable()).difference(network.list_preferred())
-    reader = await _query_holders(network, query, slow_indexes)
+    reader = await query_holders(network, query, slow_indexes)
     if slow_indexes & reader.unresponsive_servers and any(
         len({shard for _, shard in reader.holders.get(object_id, ())}) < table.majority_count
         for object_id in query.object_ids
     ):
-        return await _query_holders(network, query, set())
+        return await query_holders(network, query, set())
     return reader
 
 
-async def _query_holders(
+async def query_holders(
     network: ShardNetwork, query: ShardQuery, slow_indexes: set[int]
 ) -> ObjectReader:
     async def list_shards(index: int) -> dict[str, list[int]]:

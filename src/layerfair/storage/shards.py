@@ -6,12 +6,13 @@ import os
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
 
+from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
 from layerfair._support.files import sync_path
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference
@@ -19,10 +20,11 @@ from layerfair.storage.layout import Layout, ObjectReference
 logger = logging.getLogger(__name__)
 _WRITEBACK_BYTES = 4 << 20
 _ABANDONED_SECONDS = 3600
+# For a partial shard of an object that is already durable, whose writer has dropped this server.
+_DROPPED_SECONDS = 60
+REPAIR_WRITER_PREFIX = "repair-"
 # Reading a shorter gap between records takes less time than another request to the disk.
 _MAX_GAP_BYTES = 128 * 1024
-# Other errors, such as too many open files, say nothing about the data.
-_DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 
 @dataclass(frozen=True)
@@ -60,9 +62,11 @@ class ShardStore:
 
     def prepare(self) -> None:
         """Discard partial writes, which a power loss may have left with holes."""
-        shutil.rmtree(self._incoming, ignore_errors=True)
         for directory in (self._sealed, self._incoming, self._damaged):
             directory.mkdir(parents=True, exist_ok=True)
+        for path in self._incoming.iterdir():  # A full disk could not create the directory again.
+            with suppress(OSError):
+                path.unlink()
         for directory in (self._root, self._root.parent):
             sync_path(directory)
 
@@ -77,12 +81,11 @@ class ShardStore:
             raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
         layout = write.reference.get_layout(self._server_count)
         shard_index = write.shard_index
-        name = f"{write.reference.object_id}.{shard_index}"
-        path = self._incoming / f"{name}.{write.writer_id}"
+        path = self._get_partial_path(write)
         stop_stripe = write.first_stripe + len(records) // layout.record_size
         is_last = stop_stripe == layout.stripe_count
         sync_stripe_count = max(1, _WRITEBACK_BYTES // layout.record_size)
-        # Only the first write creates the file, so earlier records cannot go missing unnoticed.
+        # Only the first write creates the file, so a write that spans a restart fails.
         flags = os.O_WRONLY if write.first_stripe else os.O_WRONLY | os.O_CREAT
         with open(os.open(path, flags, 0o600), "wb", buffering=0) as file:
             _write_records(file.fileno(), layout, write, memoryview(records))
@@ -95,14 +98,30 @@ class ShardStore:
                 parity_offset = layout.get_parity_offset(shard_index)
                 os.posix_fadvise(file.fileno(), parity_offset, 0, os.POSIX_FADV_DONTNEED)
         if is_last:
-            self._seal_shard(path, name)
+            self._seal_shard(write)
 
-    def _seal_shard(self, path: Path, name: str) -> None:
-        """Make a complete shard durable and readable.
+    def discard_write(self, write: ShardWrite) -> None:
+        self._get_partial_path(write).unlink(missing_ok=True)
 
-        Replace only a damaged shard: late duplicates can rebuild a sealed one with holes.
+    def _get_partial_path(self, write: ShardWrite) -> Path:
+        return self._incoming / f"{write.reference.object_id}.{write.shard_index}.{write.writer_id}"
+
+    def _seal_shard(self, write: ShardWrite) -> None:
+        """Make a complete shard durable and readable. Only a damaged shard is replaced.
+
+        Late duplicates of the first and last writes create a file with holes, which is discarded.
         """
-        if is_damaged := (self._damaged / name).exists():
+        path = self._get_partial_path(write)
+        name = f"{write.reference.object_id}.{write.shard_index}"
+        is_damaged = (self._damaged / name).exists()
+        if (is_damaged or _has_hole(path)) and not all(
+            self._are_records_intact(path, write.reference, write.shard_index, stripes)
+            for stripes in write.reference.get_layout(self._server_count).list_batches()
+        ):
+            path.unlink(missing_ok=True)
+            if is_damaged or not (self._sealed / name).exists():
+                raise OSError(errno.EIO, f"shard {name} was received with missing records")
+        elif is_damaged:
             path.rename(self._sealed / name)
         else:
             with suppress(FileExistsError):
@@ -151,13 +170,37 @@ class ShardStore:
             for span in parity:  # It would evict chunks from the page cache.
                 os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_DONTNEED)
 
+    def scrub_records(self, reference: ObjectReference, shard_index: int, stripes: range) -> None:
+        """Mark the shard unless these records are intact on the device."""
+        object_id = reference.object_id
+        path = self.get_path(object_id, shard_index)
+        with suppress(FileNotFoundError), self._record_damage(object_id, shard_index):
+            if not self._are_records_intact(path, reference, shard_index, stripes):
+                self.mark_damaged(object_id, shard_index)
+
+    def _are_records_intact(
+        self, path: Path | str, reference: ObjectReference, shard_index: int, stripes: range
+    ) -> bool:
+        layout = reference.get_layout(self._server_count)
+        size = layout.record_size
+        stripe_by_offset = {layout.get_record_offset(shard_index, i): i for i in stripes}
+        for span in merge_ranges(stripe_by_offset, size):
+            content = memoryview(read_from_device(path, span.start, len(span)))
+            if len(content) < len(span):
+                return False
+            for offset in span[::size]:
+                record, index = content[offset - span.start :][:size], stripe_by_offset[offset]
+                if not unwrap_record(reference.object_id, shard_index, index, record):
+                    return False
+        return True
+
     @contextmanager
     def _record_damage(self, object_id: str, shard_index: int) -> Iterator[None]:
         """Suppress an error that shows damage, and mark the shard."""
         try:
             yield
         except OSError as error:
-            if error.errno not in _DAMAGE_ERRORS:
+            if error.errno not in DAMAGE_ERRORS:
                 raise
             logger.warning("cannot read shard %s.%d: %s", object_id, shard_index, error)
             self.mark_damaged(object_id, shard_index)
@@ -193,19 +236,30 @@ class ShardStore:
             (directory / f"{object_id}.{shard_index}").unlink(missing_ok=True)
 
     def delete_objects(self, object_ids: Collection[str]) -> None:
-        """Delete every file of these objects, and partial files whose writer is long gone."""
+        """Delete every file of these objects."""
         for directory, name in self._list_files():
             if name.partition(".")[0] in object_ids:
                 (directory / name).unlink(missing_ok=True)
+
+    def delete_abandoned_writes(self, recorded_ids: Container[str]) -> None:
+        """Delete partial shards whose writer is gone. `recorded_ids` are those of the catalog."""
         for path in self._incoming.iterdir():
+            is_repair = path.suffix.startswith(f".{REPAIR_WRITER_PREFIX}")
+            is_dropped = path.name.partition(".")[0] in recorded_ids and not is_repair
             with suppress(FileNotFoundError):
-                if time.time() - path.stat().st_mtime > _ABANDONED_SECONDS:
+                idle_seconds = time.time() - path.stat().st_mtime
+                if idle_seconds > (_DROPPED_SECONDS if is_dropped else _ABANDONED_SECONDS):
                     path.unlink()
 
     def _list_files(self) -> list[tuple[Path, str]]:
         """Return (directory, name) pairs. Building a path for each would dominate the cost."""
         directories = (self._sealed, self._incoming, self._damaged)
         return [(directory, name) for directory in directories for name in os.listdir(directory)]
+
+
+def _has_hole(path: Path) -> bool:
+    with path.open("rb", buffering=0) as file:
+        return os.lseek(file.fileno(), 0, os.SEEK_HOLE) < os.fstat(file.fileno()).st_size
 
 
 def merge_ranges(offsets: Iterable[int], size: int, max_gap: int = 0) -> list[range]:

@@ -1,0 +1,144 @@
+"""A `healthy` server holds, on its device, every shard that the loss of a minority needs."""
+
+import os
+import random
+
+import numpy as np
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.raw_api import RawApi
+from support.volumes import mount_volume
+
+from layerfair import Client, Evaluation
+from layerfair.config import Limits
+from layerfair.storage.placement import is_durable, plan_extra_shards, plan_placement
+
+VALUE_COUNT = 3_000_000
+
+
+def start_large_cluster(tmp_path, server_count):
+    weights = {"layer.weight": np.zeros(VALUE_COUNT, np.float32)}
+    limits = Limits(scrub_interval_seconds=1)
+    return start_cluster(tmp_path, weights, server_count, min_updates=3, limits=limits)
+
+
+def submit_update(cluster):
+    with Client(cluster.member_kits["member-001"]) as client:
+        values = np.random.default_rng(0).standard_normal(VALUE_COUNT, np.float32)
+        client.submit_update(
+            client.fetch_model(), {"layer.weight": values}, Evaluation(0.5, 0.5, 10)
+        )
+
+
+def list_shards(server, kind="update"):
+    return sorted((server.data_directory / "shards-v1" / "sealed").glob(f"{kind}-*"))
+
+
+def list_shard_indexes(server, kind="update"):
+    return frozenset(int(path.suffix[1:]) for path in list_shards(server, kind))
+
+
+def get_server_status(cluster, index):
+    """Ask the server itself, since the others may still hold a report from before its restart."""
+    response = RawApi(cluster.admin_kit, index).request("GET", "/v1/status")
+    return response.json["servers"][index] if response.status == 200 else {"state": "unknown"}
+
+
+def flip_last_bit(path):
+    with path.open("r+b") as file:
+        file.seek(-1, os.SEEK_END)
+        (value,) = file.read(1)
+        file.seek(-1, os.SEEK_END)
+        file.write(bytes([value ^ 1]))
+
+
+@pytest.mark.parametrize("server_count", [3, 4, 5, 6, 7, 9])
+def test_concurrent_repairs_restore_durability_after_any_degraded_write(server_count):
+    generator, minority_count = random.Random(server_count), (server_count - 1) // 2
+    for _ in range(200):
+        count = generator.randint(server_count // 2 + 1, server_count)
+        indexes = generator.sample(range(server_count), count)
+        placement = plan_placement(indexes, server_count, {}, generator.randrange(server_count))
+        for _ in range(4):
+            repaired = generator.sample(range(server_count), generator.randint(1, minority_count))
+            intact = {index: placement[index] for index in placement if index not in repaired}
+            for index in repaired:
+                down = generator.sample(range(server_count), generator.randint(0, minority_count))
+                visible = {i: shards for i, shards in intact.items() if i not in down}
+                extras = plan_extra_shards(
+                    visible | {index: frozenset([index])}, index, server_count
+                )
+                placement[index] = frozenset([index, *extras])
+            assert is_durable(placement, server_count)
+
+
+@pytest.mark.parametrize("server_count", [3, 5])
+def test_healthy_server_has_rebuilt_its_extra_shards(tmp_path, server_count):
+    with start_large_cluster(tmp_path, server_count) as cluster:
+        *running, absent = cluster.servers
+        absent.kill()
+        submit_update(cluster)
+        index = max(range(len(running)), key=lambda i: len(list_shards(running[i])))
+        server = running[index]
+
+        def is_update_durable():
+            placement = {i: list_shard_indexes(item) for i, item in enumerate(running)}
+            return is_durable(placement, server_count)
+
+        def delete_extra_shards():
+            for path in list_shards(server):
+                if path.suffix != f".{index}":
+                    path.unlink()
+
+        def delete_all_shards():
+            for path in list_shards(server):
+                path.unlink()
+
+        for delete_shards in (delete_all_shards, delete_extra_shards):
+            server.stop()
+            delete_shards()
+            assert not is_update_durable()
+            server.start()
+            server.wait_until_ready()
+            wait_until(lambda: get_server_status(cluster, index)["state"] == "healthy")
+            assert is_update_durable()
+        delete_extra_shards()
+        wait_until(is_update_durable)
+
+
+def test_failed_repairs_leave_no_partial_shards(tmp_path):
+    with start_large_cluster(tmp_path, 3) as cluster:
+        server = cluster.servers[0]
+        wait_until(
+            lambda: [list_shard_indexes(s, "model") for s in cluster.servers] == [{0}, {1}, {2}]
+        )
+        (path,) = list_shards(server, "model")
+        content = path.read_bytes()
+        cluster.servers[2].kill()
+        flip_last_bit(path)
+        wait_until(lambda: "could not be rebuilt" in server.log_path.read_text())
+        assert get_server_status(cluster, 0)["state"] != "healthy"
+        wait_until(lambda: not os.listdir(server.data_directory / "shards-v1" / "incoming"))
+        cluster.servers[2].start()
+        wait_until(lambda: path.read_bytes() == content)
+
+
+def test_blocked_scrub_degrades_the_server(tmp_path):
+    with start_cluster(tmp_path, limits=Limits(scrub_interval_seconds=1)) as cluster:
+        (path,) = list_shards(cluster.servers[0], "model")
+        os.mkfifo(fifo_path := path.parents[2] / "fifo")
+        fifo_path.replace(path)
+        wait_until(lambda: "scrubbing has waited" in str(get_server_status(cluster, 0)), 120, 0.5)
+        assert get_server_status(cluster, 0)["state"] == "degraded"
+        cluster.servers[0].kill()
+
+
+def test_scrub_finds_corruption_that_the_page_cache_hides(tmp_path):
+    cluster = start_cluster(tmp_path / "cluster", limits=Limits(scrub_interval_seconds=1))
+    (server,) = cluster.servers
+    volume = mount_volume(server, tmp_path / "image")
+    with cluster:
+        (path,) = (volume.get_directory() / "shards-v1" / "sealed").glob("model-*")
+        # Reading the shard caches it. Its first record's checksum occurs in no other file.
+        volume.flip_bit(path.read_bytes()[:88])
+        wait_until(lambda: "is corrupt and will be rebuilt" in server.log_path.read_text())

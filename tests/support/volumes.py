@@ -1,0 +1,48 @@
+"""Give a server a file system of its own, which a test can fill, or corrupt on the device."""
+
+import mmap
+import os
+import shutil
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+
+@dataclass
+class Volume:
+    server: object
+    image_path: Path
+    _mount_command: list
+
+    def get_directory(self):
+        """Return the data directory of the running server."""
+        return Path(f"/proc/{self.server.pid}/root{self.server.data_directory}")
+
+    def run_script(self, script):
+        """Run a shell script in the data directory of the stopped server."""
+        command = ["sh", "-c", f'cd "$0" && {script}', self.server.data_directory]
+        subprocess.run([*self._mount_command, *command], check=True)
+
+    def flip_bit(self, content):
+        """Flip a bit in each copy of `content` on the device, but not in the page cache."""
+        with self.image_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as image:
+            assert image.find(content, 0) >= 0
+            while (offset := image.find(content, 0)) >= 0:
+                image[offset] ^= 1
+
+
+def mount_volume(server, image_path, size="128M"):
+    """Make the server start on an ext4 image. The mount ends with its mount namespace."""
+    if not (shutil.which("mkfs.ext4") and os.access("/dev/loop-control", os.W_OK)):
+        pytest.skip("needs e2fsprogs and loop devices")
+    server.data_directory.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["truncate", f"--size={size}", image_path], check=True)
+    subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", image_path], check=True)
+    script = 'mount -o loop "$1" "$2" && shift 2 && exec "$@"'
+    mount = ["unshare", "--mount", "sh", "-c", script, "sh", image_path, server.data_directory]
+    if subprocess.run([*mount, "true"], check=False).returncode:
+        pytest.skip("the kernel cannot mount an image")
+    server.command = [*mount, *server.command]
+    return Volume(server, image_path, mount)
