@@ -1,6 +1,7 @@
 """Buffers are not gradients: each buffer layer gets a bounded convex average of the updates."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -9,8 +10,10 @@ from layerfair.aggregation.policies.norms import MAX_UNCONFIRMED_NORM
 from layerfair.aggregation.policies.outliers import INFLATED_NORM_RATIO
 from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
 from layerfair.aggregation.records import (
+    AggregatorState,
     Assessment,
     BoolArray,
+    BufferState,
     FloatArray,
     LayerShape,
     LayerSolution,
@@ -28,41 +31,40 @@ def average_buffer(
     layer: LayerShape,
     norms: FloatArray,
 ) -> LayerSolution:
-    """Average the freshest live updates. The weight that clipping removes stays on the base."""
+    """Average the live updates whose base version has the layer's latest values.
+
+    An update holds the difference from its base, so adding any other one would not give an average
+    of the members' values. The weight that clipping removes stays on the base.
+    """
     if not plan.rows:
         return LayerSolution((), None)
+    buffer = plan.state.buffers.get(layer.name, BufferState())
     base_versions = np.full(len(plan.rows), -1)
     base_versions[: len(plan.updates)] = [update.base_version for update in plan.updates]
-    is_included = is_live & (base_versions == base_versions[is_live].max())
-    weights = is_included / is_included.sum()
-    if plan.settings.strategy == "average":
-        return LayerSolution(tuple(weights.tolist()), None)
-
-    known_count = _count_known_members(plan, assessment)
-    outlier_limit = compute_outlier_limit(known_count)
-    reference = _compute_reference_norm(norms[is_live], outlier_limit)
-    # A variance has the square of the unit of other values.
-    if is_live.sum() == 1 and reference > MAX_UNCONFIRMED_NORM**2:
-        reference = 0.0
-    buffer_norms = {layer.name: reference}
-    if is_live.sum() <= min(2 * outlier_limit, known_count // 2):
-        # Dishonest members could be half of this round, so earlier rounds bound it.
-        is_stored = np.array([row.kind == "stored" for row in plan.rows])
-        default = _compute_reference_norm(norms[is_live | is_stored], outlier_limit)
-        buffer_norms = {layer.name: plan.state.buffer_norms.get(layer.name, default)}
-        reference = min(reference, buffer_norms[layer.name])
-    weights *= np.minimum(norms, plan.settings.max_norm_ratio * reference) * invert_norms(norms)
-    max_plausible_norm = _OUTLIER_NORM_RATIO * max(reference, assessment.typical_norm)
-    outlier_indices = np.flatnonzero(is_live & (norms > max_plausible_norm))
-    if len(outlier_indices) > outlier_limit:
-        outlier_indices = outlier_indices[:0]
-    weights[outlier_indices] = 0
+    min_version = max(buffer.changed_version, plan.state.min_buffer_version)
+    is_included = is_live & (base_versions >= min_version)
+    weights = is_included / max(1, is_included.sum())
+    outlier_ids: tuple[str, ...] = ()
+    if plan.settings.strategy != "average":
+        known_count = _count_known_members(plan, assessment)
+        reference, buffer = _record_norms(plan, buffer, is_live, norms, known_count)
+        limit = plan.settings.max_norm_ratio * reference
+        weights *= np.minimum(norms, limit) * invert_norms(norms)
+        max_plausible_norm = _OUTLIER_NORM_RATIO * max(reference, assessment.typical_norm)
+        outlier_indices = np.flatnonzero(is_live & (norms > max_plausible_norm))
+        if len(outlier_indices) <= compute_outlier_limit(known_count):
+            weights[outlier_indices] = 0
+            outlier_ids = tuple(plan.updates[index].member_id for index in outlier_indices)
+    if weights @ norms:
+        buffer = replace(buffer, changed_version=plan.state.version + 1)
     return LayerSolution(
-        tuple(weights.tolist()),
-        None,
-        buffer_norms=buffer_norms,
-        outlier_member_ids=tuple(plan.updates[index].member_id for index in outlier_indices),
+        tuple(weights.tolist()), None, buffers={layer.name: buffer}, outlier_member_ids=outlier_ids
     )
+
+
+def advance_buffers(state: AggregatorState, solutions: Sequence[LayerSolution]) -> AggregatorState:
+    changed = {name: item for solution in solutions for name, item in solution.buffers.items()}
+    return replace(state, buffers=state.buffers | changed)
 
 
 def collect_buffer_outliers(
@@ -72,6 +74,29 @@ def collect_buffer_outliers(
     member_ids = {member_id for solution in solutions for member_id in solution.outlier_member_ids}
     outlier_limit = compute_outlier_limit(_count_known_members(plan, assessment))
     return member_ids if len(member_ids) <= outlier_limit else set()
+
+
+def _record_norms(
+    plan: RoundPlan, buffer: BufferState, is_live: BoolArray, norms: FloatArray, known_count: int
+) -> tuple[float, BufferState]:
+    """Return the norm that bounds this round's updates, and `buffer` with their `norms`."""
+    outlier_limit = compute_outlier_limit(known_count)
+    reference = _compute_reference_norm(norms[is_live], outlier_limit)
+    rows = list(zip(plan.rows, is_live, norms.tolist(), strict=True))
+    live = {str(row.member_id): norm for row, is_included, norm in rows if is_included}
+    # State of format 1 has stored updates but no norms.
+    stored = [(str(row.member_id), norm) for row, _, norm in rows if row.kind == "stored"]
+    earlier = [item for item in buffer.member_norms or stored if item[0] not in live]
+    # Dishonest members could be half of a round of this size, but not of the members kept.
+    max_sparse_count = min(2 * outlier_limit, known_count // 2)
+    latest = dict([*live.items(), *earlier][: 2 * outlier_limit + max_sparse_count + 1])
+    if len(live) > max_sparse_count:
+        latest = dict.fromkeys(latest, reference)
+    reference = min(reference, get_lower_median(np.array(list(latest.values()))))
+    # A variance has the square of the unit of other values.
+    if len(latest) == 1 and reference > MAX_UNCONFIRMED_NORM**2:
+        reference = 0.0
+    return reference, replace(buffer, member_norms=tuple(latest.items()))
 
 
 def _count_known_members(plan: RoundPlan, assessment: Assessment) -> int:

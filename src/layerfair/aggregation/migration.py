@@ -1,4 +1,4 @@
-"""Converts aggregator settings and state of formats 1 and 2 to the current format."""
+"""Converts aggregator settings and state of formats 1 to 3 to the current format."""
 
 from dataclasses import replace
 from typing import Any
@@ -26,7 +26,9 @@ def migrate_state(fields: Any) -> Any:
         return fields
     if fields.get("format_version") == 1:
         fields = _convert_format_1(fields)
-    return _convert_format_2(fields) if fields.get("format_version") == 2 else fields
+    if fields.get("format_version") == 2:
+        fields = _convert_format_2(fields)
+    return _convert_format_3(fields) if fields.get("format_version") == 3 else fields
 
 
 def _convert_format_1(fields: dict[str, Any]) -> dict[str, Any]:
@@ -65,6 +67,24 @@ def _convert_format_2(fields: dict[str, Any]) -> dict[str, Any]:
             for member_id, suspect in fields.get("suspects", {}).items()
         },
         "peak_member_count": len(fields.get("update_norms", {})) * is_peak_valid,
+    }
+
+
+def _convert_format_3(fields: dict[str, Any]) -> dict[str, Any]:
+    # Any version so far may have applied a stored update, or changed a buffer.
+    version = fields.get("version", 0)
+    member_ids = sorted({*fields.get("update_norms", {}), *fields.get("losses", {})})
+    return _remove_fields(fields, "buffer_norms") | {
+        "format_version": 4,
+        "history": {
+            member_id: stored | {"applied_version": version}
+            for member_id, stored in fields.get("history", {}).items()
+        },
+        "buffers": {
+            name: {"member_norms": [(member_id, norm) for member_id in member_ids]}
+            for name, norm in fields.get("buffer_norms", {}).items()
+        },
+        "min_buffer_version": version,
     }
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import TypeVar
 
-from layerfair.aggregation.buffers import collect_buffer_outliers
+from layerfair.aggregation.buffers import advance_buffers, collect_buffer_outliers
 from layerfair.aggregation.policies.blocking import collect_blocked_layers
 from layerfair.aggregation.policies.contradictions import record_alignments
 from layerfair.aggregation.policies.history import (
@@ -14,7 +14,11 @@ from layerfair.aggregation.policies.history import (
 )
 from layerfair.aggregation.policies.layer_scales import compute_layer_scales
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT, Reports
-from layerfair.aggregation.policies.norms import confirm_steps, record_peak_norm
+from layerfair.aggregation.policies.norms import (
+    confirm_steps,
+    record_peak_norm,
+    record_version_norms,
+)
 from layerfair.aggregation.policies.regression import (
     check_latest_version,
     discard_versions,
@@ -61,6 +65,8 @@ def plan_round(
         # The same decline has already followed a restore, so another would only repeat it.
         inputs = replace(inputs, restore_release=None)
     state, regression = confirm_steps(settings, state)
+    # These norms refuted a lone member's step. Without them, it could repeat that step.
+    kept_norms = state.update_norms if regression else {}
     if (regression or inputs.restore_release) and state.step:
         state = replace(state, step=shrink_step(state.step))
     if inputs.restore_version is not None or inputs.restore_release:
@@ -87,6 +93,7 @@ def plan_round(
 
     rejections.update({update.member_id: restore_reason for update in updates})
     state = discard_versions(state, base_version)
+    state = replace(state, update_norms=kept_norms | state.update_norms)
     return RoundPlan(
         settings, state, (), (), base_version, rejections, restore_reason, restored_release
     )
@@ -103,19 +110,16 @@ def finish_round(
     step = choose_step(plan.settings, step, assessment, length)
     step_norm = step.applied_size * length
     unconfirmed_norm = step_norm * (len(assessment.update_norms) == 1)
-    buffer_norms = dict(plan.state.buffer_norms)
-    for solution in solutions:
-        buffer_norms |= solution.buffer_norms
     buffer_outlier_ids = collect_buffer_outliers(plan, assessment, solutions)
     state = replace(
-        record_peak_norm(plan, assessment),
+        advance_buffers(record_peak_norm(plan, assessment), solutions),
         version=version,
         last_good_version=version if plan.restore_reason else plan.state.last_good_version,
         update_norms=assessment.update_norms,
         unconfirmed_step_norm=max(plan.state.unconfirmed_step_norm, unconfirmed_norm),
         step_norm=step_norm,
         is_step_long=bool(step_norm > 2 * plan.state.step_norm),
-        buffer_norms=buffer_norms,
+        version_norms=record_version_norms(plan.state),
         step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),
@@ -170,6 +174,7 @@ def _remove_members(
     return replace(
         state,
         losses=filter_members(state.losses),
+        failures=filter_members(state.failures),
         history={key: row for key, row in state.history.items() if key not in removed_ids},
         update_norms=filter_members(state.update_norms),
         suspects=filter_members(state.suspects),

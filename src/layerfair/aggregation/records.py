@@ -19,7 +19,7 @@ RowKind = Literal["live", "stored", "direction"]
 # update. "blocked": no nonzero direction could be verified. "frozen": every live update is zero.
 SolverStatus = Literal["solved", "fallback", "blocked", "frozen"]
 
-STATE_FORMAT_VERSION = 3
+STATE_FORMAT_VERSION = 4
 
 
 @dataclass(frozen=True)
@@ -97,6 +97,18 @@ class MemberLoss:
     # The AUC, or else the balanced accuracy, on `version` and on the last good version.
     score: float | None = None
     good_score: float | None = None
+    # The version on which `first` was measured.
+    first_version: int = 0
+
+
+@dataclass(frozen=True)
+class MemberFailure:
+    """Each of a member's evaluations from `first_version` to `version`, its latest, has failed."""
+
+    first_version: int
+    version: int
+    # Whether the failures are attributed to the member instead of the weights.
+    is_exempt: bool = False
 
 
 @dataclass(frozen=True)
@@ -118,6 +130,28 @@ class StoredUpdate:
     base_version: int
     # The sum of the steps' components along this update since it was live, in its clipped norms.
     progress: float = 0.0
+    # The version whose round applied it.
+    applied_version: int = 0
+
+
+@dataclass(frozen=True)
+class VersionNorms:
+    """What a restore of `version` recovers: the median of the members' norms, and the peak."""
+
+    version: int
+    median_norm: float
+    peak_norm: float
+    peak_member_count: int
+
+
+@dataclass(frozen=True)
+class BufferState:
+    """`changed_version` is the latest version whose step changed the buffer layer."""
+
+    changed_version: int = 0
+    # (member ID, update norm) of the members that attended last, newest first. A round that enough
+    # members attend sets every norm to its typical one.
+    member_norms: tuple[tuple[str, float], ...] = ()
 
 
 @dataclass(frozen=True)
@@ -152,6 +186,7 @@ class AggregatorState:
     step: StepState | None = None
     has_direction: bool = False
     losses: dict[str, MemberLoss] = field(default_factory=dict)
+    failures: dict[str, MemberFailure] = field(default_factory=dict)
     history: dict[str, StoredUpdate] = field(default_factory=dict)
     # Whether a few updates blocked the last round, with no proof yet that they are outliers.
     has_blocking_suspect: bool = False
@@ -180,8 +215,11 @@ class AggregatorState:
     # The largest typical update norm on a good version, and how many members' norms gave it.
     peak_norm: float = 0.0
     peak_member_count: int = 0
-    # By buffer layer, the typical update norm in the last round that enough members attended.
-    buffer_norms: dict[str, float] = field(default_factory=dict)
+    # Those of the good version and the recent ones, in order.
+    version_norms: tuple[VersionNorms, ...] = ()
+    # By layer name. Any buffer may also have changed in `min_buffer_version`, as in a restore.
+    buffers: dict[str, BufferState] = field(default_factory=dict)
+    min_buffer_version: int = 0
     suspects: dict[str, Suspect] = field(default_factory=dict)
 
     @model_validator(mode="before")
@@ -311,8 +349,8 @@ class LayerSolution:
     suspect_products: dict[str, float] = field(default_factory=dict)
     # The few members whose constraints block these layers, whether or not they were relaxed.
     blocking_member_ids: tuple[str, ...] = ()
-    # For a buffer layer: its entry of `AggregatorState.buffer_norms`, and who sent extreme values.
-    buffer_norms: dict[str, float] = field(default_factory=dict)
+    # For a buffer layer: its entry of `AggregatorState.buffers`, and who sent extreme values.
+    buffers: dict[str, BufferState] = field(default_factory=dict)
     outlier_member_ids: tuple[str, ...] = ()
     sketched_parts: SketchedParts | None = None
 

@@ -134,6 +134,19 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
         state,
         version=state.version + offset,
         last_good_version=state.last_good_version + (offset if is_good else 0),
+        failures={
+            member_id: replace(
+                failure,
+                first_version=failure.first_version + offset,
+                version=failure.version + offset,
+            )
+            for member_id, failure in state.failures.items()
+        },
+        buffers={
+            name: replace(buffer, changed_version=buffer.changed_version + offset)
+            for name, buffer in state.buffers.items()
+        },
+        min_buffer_version=state.min_buffer_version + offset,
         losses={
             member_id: replace(loss, version=loss.version + offset)
             for member_id, loss in state.losses.items()

@@ -4,6 +4,7 @@ Measurements: journal/history.md and journal/absent-members.md.
 """
 
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 
 import numpy as np
 
@@ -39,7 +40,7 @@ def record_progress(
     for row, is_absent, change in zip(plan.rows, rows.is_absent, changes.tolist(), strict=True):
         if is_absent and row.member_id is not None:
             stored = plan.state.history[row.member_id]
-            history[row.member_id] = StoredUpdate(stored.base_version, stored.progress + change)
+            history[row.member_id] = replace(stored, progress=stored.progress + change)
     return history
 
 
@@ -97,10 +98,12 @@ def select_stored_members(
 def advance_history(plan: RoundPlan, assessment: Assessment) -> dict[str, StoredUpdate]:
     """Return the history of the next round. An outlier's update is not kept."""
     history = plan.state.history | assessment.absent_history
-    history |= {update.member_id: StoredUpdate(update.base_version) for update in plan.updates}
+    version = plan.state.version + 1
+    for update in plan.updates:
+        history[update.member_id] = StoredUpdate(update.base_version, applied_version=version)
     return {
         member_id: stored
         for member_id, stored in history.items()
         if member_id not in assessment.outlier_member_ids
-        and compute_decay_weight(plan.settings, plan.state.version + 1 - stored.base_version)
+        and compute_decay_weight(plan.settings, version - stored.base_version)
     }

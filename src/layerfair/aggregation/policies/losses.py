@@ -62,7 +62,7 @@ def record_losses(losses: Mapping[str, MemberLoss], reports: Reports) -> dict[st
     for member_id, (version, loss) in reports.items():
         if loss is not None and member_id not in losses:
             recorded[member_id] = MemberLoss(
-                loss, loss, version, first=loss, lowest=loss, highest=loss, previous=loss
+                loss, loss, version, loss, loss, loss, loss, first_version=version
             )
         elif loss is not None and version > (record := losses[member_id]).version:
             weight = math.exp((record.version - version) / RECENT_ROUND_COUNT)

@@ -11,8 +11,15 @@ import numpy as np
 
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.ranks import compute_outlier_limit, get_lower_median, get_ranked_value
-from layerfair.aggregation.records import AggregatorState, Assessment, FloatArray, RoundPlan
+from layerfair.aggregation.records import (
+    AggregatorState,
+    Assessment,
+    FloatArray,
+    RoundPlan,
+    VersionNorms,
+)
 from layerfair.aggregation.settings import AggregationSettings
+from layerfair.protocol.policy import DEFAULT_RETAINED_VERSIONS
 
 # A norm grows with the number of local steps, so larger ones would let row counts add weight. Up to
 # this multiple of the median, it mostly shows how much the member has left to learn.
@@ -122,6 +129,39 @@ def record_peak_norm(plan: RoundPlan, assessment: Assessment) -> AggregatorState
         return state
     member_count = len(assessment.update_norms)
     return replace(state, peak_norm=assessment.typical_norm, peak_member_count=member_count)
+
+
+def record_version_norms(state: AggregatorState) -> tuple[VersionNorms, ...]:
+    """Return `state.version_norms` with those of `state.version`."""
+    median_norm = _get_median_norm(state.update_norms)
+    latest = VersionNorms(state.version, median_norm, state.peak_norm, state.peak_member_count)
+    min_version = state.version - DEFAULT_RETAINED_VERSIONS
+    return tuple(
+        norms
+        for norms in (*state.version_norms, latest)
+        if norms.version > min_version or norms.version == state.last_good_version
+    )
+
+
+def restore_norms(state: AggregatorState, restore_version: int) -> AggregatorState:
+    """Undo the norms of the rounds after `restore_version`, whose history `state` no longer has.
+
+    Members get the median of that version, or of the next recorded one. Without any norm, a member
+    that is alone in the next round would be its own reference.
+    """
+    norms = next((item for item in state.version_norms if item.version >= restore_version), None)
+    if norms is None:
+        return state
+    update_norms = {
+        member_id: norm if member_id in state.history else norms.median_norm
+        for member_id, norm in state.update_norms.items()
+    }
+    return replace(
+        state,
+        update_norms={member_id: norm for member_id, norm in update_norms.items() if norm},
+        peak_norm=norms.peak_norm,
+        peak_member_count=norms.peak_member_count,
+    )
 
 
 def _compute_reference_norm(plan: RoundPlan, update_norms: dict[str, float]) -> float:

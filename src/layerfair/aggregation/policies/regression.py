@@ -9,6 +9,11 @@ Measurements: journal/regression-guard.md.
 import math
 from dataclasses import replace
 
+from layerfair.aggregation.policies.failures import (
+    FailureCounts,
+    exempt_lasting_failures,
+    record_failures,
+)
 from layerfair.aggregation.policies.good_losses import (
     LossComparison,
     record_reports,
@@ -20,6 +25,7 @@ from layerfair.aggregation.policies.losses import (
     LossScale,
     Reports,
 )
+from layerfair.aggregation.policies.norms import restore_norms
 from layerfair.aggregation.policies.step_size import shrink_step
 from layerfair.aggregation.ranks import compute_outlier_limit
 from layerfair.aggregation.records import AggregatorState, RoundInputs
@@ -47,21 +53,26 @@ def check_latest_version(
         ]
         if restored and LossComparison(scale, restored).compute_median_rise() <= tolerance:
             state = replace(state, step=shrink_step(state.step))
+    state = record_failures(state, reports)
     recorded = replace(state, losses=record_reports(state, reports, inputs.evaluations))
+    if (failures := FailureCounts.from_state(recorded)).have_most_failed:
+        return _request_restore(state, failures.report_count, f"{failures.failed_count} failed")
     if not (members := select_comparable_members(recorded)):
         return recorded, None
     recent = LossComparison(scale, list(members.values()), compute_outlier_limit(len(state.losses)))
     latest = replace(recent, losses=[x for x in recent.losses if x.version == state.version])
     median_rise, rise = recent.compute_median_rise(), recent.compute_mean_rise()
-    score_gain, is_good_version_old = (
-        recent.compute_score_gain(),
-        state.rise_count >= RECENT_ROUND_COUNT,
-    )
+    if rise == math.inf:
+        return recorded, None
+    score_gain = recent.compute_score_gain()
+    is_good_version_old = state.rise_count >= RECENT_ROUND_COUNT
+    # Failures can spread over several versions, and a restore must precede all of them.
+    is_acceptable = is_good_version_old or not failures.are_significant
     # Releases stop a very slow decline by themselves, so the good version then ages faster.
     age = (state.rise_count + 1) * (RECENT_ROUND_COUNT if inputs.has_paired_evaluations else 1)
     allowance = tolerance * min(1, age / _MAX_GOOD_VERSION_AGE)
     is_lower = max(rise, latest.compute_mean_rise()) <= allowance
-    if is_lower and (score_gain >= 0 or is_good_version_old):
+    if is_acceptable and is_lower and (score_gain >= 0 or is_good_version_old):
         return _accept_version(recorded, latest), None
     if median_rise <= tolerance:
         # While most losses are unchanged, a jump shows that this member's data has changed.
@@ -77,9 +88,7 @@ def check_latest_version(
     is_overshoot = state.is_step_long and is_sudden and not state.has_loss_doubled
     is_deferred = inputs.has_paired_evaluations and not is_overshoot
     should_restore, is_good = False, True
-    if rise == math.inf:
-        should_restore = True
-    elif (is_worse or is_deferred) and recent.have_worst_off_gained(settings.max_priority_ratio):
+    if (is_worse or is_deferred) and recent.have_worst_off_gained(settings.max_priority_ratio):
         pass
     elif score_gain > 0:
         should_restore = is_sudden and not (is_deferred or state.restore_count)
@@ -97,13 +106,14 @@ def check_latest_version(
         is_good = is_worse and has_settled and is_good_version_old
 
     if should_restore:
-        failed_count, good = sum(x.has_failed for x in recent.losses), state.last_good_version
-        return replace(state, restore_count=state.restore_count + 1), (
-            f"of {len(members)} evaluations up to version {state.version}, {failed_count} failed "
-            f"and {(recent.list_rises() > tolerance).sum() - failed_count} had a higher loss than "
-            f"on version {good}; the weights of version {good} were restored"
+        failed_count = sum(x.has_failed for x in recent.losses)
+        return _request_restore(
+            state,
+            len(members),
+            f"{failed_count} failed and {(recent.list_rises() > tolerance).sum() - failed_count} "
+            f"had a higher loss than on version {state.last_good_version}",
         )
-    if is_good and latest.compute_median_rise() < math.inf:
+    if is_acceptable and is_good and latest.compute_median_rise() < math.inf:
         return _accept_version(recorded, recent), None
     return replace(
         recorded,
@@ -114,9 +124,18 @@ def check_latest_version(
     ), None
 
 
+def _request_restore(
+    state: AggregatorState, report_count: int, finding: str
+) -> tuple[AggregatorState, str]:
+    return replace(exempt_lasting_failures(state), restore_count=state.restore_count + 1), (
+        f"of {report_count} evaluations up to version {state.version}, {finding}; "
+        f"the weights of version {state.last_good_version} were restored"
+    )
+
+
 def _accept_version(state: AggregatorState, comparison: LossComparison) -> AggregatorState:
     return replace(
-        _reset_rises(state),
+        _reset_rises(exempt_lasting_failures(state)),
         last_good_version=state.version,
         good_version_count=state.good_version_count + 1,
         restore_count=0,
@@ -131,19 +150,21 @@ def _reset_rises(state: AggregatorState) -> AggregatorState:
 
 
 def discard_versions(state: AggregatorState, restore_version: int) -> AggregatorState:
-    """Drop the history that was trained on versions after `restore_version`."""
+    """Drop the updates that the rounds after `restore_version` applied, and their norms."""
     discarded = (*state.discarded_versions, (restore_version + 1, state.version))
-    return replace(
+    state = replace(
         _reset_rises(state),
         history={
             member_id: stored
             for member_id, stored in state.history.items()
-            if stored.base_version <= restore_version
+            if stored.applied_version <= restore_version
         },
         losses={key: replace(loss, is_comparable=False) for key, loss in state.losses.items()},
         # Updates from older ranges are past any practical `max_staleness`.
         discarded_versions=discarded[-RECENT_ROUND_COUNT:],
+        min_buffer_version=state.version + 1,
     )
+    return restore_norms(state, restore_version)
 
 
 def is_discarded(state: AggregatorState, version: int) -> bool:

@@ -54,8 +54,10 @@ class LayerProblem:
         return np.asarray(weights / weights.sum() * self.clipped_norms)
 
     def compute_multiplier_bounds(self, history_budget: float) -> FloatArray:
-        """Return upper bounds: none for live rows, `history_budget` in total for absent members."""
-        history_bounds = history_budget * self.decay_weights / max(1.0, self.decay_weights.sum())
+        """Return upper bounds: none for live rows, and for absent members equal shares of
+        `history_budget`, which decay with age."""
+        absent_count = max(1, int(np.count_nonzero(self.decay_weights)))
+        history_bounds = history_budget * self.decay_weights / absent_count
         return np.where(self.is_constraint, np.inf, history_bounds * (self.clipped_norms > 0))
 
 

@@ -2,7 +2,7 @@
 
 It minimizes |d - target|^2 subject to <u_i, d> >= 0 through the dual, d = target + sum m_i u_i,
 as DualProj does (Quinton and Rey, 2024). Bounding an absent member's multiplier m_i makes its
-constraint soft. Those bounds sum to `max_norm_ratio` times |target|.
+constraint soft. Those bounds sum to at most `max_norm_ratio` times |target|.
 """
 
 from dataclasses import replace

@@ -1,0 +1,84 @@
+"""Each buffer is a convex combination of its initial value and the members' values."""
+
+import json
+
+import numpy as np
+import pytest
+from pydantic import TypeAdapter
+
+from layerfair import FairAggregator, MemberUpdate
+from layerfair.aggregation import AggregatorState
+
+NAME = "n.running_mean"
+
+
+def create_aggregator(**options):
+    return FairAggregator({name: np.zeros(4, np.float32) for name in (NAME, "n.weight")}, **options)
+
+
+def create_update(member, change, base_version=None):
+    delta = {NAME: np.full(4, change, np.float32), "n.weight": np.full(4, 0.01, np.float32)}
+    return MemberUpdate(f"m{member}", delta, 0.5, 100, base_version)
+
+
+def run_round(aggregator, members, value):
+    change = value - aggregator.weights[NAME][0]
+    return aggregator.aggregate([create_update(member, change) for member in members])
+
+
+@pytest.mark.parametrize("strategy", ["projected", "min-norm", "average"])
+@pytest.mark.parametrize("latenesses", [[1], [2], [5], [0, 1, 2, 3, 4]])
+def test_late_updates_keep_a_buffer_between_the_members_values(strategy, latenesses):
+    aggregator, generator = create_aggregator(strategy=strategy), np.random.default_rng(0)
+    means = [0.0]
+    for version in range(60):
+        updates, center = [], 1 if version < 30 else 5
+        for member in generator.choice(6, generator.integers(1, 4), replace=False):
+            base_version = max(0, version - int(generator.choice(latenesses)))
+            change = center + generator.uniform(-0.1, 0.1) - means[base_version]
+            updates.append(create_update(member, change, base_version))
+        means.append(aggregator.aggregate(updates).weights[NAME][0])
+    assert 0 <= min(means) <= max(means[:31]) <= 1.1001
+    assert 4.8999 <= means[-1] <= max(means) <= 5.1001
+
+
+def test_update_from_before_a_rollback_is_not_added_to_other_buffer_values():
+    aggregator = create_aggregator()
+    run_round(aggregator, range(3), 1)
+    run_round(aggregator, range(3), 9)
+    aggregator.aggregate([], restore_version=1)
+    late = [create_update(member, 1, base_version=0) for member in range(3)]
+    assert aggregator.aggregate(late).weights[NAME][0] == 1
+    assert run_round(aggregator, range(3), 2).weights[NAME][0] == pytest.approx(2)
+
+
+def test_state_of_format_3_keeps_its_buffer_norm_and_accepts_no_late_buffer():
+    aggregator = create_aggregator(initial_version=5)
+    fields = {
+        "format_version": 3,
+        "version": 5,
+        "last_good_version": 5,
+        "update_norms": {f"m{member}": 0.02 for member in range(20)},
+        "buffer_norms": {layer.name: 0.2 for layer in aggregator.schema.layers if layer.is_buffer},
+    }
+    aggregator.state = TypeAdapter(AggregatorState).validate_json(json.dumps(fields))
+    assert not aggregator.aggregate([create_update(0, 0.1, base_version=4)]).weights[NAME].any()
+    assert run_round(aggregator, [1], 50).weights[NAME][0] == pytest.approx(1)
+
+
+@pytest.mark.parametrize(("member_count", "live_count"), [(10, 1), (10, 2), (100, 8)])
+@pytest.mark.parametrize("first_value", [0, 1e-6])
+def test_buffer_follows_members_that_attend_in_small_groups(member_count, live_count, first_value):
+    aggregator = create_aggregator()
+    run_round(aggregator, range(member_count), first_value)
+    for start in range(0, 6 * live_count, live_count):
+        result = run_round(aggregator, np.arange(start, start + live_count) % member_count, 1)
+    assert result.weights[NAME][0] == pytest.approx(1)
+
+
+def test_large_change_is_applied_once_a_second_member_confirms_it():
+    aggregator = create_aggregator()
+    assert not run_round(aggregator, [0], 9e12).weights[NAME].any()
+    result = run_round(aggregator, [1], 9e12)
+    assert result.weights[NAME][0] == pytest.approx(9e12)
+    assert not result.outlier_member_ids
