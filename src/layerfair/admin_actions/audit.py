@@ -10,6 +10,7 @@ from typing import Any
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.protocol.problems import ErrorCode
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
 from layerfair.rounds.members import create_authentication_error
@@ -41,9 +42,11 @@ class AuditEntry:
 
 
 @dataclass(frozen=True)
-class _AppliedRequest:
-    entry_number: int
+class _RequestOutcome:
+    entry_number: int | None
+    """None if the request changed nothing."""
     request_digest: str
+    refusal: tuple[ErrorCode, str] | None = None
 
 
 @dataclass(frozen=True)
@@ -62,6 +65,8 @@ class Action:
     arguments: Any
     ranges: Sequence[Range | str]
     plan: Callable[[Snapshot], Change | None]
+    has_fixed_request_id: bool = False
+    """Later commands repeat the ID, so an attempt that changes nothing must not consume it."""
 
 
 def get_entry_count(snapshot: Snapshot) -> int:
@@ -99,7 +104,8 @@ def add_audit_entry(snapshot: Snapshot, name: str, change: Change, origin: Origi
 async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) -> None:
     """Plan and commit `action`, with its audit entry.
 
-    A retry changes nothing, even if later actions have reversed the first attempt.
+    A retry has the outcome of the first attempt and changes nothing, whatever later actions have
+    done. That includes a first attempt that was refused or had nothing to change.
     """
     request_key = keys.build_key(keys.AUDIT_REQUESTS, origin.request_id)
     request_text = json.dumps([action.name, action.arguments], sort_keys=True)
@@ -109,30 +115,46 @@ async def apply_action(metadata: MetadataStore, action: Action, origin: Origin) 
         snapshot = await metadata.read(
             keys.AUDIT_COUNT, request_key, *credential_keys, *action.ranges
         )
-        if applied := find_record(snapshot, request_key, _AppliedRequest):
-            if applied.request_digest != digest:
-                raise RequestError(
-                    "conflict",
-                    f"request_id {origin.request_id!r} was used for another request, "
-                    f"audit entry {applied.entry_number}",
-                )
-            return
+        outcome = find_record(snapshot, request_key, _RequestOutcome)
+        if outcome and outcome.request_digest == digest:
+            break
+        if outcome and not outcome.refusal:  # A corrected request may reuse a refused one's ID.
+            suffix = f", audit entry {outcome.entry_number}" if outcome.entry_number else ""
+            raise RequestError(
+                "conflict", f"request_id {origin.request_id!r} was used for another request{suffix}"
+            )
         if not all(map(snapshot.get, credential_keys)):
             raise create_authentication_error()
-        if (change := action.plan(snapshot)) is None:
-            return
-        transaction = add_audit_entry(snapshot, action.name, change, origin)
-        record = encode_json(_AppliedRequest(get_entry_count(snapshot) + 1, digest))
-        transaction = replace(transaction, puts={**transaction.puts, request_key: record})
-        if await metadata.commit(transaction):
-            return
+        transaction, outcome = _plan_request(snapshot, action, origin, digest)
+        if outcome.entry_number is None and action.has_fixed_request_id:
+            break
+        revisions, puts = get_revisions(snapshot, request_key), {request_key: encode_json(outcome)}
+        if await metadata.commit(transaction.merge(Transaction(revisions, puts))):
+            break
+    if outcome.refusal:
+        raise RequestError(*outcome.refusal)
+
+
+def _plan_request(
+    snapshot: Snapshot, action: Action, origin: Origin, digest: str
+) -> tuple[Transaction, _RequestOutcome]:
+    try:
+        change = action.plan(snapshot)
+    except RequestError as error:
+        return Transaction(), _RequestOutcome(None, digest, (error.code, str(error)))
+    if change is None:
+        return Transaction(), _RequestOutcome(None, digest)
+    transaction = add_audit_entry(snapshot, action.name, change, origin)
+    return transaction, _RequestOutcome(get_entry_count(snapshot) + 1, digest)
 
 
 async def read_request_entry(metadata: MetadataStore, request_id: str) -> AuditEntry:
-    """Return the audit entry of an applied request."""
+    """Return the audit entry of a request. Raise RequestError if it has none."""
     request_key = keys.build_key(keys.AUDIT_REQUESTS, request_id)
-    applied = get_record(await metadata.read(request_key), request_key, _AppliedRequest)
-    entry_key = keys.build_key(keys.AUDIT_ENTRIES, applied.entry_number)
+    outcome = find_record(await metadata.read(request_key), request_key, _RequestOutcome)
+    if outcome is None or outcome.entry_number is None:
+        raise RequestError("conflict", f"the request with ID {request_id!r} changed nothing")
+    entry_key = keys.build_key(keys.AUDIT_ENTRIES, outcome.entry_number)
     return get_record(await metadata.read(entry_key), entry_key, AuditEntry)
 
 

@@ -57,7 +57,8 @@ def change_move(requested: Move) -> Action:
         return Change(transaction, {"server_urls": move.server_urls})
 
     name = _ACTION_NAMES[requested.state]
-    return Action(name, requested.move_id, [keys.MOVE, keys.REPLACEMENT], plan_change)
+    ranges = [keys.MOVE, keys.REPLACEMENT]
+    return Action(name, requested.move_id, ranges, plan_change, has_fixed_request_id=True)
 
 
 def check_outcome(requested_state: MoveState, move: Move) -> None:
