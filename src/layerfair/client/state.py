@@ -16,6 +16,11 @@ from layerfair.protocol.kit import Kit
 FORMAT_VERSION = 1
 
 
+def get_user_state_directory() -> Path:
+    """Return the parent of the state directories of kits that are not writable."""
+    return Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser() / "layerfair"
+
+
 def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
     """Return a directory specific to the kit's deployment and member.
 
@@ -25,8 +30,7 @@ def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
     if parent_directory is None:
         parent_directory = kit.directory / "state"
         if not os.access(parent_directory if parent_directory.exists() else kit.directory, os.W_OK):
-            state_home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
-            parent_directory = Path(state_home).expanduser() / "layerfair"
+            parent_directory = get_user_state_directory()
     first_certificate = b"".join(kit.ca_path.read_bytes().partition(b"-----END")[0].split())
     key = hashlib.sha256(first_certificate + str(kit.member_id).encode()).hexdigest()[:16]
     return parent_directory.absolute() / key

@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from layerfair._support.files import replace_file
+from layerfair._support.files import create_directory, replace_file
 from layerfair._support.paths import describe_missing_file
 from layerfair.errors import ConfigurationError
 
@@ -53,8 +53,12 @@ def hash_credential(credential: str) -> str:
 
 
 def is_same_certificate(first_pem: bytes, second_pem: bytes) -> bool:
-    """Compare two PEM files, ignoring line endings, which a transfer in text mode changes."""
-    return first_pem.split() == second_pem.split()
+    """Compare the first certificates of two PEM files. A kit's may have a proxy's CA appended.
+
+    Line endings are ignored, because a transfer in text mode changes them.
+    """
+    first, second = (pem.partition(b"-----END")[0].split() for pem in (first_pem, second_pem))
+    return first == second
 
 
 def validate_member_id(member_id: str) -> str:
@@ -93,12 +97,17 @@ def write_kit(
     credential: str,
     member_index: int | None = None,
     credential_name: str | None = None,
+    *,
+    trust_system_certificates: bool = False,
+    is_durable: bool = False,
 ) -> Kit:
     """Create or replace the kit in `directory`. `ca_certificate` is in PEM format.
 
-    An existing kit keeps `trust_system_certificates`, and its files are replaced durably. New
-    files are not synced, which callers do in bulk.
+    An existing kit keeps `trust_system_certificates` and appended certificates, and its files are
+    replaced durably. New files are synced only if `is_durable`; other callers sync them in bulk.
     """
+    if is_durable:
+        create_directory(directory)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     settings = {
         "format_version": FORMAT_VERSION,
@@ -109,23 +118,39 @@ def write_kit(
     if credential_name:
         settings["credential_name"] = credential_name
     with suppress(ConfigurationError):
-        if (directory / "kit.json").exists() and load_kit(directory).trust_system_certificates:
-            settings["trust_system_certificates"] = True
-    settings_text = json.dumps(settings, indent=2, ensure_ascii=False) + "\n"
+        if (directory / "kit.json").exists():
+            existing = load_kit(directory)
+            trust_system_certificates |= existing.trust_system_certificates
+            if is_same_certificate(certificates := existing.ca_path.read_bytes(), ca_certificate):
+                ca_certificate = max(certificates, ca_certificate, key=len)
+    if trust_system_certificates:
+        settings["trust_system_certificates"] = True
     for name, content, mode in (
         ("ca.pem", ca_certificate, 0o644),
         ("credential", f"{credential}\n".encode(), 0o600),
-        ("kit.json", settings_text.encode(), 0o644),
+        ("kit.json", _encode_settings(settings), 0o644),
     ):
         path = directory / name
-        if not path.exists():
+        if not (is_durable or path.exists()):
             temporary_path = directory / f".{name}.{os.getpid()}"
             temporary_path.touch(mode)
             temporary_path.write_bytes(content)
             temporary_path.replace(path)
-        elif path.read_bytes() != content:
+        elif not path.exists() or path.read_bytes() != content:
             replace_file(path, content, mode)
     return load_kit(directory)
+
+
+def write_kit_urls(kit: Kit, server_urls: Sequence[str]) -> None:
+    """Replace the URLs of an existing kit durably, and change nothing else."""
+    if tuple(server_urls) != kit.server_urls:
+        path = kit.directory / "kit.json"
+        settings = json.loads(path.read_bytes()) | {"server_urls": list(server_urls)}
+        replace_file(path, _encode_settings(settings), 0o644)
+
+
+def _encode_settings(settings: object) -> bytes:
+    return (json.dumps(settings, indent=2, ensure_ascii=False) + "\n").encode()
 
 
 def load_kit(directory: str | os.PathLike[str]) -> Kit:
