@@ -3,10 +3,12 @@
 import time
 from collections.abc import Callable
 
+from layerfair.admin.kit_record import list_linked_kits
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError, RetryableError, ServerFailedError
 from layerfair.client.pool import Probe
+from layerfair.cluster.replacements import get_replacement_path, read_replacements
 from layerfair.errors import UnavailableError
 from layerfair.protocol.status import Status
 
@@ -49,6 +51,27 @@ def _describe_probe(probe: Probe) -> str:
     return f"  {probe.url} does not answer: {probe.error or 'timed out'}"
 
 
+def _find_pending_replacement(session: AdminSession, status: Status) -> str | None:
+    """Describe a prepared replacement that `status` lacks. Its predecessor may be healthy."""
+    servers = {server.name: server for server in status.servers}
+    for kit in list_linked_kits(session.transport.kit):
+        for name, replacement in read_replacements(kit.directory).items():
+            if status.deployment_id is None:  # Servers before 0.4 report no generation either.
+                is_pending = name in servers and servers[name].url in replacement.urls[:-1]
+            else:
+                is_pending = (
+                    status.deployment_id == replacement.deployment_id
+                    and servers[name].generation < replacement.generation
+                )
+            if is_pending:
+                return (
+                    f"the new machine of {name} ({replacement.urls[-1]}) has not joined. Start it, "
+                    "or if it will never be used, delete "
+                    f"{get_replacement_path(kit.directory, name)}"
+                )
+    return None
+
+
 def _find_problem(session: AdminSession, url: str) -> str | None:
     """Return why one server does not report a healthy deployment, if it does not.
 
@@ -59,17 +82,17 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
         call.url = url
         try:
             with call.open_response("GET", "/v1/status") as connection:
-                servers = Status.model_validate_json(connection.read_body()).servers
+                status = Status.model_validate_json(connection.read_body())
         except RetryableError as error:
             return f"{url}: {error}"
         descriptions = (
             " ".join(
                 [f"{server.name} is {server.state}", *(f"({p.detail})" for p in server.problems)]
             )
-            for server in servers
+            for server in status.servers
             if server.state != "healthy"
         )
-        return ", ".join(descriptions) or None
+        return _find_pending_replacement(session, status) or ", ".join(descriptions) or None
 
     return session.transport.execute(
         f"GET {url}/v1/status", attempt_request, _REQUEST_TIMEOUT_SECONDS
@@ -79,7 +102,10 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
 def wait_until_healthy(
     session: AdminSession, timeout: float, on_wait: Callable[[str], None]
 ) -> int:
-    """Return the server count once every server reports all servers as healthy."""
+    """Return the server count once every server reports all servers as healthy.
+
+    A server whose replacement is prepared counts only once the new machine has taken over.
+    """
     deadline, last_problem = time.monotonic() + timeout, None
     while True:
         try:

@@ -5,6 +5,9 @@ from typing import Annotated
 
 import typer
 
+from layerfair.cli.session_options import READ_TIMEOUT_SECONDS, Timeout, connect
+from layerfair.errors import LayerfairError
+
 DeploymentDirectory = Annotated[
     Path, typer.Option("--directory", help="The directory that `layerfair init` wrote.")
 ]
@@ -17,12 +20,25 @@ def replace_server(
         typer.Option(metavar="HOST[:PORT]", help="The new address.", show_default="unchanged"),
     ] = None,
     directory: DeploymentDirectory = Path("deployment"),
+    timeout: Timeout = READ_TIMEOUT_SECONDS,
 ) -> None:
-    """Prepare a server directory for a new machine, and retire the old machine for good."""
+    """Prepare a server directory for a new machine. Starting it retires the old one for good."""
+    from layerfair.admin.health import fetch_status
     from layerfair.cluster.maintenance import replace_machine
     from layerfair.cluster.provisioning import Deployment
 
-    config = replace_machine(Deployment(directory), name, host)
+    deployment, status = Deployment(directory), None
+    if len(deployment.load_server_configs()) > 1:
+        try:
+            with connect(deployment.admin_kit, timeout) as session:
+                status = fetch_status(session)
+        except LayerfairError as error:
+            typer.echo(
+                "The status is unavailable, so the directory does not get the addresses of servers "
+                f"that were replaced since it was written: {str(error).splitlines()[0]}",
+                err=True,
+            )
+    config = replace_machine(deployment, name, host, status)
     typer.echo(
         f"Copy {config.directory} to {config.address.host} "
         "and run `layerfair server DIRECTORY` there."
@@ -35,7 +51,8 @@ def replace_server(
     else:
         typer.echo(
             "It rejoins and rebuilds its data by itself. "
-            "The other servers learn its address without a restart."
+            "The other servers learn its address without a restart. "
+            "Run `layerfair cluster wait` before you replace another."
         )
 
 

@@ -1,13 +1,17 @@
 """Changes to a provisioned deployment directory: replacing a machine, renewing certificates."""
 
 import logging
-from collections.abc import Sequence
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import tomlkit
 
 from layerfair._support.files import delete_file, replace_file
+from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import Deployment, parse_address, write_identity
+from layerfair.cluster.replacements import Replacement, read_replacements, write_replacement
 from layerfair.config import (
     CONFIG_FILE_NAME,
     ConfigFile,
@@ -16,8 +20,10 @@ from layerfair.config import (
     load_server_config,
     parse_settings,
 )
+from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit
+from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit_urls
+from layerfair.protocol.status import ServerStatus, Status
 from layerfair.tls.certificates import Authority, load_authority, read_serial
 
 logger = logging.getLogger(__name__)
@@ -64,63 +70,134 @@ def _record_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
     return serials
 
 
-def _render_with_address(config: ServerConfig, server_index: int, address: ServerAddress) -> bytes:
-    """Edit one `[[servers]]` entry, keeping the operator's other settings and comments."""
+def _render_with_addresses(config: ServerConfig, addresses: Sequence[ServerAddress]) -> bytes:
+    """Edit the changed `[[servers]]` entries, keeping the operator's settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
     document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
-    entry = document["servers"][server_index]
-    entry.update(
-        address.model_dump(
-            mode="json", include={"host", "base_port", "generation", "revoked_serials"}
-        )
-    )
+    names = {"host", "base_port", "generation", "revoked_serials"}
+    for index, address in enumerate(addresses):
+        if address != config.configured_servers[index]:
+            document["servers"][index].update(address.model_dump(mode="json", include=names))
     parse_settings(ConfigFile, document.unwrap(), f"cannot update {path}")
     return tomlkit.dumps(document).encode()
 
 
-def replace_machine(deployment: Deployment, server_name: str, host: str | None) -> ServerConfig:
+@contextmanager
+def _lock_deployment(deployment: Deployment) -> Iterator[None]:
+    with ExitStack() as stack:
+        for directory in (deployment.admin_kit, deployment.authority_directory):
+            if os.access(directory, os.W_OK):
+                stack.enter_context(lock_directory(directory))
+        yield
+
+
+def check_deployment_id(deployment: Deployment, status: Status) -> None:
+    """Raise if `status` is that of the deployment's successor, which accepts the same kit."""
+    if status.deployment_id not in (None, read_deployment_id(deployment.load_server_configs()[0])):
+        raise ConfigurationError(
+            f"the deployment of {deployment.directory} has moved or was restored; "
+            "use the directory that `layerfair move prepare` or `layerfair backup restore` wrote"
+        )
+
+
+def _get_running_address(
+    configs: Sequence[ServerConfig], server: ServerStatus, revoked_serials: tuple[str, ...]
+) -> ServerAddress:
+    """Return the address of the machine that `server` describes, from a directory if one has it."""
+    known = [a for c in configs for a in c.servers if (a.name, a.url) == (server.name, server.url)]
+    for address in known:
+        if address.generation == server.generation:
+            return address
+    address = known[0] if known else parse_address(server.name, server.url.removeprefix("https://"))
+    return address.model_copy(
+        update={"generation": server.generation, "revoked_serials": revoked_serials}
+    )
+
+
+def _list_confirmed_addresses(
+    configs: Sequence[ServerConfig], target: ServerConfig, status: Status | None
+) -> list[ServerAddress]:
+    """Return the target's list of servers, with the generations that `status` confirms."""
+    if status is None:
+        return list(target.configured_servers)
+    running = {server.name: server for server in status.servers}
+    return [
+        address
+        if running[address.name].generation == address.generation
+        else _get_running_address(configs, running[address.name], status.revoked_serials)
+        for address in target.configured_servers
+    ]
+
+
+def _record_replacement(
+    deployment: Deployment, target: ServerConfig, address: ServerAddress, old_urls: set[str]
+) -> None:
+    """Record `address` for `cluster wait`, and put its URL into the kits."""
+    kits = [*deployment.load_member_kits(), *deployment.load_named_kits()]
+    if deployment.admin_kit.exists():
+        kits.append(load_kit(deployment.admin_kit))
+        # After an interrupted attempt, only some kits have the URL that it chose.
+        if previous := read_replacements(deployment.admin_kit).get(address.name):
+            old_urls = old_urls.union(previous.urls)
+        urls = (*sorted(old_urls - {address.url}), address.url)
+        replacement = Replacement(1, read_deployment_id(target), address.generation, urls)
+        write_replacement(deployment.admin_kit, address.name, replacement)
+    old_urls = old_urls - {s.url for s in deployment.list_addresses() if s.name != address.name}
+    for kit in kits:
+        kit_urls = (address.url if url in old_urls else url for url in kit.server_urls)
+        write_kit_urls(kit, list(dict.fromkeys(kit_urls)))
+
+
+def replace_machine(
+    deployment: Deployment, server_name: str, host: str | None, status: Status | None = None
+) -> ServerConfig:
     """Prepare the directory of `server_name` for a new machine, at HOST[:PORT] if given.
 
     Nothing is sent to the cluster. The new machine announces its address when it joins, with a
-    higher generation and the serial numbers of the old machine's certificates.
+    higher generation and the serial numbers of the old machine's certificates. No other server's
+    directory gets that generation, because starting it would retire the old machine. For the same
+    reason, this directory gets only those of other servers that the running `status` confirms.
     """
+    with _lock_deployment(deployment):
+        if status:
+            check_deployment_id(deployment, status)
+        return _replace_machine(deployment, server_name, host, status)
+
+
+def _replace_machine(
+    deployment: Deployment, server_name: str, host: str | None, status: Status | None
+) -> ServerConfig:
     configs = deployment.load_server_configs()
     target = _find_server(configs, server_name)
     authority = _load_authority(deployment, target)
-    index, address = target.server_index, target.address
+    index, addresses = target.server_index, _list_confirmed_addresses(configs, target, status)
+    previous = [target.address, addresses[index], *(config.servers[index] for config in configs)]
+    address = max(previous, key=lambda address: address.generation)
+    generation = address.generation + 1
     if host is not None:
         address = parse_address(server_name, host, default_port=address.base_port)
-    generation = 1 + max(config.servers[index].generation for config in configs)
-    serials = _record_serials(deployment, target).union(
-        *(config.servers[index].revoked_serials for config in configs)
-    )
-    address = address.model_copy(
+    serials = list_serials(deployment, target).union(*(item.revoked_serials for item in previous))
+    addresses[index] = address = address.model_copy(
         update={"generation": generation, "revoked_serials": tuple(sorted(serials))}
     )
-    contents = [_render_with_address(config, index, address) for config in configs]
+    content = _render_with_addresses(target, addresses)
 
+    _record_serials(deployment, target)
+    _record_replacement(deployment, target, address, {item.url for item in previous})
     delete_file(target.bootstrap_marker_path)
-    for config, content in zip(configs, contents, strict=True):
-        replace_file(config.directory / CONFIG_FILE_NAME, content, 0o644)
+    replace_file(target.directory / CONFIG_FILE_NAME, content, 0o644)
     replacement = load_server_config(target.directory)
     write_identity(replacement, authority)
-    kits = deployment.load_member_kits()
-    if deployment.admin_kit.exists():
-        kits.append(load_kit(deployment.admin_kit))
-    old_url, new_url = target.address.url, replacement.address.url
-    for kit in kits:
-        urls = [new_url if url == old_url else url for url in kit.server_urls]
-        certificate = kit.ca_path.read_bytes()
-        write_kit(kit.directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
     return replacement
 
 
 def renew_identities(deployment: Deployment, server_names: Sequence[str]) -> list[ServerConfig]:
     """Issue a new key and certificate to each named server, or to all if none is named."""
-    configs = deployment.load_server_configs()
-    selected = [_find_server(configs, name) for name in server_names] or configs
-    for config in selected:
-        authority = _load_authority(deployment, config)
-        _record_serials(deployment, config)
-        write_identity(config, authority)
+    with _lock_deployment(deployment):
+        configs = deployment.load_server_configs()
+        selected = [_find_server(configs, name) for name in server_names] or configs
+        for config in selected:
+            authority = _load_authority(deployment, config)
+            _record_serials(deployment, config)
+            write_identity(config, authority)
     return selected

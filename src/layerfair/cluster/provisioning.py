@@ -22,6 +22,7 @@ from layerfair.config import (
     ServerAddress,
     ServerConfig,
     load_server_config,
+    merge_addresses,
     parse_settings,
 )
 from layerfair.deployment_identity import IDENTITY_FILE_NAME, build_identity
@@ -91,6 +92,15 @@ class Deployment:
                 f"{self.servers_directory} holds no server"
             )
         return sorted(configs, key=lambda config: config.server_index)
+
+    def list_addresses(self) -> tuple[ServerAddress, ...]:
+        """Return each server's latest address. Only its own directory has a replacement's."""
+        configs = self.load_server_configs()
+        return merge_addresses(configs[0].servers, (s for c in configs for s in c.servers))
+
+    def load_named_kits(self) -> list[Kit]:
+        paths = sorted(self.credentials_directory.glob("*/kit.json"))
+        return [kit for path in paths if (kit := load_kit(path.parent)).credential_name]
 
     def load_member_kits(self) -> list[Kit]:
         return [load_kit(path.parent) for path in sorted(self.members_directory.glob("*/kit.json"))]

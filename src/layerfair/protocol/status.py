@@ -150,6 +150,8 @@ class Status(_Document):
     credential_role: CredentialRole | None = None
     member_count: int
     settings: dict[str, Any]
+    deployment_id: str | None = None
+    """Changes with each restore and move. Absent from servers before 0.4."""
     coordinator: str | None
     servers: tuple[ServerStatus, ...]
     revoked_serials: tuple[str, ...] = ()

@@ -2,9 +2,11 @@
 
 import time
 from collections.abc import Iterator, Sequence
+from functools import cache
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.text import format_count, format_duration
+from layerfair.deployment_id import read_deployment_id
 from layerfair.metadata import Snapshot
 from layerfair.protocol.moves import Move
 from layerfair.protocol.status import PendingRollback, ServerStatus, Status
@@ -21,6 +23,7 @@ _OVERDUE_SECONDS = 60
 # A server's failure during a round causes fewer failed attempts than this.
 _PERSISTENT_FAILURE_COUNT = 5
 STATUS_RANGES = (keys.TERM, keys.MOVE, keys.ARCHIVE, *MEMBER_COUNT_RANGES, *AGREEMENT_KEYS)
+get_deployment_id = cache(read_deployment_id)
 
 
 def _list_storage_reasons(servers: Sequence[ServerStatus]) -> Iterator[str]:
@@ -102,6 +105,7 @@ def build_status(
         member_id=None,
         member_count=count_members(snapshot),
         settings=state.settings.model_dump(),
+        deployment_id=get_deployment_id(node.config),
         coordinator=None if coordinator_index is None else servers[coordinator_index].name,
         servers=servers,
         revoked_serials=tuple(

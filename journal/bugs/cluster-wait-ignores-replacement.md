@@ -1,0 +1,12 @@
+# `cluster wait` succeeded before a replacement had joined
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** Machines that were replaced in turn, as documented, overlapped, and committed versions were lost.
+- **Cause:** The old machine was still healthy, and the command knew of no new one.
+- **Fix:** `cluster replace` records the generation and the deployment's ID in the administrator kit. `cluster wait`
+  requires every server to report that generation as healthy, and names the file to delete for an unused replacement.
+- **Rejected:** Comparing URLs misses a replacement at the same address.
+- **Cost:** A replacement that is never started blocks `cluster wait` until its file is deleted. A kit that was copied
+  elsewhere before `cluster replace` has no record.
+- **Test:**
+  `tests/cluster/test_replacement_commands.py::test_only_a_started_replacement_retires_a_machine_and_wait_awaits_it`

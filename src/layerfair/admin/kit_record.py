@@ -1,0 +1,131 @@
+"""What an administrator kit records for a later restore, since a backup may predate it.
+
+A record only grows. Restores and moves link their directory to their source's, and the linked kits
+share their records, so it does not matter which of them a command or a restore uses.
+"""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+from urllib.parse import quote, unquote_to_bytes
+
+from layerfair._support.files import replace_file
+from layerfair._support.serialization import decode_json, encode_json
+from layerfair.client.state import get_state_directory, get_user_state_directory, lock_file
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.kit import Kit, is_same_certificate, load_kit
+
+_FILE_NAME = "record.json"
+
+
+@dataclass(frozen=True)
+class VersionMark:
+    """At `time` on the operator's clock, `version` was published, with rounds of this length."""
+
+    version: int
+    time: float
+    round_seconds: float
+
+
+@dataclass(frozen=True)
+class KitRecord:
+    format_version: Literal[1] = 1
+    revoked_hashes: frozenset[str] = frozenset()
+    """Of the credentials that a command has rotated, revoked or tried to revoke."""
+    version_marks: frozenset[VersionMark] = frozenset()
+    issued_serials: frozenset[str] = frozenset()
+    """Of the certificates that restores and moves have issued, whether or not they were used."""
+    predecessors: frozenset[str] = frozenset()
+    """Like `successors`, percent-encoded paths of kits, relative to this one."""
+    successors: frozenset[str] = frozenset()
+
+    def merge(self, other: "KitRecord") -> "KitRecord":
+        return KitRecord(
+            revoked_hashes=self.revoked_hashes | other.revoked_hashes,
+            version_marks=self.version_marks | other.version_marks,
+            issued_serials=self.issued_serials | other.issued_serials,
+            predecessors=self.predecessors | other.predecessors,
+            successors=self.successors | other.successors,
+        )
+
+
+def is_writable(kit: Kit) -> bool:
+    return os.access(kit.directory, os.W_OK)
+
+
+def _get_fallback_directory(kit: Kit) -> Path:
+    return get_state_directory(kit, get_user_state_directory())
+
+
+def get_record_directory(kit: Kit) -> Path:
+    """Return the kit's directory or, if that is not writable, the user's state directory."""
+    return kit.directory if is_writable(kit) else _get_fallback_directory(kit)
+
+
+@contextmanager
+def lock_records(directory: Path) -> Iterator[None]:
+    """No request is sent under this lock, so a stalled command cannot delay a revocation."""
+    with lock_file(directory / ".record.lock"):
+        yield
+
+
+def _read_file(directory: Path) -> KitRecord:
+    path = directory / _FILE_NAME
+    if not os.path.exists(path):  # Unlike Path.exists, also if a parent is not accessible.
+        return KitRecord()
+    try:
+        return decode_json(KitRecord, path.read_bytes(), is_partial=True)
+    except ValueError as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from None
+
+
+def extend_file(directory: Path, addition: KitRecord) -> None:
+    with lock_records(directory):
+        if (merged := (record := _read_file(directory)).merge(addition)) != record:
+            replace_file(directory / _FILE_NAME, encode_json(merged))
+
+
+def encode_link(source_directory: Path, target_directory: Path) -> frozenset[str]:
+    path = os.path.relpath(target_directory.resolve(), source_directory.resolve())
+    return frozenset([quote(os.fsencode(path))])
+
+
+def list_linked_kits(kit: Kit, includes_predecessors: bool = True) -> list[Kit]:
+    """Return `kit` and the kits that its links reach, if they still exist with the same authority.
+
+    A named credential's kit is linked to the administrator kit of the directory that holds it.
+    """
+    certificate, kits = kit.ca_path.read_bytes(), [kit]
+    visited = {kit.directory.resolve()}
+    for current in kits:
+        record = _read_file(current.directory)
+        links = set(record.successors).union(record.predecessors if includes_predecessors else ())
+        if current.credential_name:
+            links.add("../../admin")
+        for link in sorted(links):
+            path = (current.directory / os.fsdecode(unquote_to_bytes(link))).resolve()
+            if path not in visited:
+                visited.add(path)
+                with suppress(ConfigurationError, OSError):
+                    linked = load_kit(path)
+                    if is_same_certificate(linked.ca_path.read_bytes(), certificate):
+                        kits.append(linked)
+    return kits
+
+
+def read_record(kit: Kit) -> KitRecord:
+    """Return the union of the linked kits' records, without the links."""
+    union = _read_file(_get_fallback_directory(kit))
+    for linked in list_linked_kits(kit):
+        union = union.merge(_read_file(linked.directory))
+    return KitRecord(1, union.revoked_hashes, union.version_marks, union.issued_serials)
+
+
+def extend_record(kit: Kit, addition: KitRecord) -> None:
+    """Add `addition` durably, also to the linked kits, which may outlive this one."""
+    extend_file(get_record_directory(kit), addition)
+    for linked in filter(is_writable, list_linked_kits(kit)[1:]):
+        extend_file(linked.directory, addition)
