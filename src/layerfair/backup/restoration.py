@@ -5,6 +5,8 @@ and the last one publishes. An interrupted load resumes.
 """
 
 import asyncio
+import hashlib
+import json
 import logging
 import os
 import shutil
@@ -17,7 +19,7 @@ from layerfair._support.text import format_count
 from layerfair.backup.manifest import Backup, Manifest, open_backup
 from layerfair.config import ServerConfig
 from layerfair.coordinator.bootstrap import wait_for_peers
-from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.errors import ConfigurationError, RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.storage.catalog import encode_object_records
@@ -94,6 +96,14 @@ def get_batch_key(batch_index: int) -> str:
     return f"{keys.LOADED_OBJECTS}/batch-{batch_index}"
 
 
+def create_other_snapshot_error() -> RequestError:
+    return RequestError(
+        "conflict",
+        "the new servers hold a snapshot that the old deployment no longer has, so this move can "
+        "never finish. Run `layerfair move abandon`, and prepare another in a new directory",
+    )
+
+
 def _is_final_entry(key: str) -> bool:
     """Return whether requests or the coordinator's tasks start once `key` exists."""
     return key == keys.PUBLISHED or key.startswith(keys.CREDENTIALS)
@@ -125,13 +135,17 @@ async def load_metadata(manifest: Manifest, metadata: MetadataStore) -> dict[str
     """Write most entries, and return the rest for `plan_opening`.
 
     Each batch is written at most once, so that a delayed attempt cannot reorder evaluations.
+    Its key holds the digest of all entries, so that two snapshots are never mixed.
     """
+    entries = sorted((key, value) for key, value, _ in manifest.entries)
+    digest = hashlib.sha256(json.dumps(entries).encode()).hexdigest().encode()
     for index, batch in enumerate(_iterate_batches(manifest)):
-        revisions = {keys.PUBLISHED: 0, get_batch_key(index): 0}
-        while not await metadata.commit(
-            Transaction(revisions, batch | {get_batch_key(index): b""})
-        ):
+        batch_key = get_batch_key(index)
+        revisions = {keys.PUBLISHED: 0, batch_key: 0}
+        while not await metadata.commit(Transaction(revisions, batch | {batch_key: digest})):
             snapshot = await metadata.read(*revisions)
+            if (entry := snapshot.get(batch_key)) and entry.value not in (digest, b""):
+                raise create_other_snapshot_error()  # 0.3 wrote an empty value.
             if any(map(snapshot.get, revisions)):
                 break  # Otherwise the intent of a large value was aborted.
     return {key: value.encode() for key, value, _ in manifest.entries if _is_final_entry(key)}

@@ -18,9 +18,10 @@ from layerfair.errors import UnavailableError
 from layerfair.protocol.kit import hash_credential
 from layerfair.protocol.moves import SERVERS_HEADER, Move
 from layerfair.rounds import keys
+from layerfair.rounds.credentials import list_named_credentials
 from layerfair.rounds.records import find_record
-from layerfair.server.api.access import close_unauthenticated
-from layerfair.server.api.admin_moves import parse_move
+from layerfair.server.api.access import close_unauthenticated, parse_authorization
+from layerfair.server.api.admin_moves import read_move_change
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_JSON_BYTES
 from layerfair.server.api.problems import report_problems
 from layerfair.server.api.status import get_health
@@ -32,6 +33,7 @@ from layerfair.tls.contexts import create_api_context, create_peer_client_contex
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "moved-v1.json"
+_ADMINISTRATORS_FILE_NAME = "moved-administrators-v1.json"  # Credential hashes, as of the seal.
 _RETRY_SECONDS = 0.5
 # The IDs of the moves that a request has followed. A new server may have an old one's address.
 _FORWARDED_HEADER = "Layerfair-Forwarded"
@@ -51,13 +53,17 @@ async def wait_for_activation(config: ServerConfig) -> Move:
     try:
         while True:
             try:
-                snapshot = await metadata.read(keys.MOVE)
+                snapshot = await metadata.read(keys.MOVE, keys.build_range(keys.NAMED_CREDENTIALS))
             except (UnavailableError, OSError):
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
             move = find_record(snapshot, keys.MOVE, Move)
             if move and move.state == "activated":
+                credentials = list_named_credentials(snapshot)
+                hashes = [c.credential_hash for c in credentials if c.role == "administrator"]
                 with suppress(OSError):  # With a full disk, it forwards until it is stopped.
+                    path = config.data_directory / _ADMINISTRATORS_FILE_NAME
+                    replace_file(path, encode_json(hashes))
                     replace_file(config.data_directory / _FILE_NAME, encode_json(move))
                 return move
             await metadata.wait_for_change(keys.MOVE, snapshot.revision)
@@ -79,10 +85,33 @@ class _Forwarder:
         self._target_index = config.server_index
         self._accepted_hashes: set[str] = set()
 
-    async def put_move(self, request: web.Request) -> web.Response:
-        """Tell an interrupted `move finish` that it must open the new servers. Changes nothing."""
-        check_outcome((await parse_move(request, self._move.move_id)).state, self._move)
+    async def put_move(self, request: web.Request) -> web.StreamResponse:
+        """Tell an interrupted `move finish` that it must open the new servers. Changes nothing.
+
+        Until then they cannot authenticate anyone, so the administrators at the seal count.
+        """
+        if not self._was_administrator(request) or await self._is_target_ready():
+            return await self.forward_request(request)
+        check_outcome((await read_move_change(request)).state, self._move)
         return web.json_response(vars(self._move))
+
+    def _was_administrator(self, request: web.Request) -> bool:
+        path = self._config.data_directory / _ADMINISTRATORS_FILE_NAME
+        if not path.exists():  # After an activation by 0.3, or on a full disk, the move must end.
+            return True
+        _, credential_hash = parse_authorization(request)
+        return credential_hash in decode_stored_json(list[str], path.read_bytes(), path)
+
+    async def _is_target_ready(self) -> bool:
+        headers = {_FORWARDED_HEADER: self._move.move_id}
+
+        async def is_ready(url: str) -> bool:
+            with suppress(aiohttp.ClientError, TimeoutError):
+                async with self._session.get(f"{url}/readyz", headers=headers) as response:
+                    return response.status == 200
+            return False
+
+        return any(await asyncio.gather(*map(is_ready, self._move.server_urls)))
 
     async def add_server_urls(self, request: web.Request, response: web.StreamResponse) -> None:
         later_urls = response.headers.get(SERVERS_HEADER, "").split()

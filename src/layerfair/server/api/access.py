@@ -47,7 +47,7 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
     `confirm_caller`. A known member then needs no separate read for its authentication.
     """
     route, limiter = request.match_info.route, request.app[LIMITER]
-    route_name, (scheme, credential_hash) = route.name or "", _parse_authorization(request)
+    route_name, (scheme, credential_hash) = route.name or "", parse_authorization(request)
     caller = _known_callers.get(credential_hash)
     if route_name.startswith("public-"):
         if caller:  # A member keeps the connection of its readiness probes, which read no metadata.
@@ -72,7 +72,7 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
             raise
 
 
-def _parse_authorization(request: web.Request) -> tuple[str, str]:
+def parse_authorization(request: web.Request) -> tuple[str, str]:
     """Return the scheme in lower case, and the credential's hash."""
     scheme, _, credential = request.headers.get("Authorization", "").partition(" ")
     return scheme.lower(), hash_credential(credential.strip())
@@ -82,7 +82,7 @@ async def confirm_caller(request: web.Request) -> None:
     """Authenticate `request` with a read of its own, unless it has had one."""
     if request.get(_IS_CONFIRMED):
         return
-    _, credential_hash = _parse_authorization(request)
+    _, credential_hash = parse_authorization(request)
     try:
         request[CALLER] = await authenticate(request.app[NODE].metadata, credential_hash)
     except RequestError:

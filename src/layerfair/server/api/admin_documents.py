@@ -54,6 +54,9 @@ class MoveChange(RequestBody):
     server_urls: list[Annotated[str, Field(pattern=r"^https://[!-~]{1,270}$")]] = Field(
         min_length=1, max_length=MAX_SERVER_COUNT
     )
+    deployment_id: str | None = Field(
+        default=None, description="Of the deployment that moves. Any other refuses the request."
+    )
 
 
 class ReleaseRequest(RequestBody):

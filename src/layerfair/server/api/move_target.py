@@ -46,9 +46,18 @@ def _authenticate_request(request: web.Request) -> tuple[Node, str]:
 
 @routes.get("/move/progress", name="public-move-progress")
 async def get_progress(request: web.Request) -> web.Response:
-    node, _ = _authenticate_request(request)
+    node, move_id = _authenticate_request(request)
     object_ids = await restoration.list_loaded_ids(node.metadata)
-    is_open = (await node.metadata.read(keys.PUBLISHED)).get(keys.PUBLISHED) is not None
+    request_id = get_request_id(Move(move_id, "activated", ()))
+    activation_key = keys.build_key(keys.AUDIT_REQUESTS, request_id)
+    snapshot = await node.metadata.read(keys.PUBLISHED, activation_key)
+    is_open = snapshot.get(activation_key) is not None
+    if snapshot.get(keys.PUBLISHED) and not is_open:
+        raise RequestError(
+            "conflict",
+            "the new servers hold a deployment that this move did not open. Stop them, run "
+            "`layerfair move abandon`, and prepare another move with empty data directories",
+        )
     return web.json_response({"is_open": is_open, "object_ids": sorted(object_ids)})
 
 
@@ -72,6 +81,8 @@ async def put_archive(request: web.Request) -> web.Response:
     archive = decode_stored_json(Archive, await request.content.read(), "the archive")
     revisions = {keys.PUBLISHED: 0, restoration.get_batch_key(0): 0}
     await node.metadata.commit(Transaction(revisions, {keys.ARCHIVE: encode_json(archive)}))
+    if any(map((await node.metadata.read(*revisions)).get, revisions)):
+        raise restoration.create_other_snapshot_error()  # Only a sealed snapshot is loaded.
     return web.json_response({"is_indexed": node.lookup.index.get_watermark() >= archive.watermark})
 
 
