@@ -5,13 +5,14 @@ import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 
 from layerfair._support.files import create_directory, sync_path
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.admin.access import save_access_list
 from layerfair.admin.downloads import download_file
 from layerfair.admin.session import AdminSession
 from layerfair.backup.manifest import (
@@ -26,6 +27,8 @@ from layerfair.backup.manifest import (
 )
 from layerfair.client.call import Call
 from layerfair.client.errors import ApiError
+from layerfair.client.state import lock_file
+from layerfair.cluster.locks import LOCK_FILE_NAME
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
@@ -57,14 +60,34 @@ def _map_objects(
             yield result
 
 
-def _prepare_directory(directory: Path) -> None:
-    if (directory / CHECKSUMS_NAME).exists():
+def _check_directory(directory: Path) -> None:
+    names = {path.name for path in directory.iterdir()} - {LOCK_FILE_NAME}
+    if CHECKSUMS_NAME in names:
         raise ConfigurationError(f"{directory} already holds a backup; choose another directory")
-    create_directory(directory)
-    if any(directory.iterdir()) and not (directory / _INCOMPLETE_NAME).exists():
+    if names and _INCOMPLETE_NAME not in names:
         raise ConfigurationError(f"{directory} is not empty; choose another directory")
-    (directory / _INCOMPLETE_NAME).touch()
-    create_directory(directory / OBJECTS_NAME)
+
+
+@contextmanager
+def _claim_directory(directory: Path) -> Iterator[None]:
+    """Exclude other commands until the block has completed the backup, or failed."""
+    create_directory(directory)
+    _check_directory(directory)  # Before a lock file is created among other files.
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(lock_file(directory / LOCK_FILE_NAME, blocking=False))
+        except BlockingIOError:
+            raise ConfigurationError(
+                f"another `layerfair backup create` is writing {directory}; "
+                "wait for it, end its process or choose another directory"
+            ) from None
+        _check_directory(directory)
+        (directory / _INCOMPLETE_NAME).touch()
+        create_directory(directory / OBJECTS_NAME)
+        yield
+        (directory / _INCOMPLETE_NAME).unlink()
+    # Whoever takes a lock from now on finds the complete backup.
+    (directory / LOCK_FILE_NAME).unlink(missing_ok=True)
 
 
 def _reserve_space(directory: Path, manifest: Manifest) -> None:
@@ -144,9 +167,11 @@ class SnapshotSource:
 
     def take_snapshot(self) -> Manifest:
         def attempt_snapshot(call: Call) -> Manifest:
-            timeout = _SNAPSHOT_TIMEOUT_SECONDS
+            timeout, requested_at = _SNAPSHOT_TIMEOUT_SECONDS, time.time()
             with call.open_response("PUT", self._target, stall_timeout=timeout) as connection:
-                return decode_json(Manifest, connection.read_body())
+                manifest = decode_json(Manifest, connection.read_body())
+            # Either clock may be ahead, and a restore must not underestimate the backup's age.
+            return replace(manifest, created_at=min(manifest.created_at, requested_at))
 
         return self.session.transport.execute(f"PUT {self._target}", attempt_snapshot, timeout=None)
 
@@ -158,7 +183,17 @@ def create_backup(
 
     Objects are immutable, so those that an interrupted attempt has copied are reused.
     """
-    _prepare_directory(directory)
+    with _claim_directory(directory):
+        copied = _write_backup(session, directory, on_progress)
+    # For the restore of an earlier backup. Servers before 0.3 have no list of credentials.
+    with suppress(LayerfairError, OSError):
+        save_access_list(session)
+    return copied
+
+
+def _write_backup(
+    session: AdminSession, directory: Path, on_progress: ProgressCallback
+) -> CopiedSnapshot:
     source, digests = SnapshotSource(session, uuid.uuid4().hex), dict[str, str]()
 
     def select_objects(manifest: Manifest) -> list[ObjectReference]:
@@ -184,7 +219,6 @@ def create_backup(
     sync_path(directory / OBJECTS_NAME)
     names = map(get_object_name, copied.manifest.objects)
     complete_backup(directory, encode_json(copied.manifest), {n: digests[n] for n in names})
-    (directory / _INCOMPLETE_NAME).unlink()
     return copied
 
 

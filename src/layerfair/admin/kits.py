@@ -2,22 +2,23 @@
 
 A new credential is saved in a pending file before any server learns of it, and moves into the kit
 once the change is confirmed. An interrupted command therefore loses nothing, and the same command
-completes it.
+completes it. Commands that write kits hold the administrator kit's lock, so they run in turn.
 """
 
 import difflib
-import json
-import os
 from collections.abc import Collection, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from layerfair._support.files import replace_file, sync_path
+from layerfair._support.files import delete_file, replace_file, sync_path
+from layerfair.admin.access import CREDENTIALS_PATH, record_revocations, save_access_list
+from layerfair.admin.kit_record import get_record_directory
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import AuthenticationError
+from layerfair.cluster.locks import lock_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import (
     derive_directory_name,
@@ -28,8 +29,6 @@ from layerfair.protocol.kit import (
     write_kit,
 )
 
-ACCESS_LIST_FILE_NAME = "roster.json"
-_CREDENTIALS_PATH = "/v1/admin/credentials"
 # The longest IDs, escaped as JSON, fill a request's size limit at about 300 members.
 _BATCH_SIZE = 250
 
@@ -57,14 +56,8 @@ def check_member_exists(member_id: str, known_ids: Collection[str]) -> None:
     )
 
 
-def save_access_list(session: AdminSession) -> None:
-    """List who has access in the kit, so that restoring an older backup undoes no revocation."""
-    directory = session.transport.kit.directory
-    if os.access(directory, os.W_OK):
-        # `members` gives the list its version, so `credentials` must be read after it.
-        members, credentials = session.get("/v1/admin/members"), session.get(_CREDENTIALS_PATH)
-        content = json.dumps({"format_version": 2} | members | credentials)
-        replace_file(directory / ACCESS_LIST_FILE_NAME, content.encode())
+def _lock_kits(session: AdminSession) -> AbstractContextManager[None]:
+    return lock_directory(get_record_directory(session.transport.kit))
 
 
 def _read_replaced_hash(
@@ -84,35 +77,28 @@ def _read_replaced_hash(
 
 def issue_named_kit(session: AdminSession, name: str, role: str, directory: Path) -> None:
     """Write a new kit, then register its credential, unless an earlier attempt did both."""
-    replaced_hash = _read_replaced_hash(session, directory, None)
-    existing = session.get(_CREDENTIALS_PATH)["credentials"]
-    if {"name": name, "role": role, "credential_hash": replaced_hash} not in existing:
-        for other in existing:
-            if name == other["name"] or replaced_hash == other["credential_hash"]:
-                raise ConfigurationError(
-                    f"the name {name!r} or the kit in {directory} belongs to the credential "
-                    f"{other['name']!r}; choose another name, or revoke that credential first"
-                )
-        transport, credential = session.transport, generate_credential()
-        transport.get_status()  # Learns the addresses of replaced machines.
-        urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
-        write_kit(directory, None, urls, authority, credential, credential_name=name)
-        for path in (*directory.iterdir(), directory, directory.parent):
-            sync_path(path)
-        body = {"name": name, "role": role, "credential_hash": hash_credential(credential)}
-        session.apply("POST", _CREDENTIALS_PATH, body)
-    save_access_list(session)
+    with _lock_kits(session):
+        replaced_hash = _read_replaced_hash(session, directory, None)
+        existing = session.get(CREDENTIALS_PATH)["credentials"]
+        if {"name": name, "role": role, "credential_hash": replaced_hash} not in existing:
+            for other in existing:
+                if name == other["name"] or replaced_hash == other["credential_hash"]:
+                    raise ConfigurationError(
+                        f"the name {name!r} or the kit in {directory} belongs to the credential "
+                        f"{other['name']!r}; choose another name, or revoke that credential first"
+                    )
+            transport, credential = session.transport, generate_credential()
+            transport.get_status()  # Learns the addresses of replaced machines.
+            urls, authority = sorted(transport.pool.urls), transport.kit.ca_path.read_bytes()
+            write_kit(directory, None, urls, authority, credential, None, name, is_durable=True)
+            body = {"name": name, "role": role, "credential_hash": hash_credential(credential)}
+            session.apply("POST", CREDENTIALS_PATH, body)
+        save_access_list(session)
 
 
 def rotate_administrator_credential(session: AdminSession) -> None:
     directory = session.transport.kit.directory
-    if not (pending_path := directory / ".credential.pending").exists():
-        replace_file(pending_path, f"{generate_credential()}\n".encode())
-    credential = pending_path.read_text().strip()
-    # The old credential fails if an earlier attempt was applied, so the new one decides.
-    with suppress(AuthenticationError):
-        body = {"credential_hash": hash_credential(credential)}
-        session.apply("PUT", "/v1/admin/credential", body)
+    pending_path = directory / ".credential.pending"
 
     def is_accepted(call: Call) -> bool:
         call.credential = credential
@@ -120,11 +106,22 @@ def rotate_administrator_credential(session: AdminSession) -> None:
             return bool(connection.read_body())
         return False
 
-    if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
-        raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
-    pending_path.replace(directory / "credential")
-    sync_path(directory)
-    save_access_list(session)  # The transport reloads the kit once the old credential is refused.
+    with _lock_kits(session):
+        session.transport.kit = load_kit(directory)  # The previous command may have rotated it.
+        old_hash = hash_credential(session.transport.kit.credential)
+        if not pending_path.exists():
+            replace_file(pending_path, f"{generate_credential()}\n".encode())
+        credential = pending_path.read_text().strip()
+        # The old credential fails if an earlier attempt was applied, so the new one decides.
+        with suppress(AuthenticationError):
+            body = {"credential_hash": hash_credential(credential)}
+            session.apply("PUT", "/v1/admin/credential", body)
+        if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
+            raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
+        record_revocations(session, *{old_hash} - {hash_credential(credential)})
+        pending_path.replace(directory / "credential")
+        sync_path(directory)
+        save_access_list(session)  # The transport reloads the kit when its credential is refused.
 
 
 @dataclass(frozen=True)
@@ -137,6 +134,10 @@ class KitIssuer:
 
     def add_members(self, member_ids: Sequence[str]) -> list[str]:
         """Return the members whose kits were written. The others were already enrolled."""
+        with _lock_kits(self.session):
+            return self._add_members(member_ids)
+
+    def _add_members(self, member_ids: Sequence[str]) -> list[str]:
         member_list = fetch_member_list(self.session)
 
         def choose_credential(member_id: str) -> str | None:
@@ -164,12 +165,20 @@ class KitIssuer:
         return list(credentials)
 
     def rotate_credential(self, member_id: str) -> None:
-        member_list = fetch_member_list(self.session)
-        check_member_exists(member_id, member_list)
-        credential = self._prepare_credential(member_id)
-        body = {"member_id": member_id, "credential_hash": hash_credential(credential)}
-        self.session.apply("POST", "/v1/admin/members/rotate", body)
-        self._write_kits({member_id: credential}, first_index=list(member_list).index(member_id))
+        with _lock_kits(self.session):
+            member_list = fetch_member_list(self.session)
+            check_member_exists(member_id, member_list)
+            credential = self._prepare_credential(member_id)
+            new_hash = hash_credential(credential)
+            # After an interrupted attempt, only the kit still has the old credential.
+            old_hashes = {
+                member_list[member_id]["credential_hash"],
+                _read_replaced_hash(self.session, self.get_kit_directory(member_id), member_id),
+            }
+            body = {"member_id": member_id, "credential_hash": new_hash}
+            self.session.apply("POST", "/v1/admin/members/rotate", body)
+            record_revocations(self.session, *filter(None, old_hashes - {new_hash}))
+            self._write_kits({member_id: credential}, list(member_list).index(member_id))
 
     def _get_pending_path(self, member_id: str) -> Path:
         return self.output_directory / f".{derive_directory_name(member_id)}.pending"
@@ -197,7 +206,6 @@ class KitIssuer:
             kit_urls = load_kit(directory).server_urls if (directory / "kit.json").exists() else ()
             # With no URL in common, the existing kit reaches the servers through a reverse proxy.
             proxy_urls = kit_urls if set(kit_urls).isdisjoint(urls) else ()
-            write_kit(directory, member_id, proxy_urls or urls, authority, credential, index)
-            # The pending file is already durable, unlike the one that write_kit has written.
-            self._get_pending_path(member_id).replace(directory / "credential")
-            sync_path(directory)
+            kit_urls = proxy_urls or tuple(urls)
+            write_kit(directory, member_id, kit_urls, authority, credential, index, is_durable=True)
+            delete_file(self._get_pending_path(member_id))

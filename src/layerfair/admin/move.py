@@ -9,7 +9,7 @@ import os
 import shutil
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -17,19 +17,22 @@ from typing import Any
 from layerfair._support.files import create_directory
 from layerfair._support.quorum import get_minority_count
 from layerfair._support.serialization import encode_json
+from layerfair.admin.access import save_access_list
 from layerfair.admin.backup import CopiedSnapshot, ProgressCallback, SnapshotSource
 from layerfair.admin.health import fetch_status
-from layerfair.admin.kits import save_access_list
+from layerfair.admin.kit_record import extend_file, read_record
 from layerfair.admin.session import AdminSession, open_session
-from layerfair.admin.successor import copy_kits, write_successor
+from layerfair.admin.successor import copy_kits, link_successor, write_successor
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest, get_object_name
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.state import lock_file
 from layerfair.client.transport import Transport
+from layerfair.cluster.maintenance import check_deployment_id
 from layerfair.cluster.provisioning import Deployment, stage_deployment
 from layerfair.config import ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
+from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.protocol.kit import Kit, generate_credential, hash_credential, load_kit, write_kit
 from layerfair.protocol.moves import Move, MoveState, derive_move_id
@@ -37,6 +40,7 @@ from layerfair.rounds.records import get_archive
 from layerfair.storage.layout import ObjectReference
 
 _SOURCE_FILE_NAME = "source-directory"  # Relative to the new deployment's directory.
+_SOURCE_ID_FILE_NAME = "source-id"  # The old deployment's ID. 0.3 did not write it.
 _BLOCK_BYTES = 1 << 20
 _LOAD_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.2
@@ -47,16 +51,27 @@ def _get_move_kit(deployment: Deployment) -> Path:
     return deployment.admin_kit / "move"
 
 
-def _build_move(kit: Kit, state: MoveState) -> Move:
-    return Move(derive_move_id(hash_credential(kit.credential)), state, kit.server_urls)
+def _get_move_id(kit: Kit) -> str:
+    return derive_move_id(hash_credential(kit.credential))
 
 
-def _request_state(session: AdminSession, move: Move) -> MoveState:
-    """Return the state that the old deployment is in afterwards, which may be a later one."""
-    body = {"state": move.state, "server_urls": move.server_urls}
+def _put_move(session: AdminSession, move: Move, deployment_id: str | None) -> MoveState:
+    body: dict[str, object] = {"state": move.state, "server_urls": move.server_urls}
+    if deployment_id:
+        body["deployment_id"] = deployment_id
     path = f"/v1/admin/moves/{move.move_id}"
     state: MoveState = session.transport.request_json("PUT", path, body=body)["state"]
     return state
+
+
+def _request_state(session: AdminSession, kit: Kit, state: MoveState) -> MoveState:
+    """Return the state that the old deployment is in afterwards, which may be a later one.
+
+    A restore of that deployment accepts the same kit, but must not continue the move.
+    """
+    path = kit.directory / _SOURCE_ID_FILE_NAME
+    deployment_id = path.read_text().strip() if path.exists() else None
+    return _put_move(session, Move(_get_move_id(kit), state, kit.server_urls), deployment_id)
 
 
 def _check_shared_urls(old_urls: set[str], new_urls: set[str]) -> None:
@@ -81,6 +96,7 @@ def prepare_move(
             raise ConfigurationError(
                 f"the deployment of {source.directory} has moved; pass its new directory as --from"
             )
+        check_deployment_id(source, status)
         is_written = deployment.servers_directory.exists() and kit_directory.exists()
         if not (is_written and load_kit(kit_directory).server_urls == urls):
             if status.move:
@@ -90,7 +106,7 @@ def prepare_move(
                 )
             _check_shared_urls(old_urls, set(urls))
             _write_directory(session, source, deployment, servers)
-        _request_state(session, _build_move(load_kit(kit_directory), "copying"))
+        _request_state(session, load_kit(kit_directory), "copying")
     return deployment, old_urls
 
 
@@ -110,11 +126,14 @@ def _write_directory(
     model_path = source.load_server_configs()[0].initial_model_path
     with stage_deployment(deployment) as staged:
         write_successor(staged, source, manifest, servers, model_path, bootstrap)
-        copy_kits(staged, source, session.transport.kit.credential)
+        copy_kits(staged, source, manifest, session.transport.kit.credential)
+        link_successor(staged, deployment, source)
         urls, certificate = [server.url for server in servers], manifest.ca_certificate.encode()
         write_kit(_get_move_kit(staged), None, urls, certificate, credential)
         source_path = os.path.relpath(source.directory.resolve(), deployment.directory.resolve())
         (_get_move_kit(staged) / _SOURCE_FILE_NAME).write_bytes(os.fsencode(source_path))
+        source_id = read_deployment_id(source.load_server_configs()[0])
+        (_get_move_kit(staged) / _SOURCE_ID_FILE_NAME).write_text(source_id)
 
 
 @dataclass(frozen=True)
@@ -184,7 +203,13 @@ class _Copier:
 def _lock_spool_directory(kit_directory: Path) -> Iterator[Path]:
     """Yield an empty directory. A second command would truncate the first one's files."""
     directory = kit_directory / "spool"
-    with lock_file(kit_directory / "finish.lock", blocking=False):
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(lock_file(kit_directory / "finish.lock", blocking=False))
+        except BlockingIOError as error:
+            raise ConfigurationError(
+                f"another `layerfair move finish` is running: {error}"
+            ) from None
         create_directory(directory)
         try:
             yield directory
@@ -243,22 +268,25 @@ def _copy_and_activate(
     ):
         # Between activation and opening, no old server is ready either.
         transport.pool.probe_path = "/healthz"
-        session, move = AdminSession(transport), _build_move(kit, "copying")
-        snapshots = SnapshotSource(session, move.move_id)
+        session = AdminSession(transport)
+        snapshots = SnapshotSource(session, _get_move_id(kit))
         copier = _Copier(snapshots, target, spool_directory, on_progress)
-        if _request_state(session, move) == "copying":
+        if _request_state(session, kit, "copying") == "copying":
             on_step("Copying, while training continues.")
             copier.copy_while_training()
-        if _request_state(session, _build_move(kit, "sealed")) == "sealed":
+        if _request_state(session, kit, "sealed") == "sealed":
             on_step("Sealed: the old deployment accepts no changes. Copying the rest.")
             copied = copier.copy_sealed_state()
-            copy_kits(deployment, source, transport.kit.credential)
-            _request_state(session, _build_move(kit, "activated"))
+            copy_kits(
+                deployment, source, copied.manifest, transport.kit.credential, is_durable=True
+            )
+            extend_file(deployment.admin_kit, read_record(transport.kit))
+            _request_state(session, kit, "activated")
     return copied
 
 
 def abandon_move(session: AdminSession) -> Move | None:
     """Return the move that was in progress, if there was one."""
     if move := fetch_status(session).move:
-        _request_state(session, replace(move, state="abandoned"))
+        _put_move(session, replace(move, state="abandoned"), None)
     return move

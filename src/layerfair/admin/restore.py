@@ -1,6 +1,5 @@
 """Provision a new deployment that starts from a backup, with the old authority and credentials."""
 
-import math
 import time
 import uuid
 from collections.abc import Sequence
@@ -9,14 +8,21 @@ from pathlib import Path
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin.kits import ACCESS_LIST_FILE_NAME
+from layerfair.admin.access import ACCESS_LIST_FILE_NAME
+from layerfair.admin.kit_record import (
+    KitRecord,
+    VersionMark,
+    extend_record,
+    get_record_directory,
+    read_record,
+)
 from layerfair.admin.restored_access import (
-    AccessList,
     RestoredAccess,
     choose_access,
     find_latest_servers,
 )
-from layerfair.admin.successor import copy_kits, write_successor
+from layerfair.admin.successor import copy_kits, link_successor, write_successor
+from layerfair.admin.version_estimate import choose_first_version
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.backup.manifest import (
     Backup,
@@ -26,6 +32,7 @@ from layerfair.backup.manifest import (
 )
 from layerfair.backup.renumbering import renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
+from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import (
     Deployment,
     link_file,
@@ -35,7 +42,7 @@ from layerfair.config import RoundSettings, ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot, Transaction
-from layerfair.protocol.kit import is_same_certificate
+from layerfair.protocol.kit import is_same_certificate, load_kit
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -43,7 +50,6 @@ from layerfair.rounds.records import (
     apply_overrides,
     get_record,
 )
-from layerfair.rounds.releases.transitions import SKIPPED_VERSION_COUNT
 from layerfair.tls.certificates import load_authority
 
 
@@ -64,27 +70,6 @@ class RestoreResult:
     access: RestoredAccess
     has_new_addresses: bool
     """Members' kits list no server of the new deployment."""
-
-
-def _choose_first_version(
-    backup: Backup, snapshot: Snapshot, last_version: int | None, access_list: AccessList
-) -> int:
-    """Return the version number under which the backup's weights are published.
-
-    By default, allow for twice the rounds that fit into the time since the backup.
-    """
-    manifest = backup.manifest
-    settings = apply_overrides(snapshot, RoundSettings(**manifest.configured_settings))
-    if last_version is None:
-        round_count = max(0, time.time() - manifest.created_at) / settings.round_seconds
-        last_version = manifest.published_version + math.ceil(2 * round_count)
-    elif last_version < manifest.published_version:
-        raise ConfigurationError(
-            f"--last-version is {last_version}, but the backup has version "
-            f"{manifest.published_version}"
-        )
-    # The access list proves that its version was published, whatever `last_version` is.
-    return max(last_version, access_list.published_version) + SKIPPED_VERSION_COUNT
 
 
 def _write_renumbered_backup(
@@ -132,22 +117,38 @@ def _check_source(source: Deployment, backup: Backup) -> None:
 
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
     """Write a deployment that starts from the verified `backup`. An error leaves no files."""
-    deployment, snapshot = Deployment(directory.absolute()), backup.manifest.build_snapshot()
     _check_source(plan.source, backup)
-    old_servers = find_latest_servers(plan.source, backup.manifest)
+    # Overlapping restores would choose the same version numbers.
+    with lock_directory(get_record_directory(load_kit(plan.source.admin_kit))):
+        return _write_restore(Deployment(directory.absolute()), backup, plan)
+
+
+def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) -> RestoreResult:
+    manifest, kit, now = backup.manifest, load_kit(plan.source.admin_kit), time.time()
+    snapshot, old_servers = manifest.build_snapshot(), find_latest_servers(plan.source, manifest)
     servers = plan.servers or old_servers
-    access = choose_access(plan.source, snapshot, backup.manifest.published_version)
-    first_version = _choose_first_version(backup, snapshot, plan.last_version, access.access_list)
+    access = choose_access(plan.source, snapshot, manifest.published_version)
+    settings = apply_overrides(snapshot, RoundSettings(**manifest.configured_settings))
+    first_version = choose_first_version(
+        VersionMark(manifest.published_version, manifest.created_at, settings.round_seconds),
+        read_record(kit).version_marks,
+        access.access_list.published_version,
+        plan.last_version,
+        now,
+    )
     identities = access.access_list.encode_records()
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     model_path = backup.directory / get_object_name(model.reference)
     bootstrap = BootstrapFile(1, "", {}, restoring_server=servers[0].name, nonce=uuid.uuid4().hex)
     with stage_deployment(deployment) as staged:
-        write_successor(staged, plan.source, backup.manifest, servers, model_path, bootstrap)
-        copy_kits(staged, plan.source, access.kit_credential)
+        write_successor(staged, plan.source, manifest, servers, model_path, bootstrap)
+        copy_kits(staged, plan.source, manifest, access.kit_credential)
         replace_file(staged.admin_kit / ACCESS_LIST_FILE_NAME, encode_json(access.access_list))
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, identities)
+        mark = VersionMark(first_version, now, settings.round_seconds)
+        extend_record(kit, KitRecord(version_marks=frozenset([mark])))
+        link_successor(staged, deployment, plan.source)
     has_new_addresses = not {server.url for server in servers} & {
         server.url for server in old_servers
     }

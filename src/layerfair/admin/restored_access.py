@@ -3,12 +3,14 @@
 Either the backup or the operator's deployment directory can be the newer of the two.
 """
 
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from layerfair._support.serialization import decode_json, decode_stored_json, encode_json
-from layerfair.admin.kits import ACCESS_LIST_FILE_NAME
+from layerfair.admin.access import ACCESS_LIST_FILE_NAME
+from layerfair.admin.kit_record import read_record
 from layerfair.admin_actions.audit import AuditEntry, get_entry_count
 from layerfair.admin_actions.credentials import REVOCATION_ACTION, ROTATION_ACTION
 from layerfair.backup.manifest import Manifest
@@ -40,7 +42,7 @@ class AccessList:
     audit_entry_count: int
     members: tuple[Member, ...]
     credentials: tuple[NamedCredential, ...] = ()
-    """Empty in format version 1."""
+    """Empty in the lists of 0.2."""
 
     def is_later_than(self, other: "AccessList") -> bool:
         # Versions increase across restores, and audit entries order the changes within a version.
@@ -49,6 +51,27 @@ class AccessList:
 
     def has_credential(self, credential_hash: str) -> bool:
         return any(item.credential_hash == credential_hash for item in self.credentials)
+
+    def list_revoked_hashes(self) -> set[str]:
+        return {member.credential_hash for member in self.members if member.revoked_at is not None}
+
+    def revoke_hashes(self, hashes: frozenset[str]) -> "AccessList":
+        members = (
+            replace(member, revoked_at=time.time())
+            if member.revoked_at is None and member.credential_hash in hashes
+            else member
+            for member in self.members
+        )
+        credentials = (item for item in self.credentials if item.credential_hash not in hashes)
+        return replace(self, members=tuple(members), credentials=tuple(credentials))
+
+    def list_holders(self) -> set[str]:
+        """Describe everyone who has access."""
+        members = (member for member in self.members if member.revoked_at is None)
+        return {
+            *(f"member {member.member_id!r}" for member in members),
+            *(f"credential {credential.name!r}" for credential in self.credentials),
+        }
 
     def encode_records(self) -> dict[str, bytes]:
         values = encode_credentials(*self.credentials)
@@ -67,11 +90,13 @@ class RestoredAccess:
     """The secret for the new administrator kit."""
     new_credential_name: str | None = None
     """Set if `kit_credential` is new, because the source's may have been revoked."""
+    removed_holders: tuple[str, ...] = ()
+    """Those who have access according to the later list, but whose revocation is recorded."""
 
 
 def _read_saved_list(source: Deployment) -> AccessList:
     if not (path := source.admin_kit / ACCESS_LIST_FILE_NAME).exists():
-        return AccessList(2, 0, 0, ())
+        return AccessList(1, 0, 0, ())
     try:
         return decode_json(AccessList, path.read_bytes(), is_partial=True)
     except ValueError as error:
@@ -79,33 +104,45 @@ def _read_saved_list(source: Deployment) -> AccessList:
 
 
 def choose_access(source: Deployment, snapshot: Snapshot, published_version: int) -> RestoredAccess:
-    """Take the later of the backup's access list and the one in the source's kit."""
+    """Take the later of the backup's access list and the kit's, less all recorded revocations."""
     members = tuple(list_records(snapshot, keys.MEMBERS, Member))
     credentials = tuple(list_named_credentials(snapshot))
-    latest = AccessList(2, published_version, get_entry_count(snapshot), members, credentials)
-    saved = _read_saved_list(source)
+    latest = AccessList(1, published_version, get_entry_count(snapshot), members, credentials)
+    saved, kit = _read_saved_list(source), load_kit(source.admin_kit)
+    revoked_hashes = read_record(kit).revoked_hashes.union(
+        latest.list_revoked_hashes(), saved.list_revoked_hashes()
+    )
     if is_later := saved.is_later_than(latest):
-        credentials = saved.credentials or credentials
-        latest = replace(saved, format_version=2, credentials=credentials)
-    secret = load_kit(source.admin_kit).credential
-    if latest.has_credential(kit_hash := hash_credential(secret)):
-        return RestoredAccess(latest, is_later, secret)
+        latest = replace(saved, format_version=1, credentials=saved.credentials or credentials)
+    kit_hash = hash_credential(kit.credential)
+    if not (latest.has_credential(kit_hash) or saved.has_credential(kit_hash)):
+        latest = _apply_unlisted_rotation(source, snapshot, latest, kit_hash)
+    remaining = latest.revoke_hashes(revoked_hashes)
+    removed_holders = tuple(sorted(latest.list_holders() - remaining.list_holders()))
+    if remaining.has_credential(kit_hash):
+        return RestoredAccess(remaining, is_later, kit.credential, None, removed_holders)
+    new_hash = hash_credential(secret := generate_credential())
+    added = NamedCredential(f"restore-{new_hash[:8]}", "administrator", new_hash)
+    remaining = replace(remaining, credentials=(*remaining.credentials, added))
+    return RestoredAccess(remaining, is_later, secret, added.name, removed_holders)
 
+
+def _apply_unlisted_rotation(
+    source: Deployment, snapshot: Snapshot, latest: AccessList, kit_hash: str
+) -> AccessList:
+    """Handle a kit that the HTTP API or an earlier release has rotated, which saved no list."""
     path = source.load_server_configs()[0].bootstrap_path
     initial_hash = decode_stored_json(BootstrapFile, path.read_bytes(), path).admin_credential_hash
-    if kit_hash != initial_hash and not saved.has_credential(kit_hash):
-        # The HTTP API or an earlier release rotated it, which saved no list. It is certainly the
-        # later credential only if the backup records no revocation but that of the initial one.
-        credentials = tuple(item for item in credentials if item.name != INITIAL_CREDENTIAL_NAME)
-        actions = [entry.action for entry in list_records(snapshot, keys.AUDIT_ENTRIES, AuditEntry)]
-        known_count = int(bool(initial_hash) and not latest.has_credential(initial_hash))
-        if actions.count(ROTATION_ACTION) + actions.count(REVOCATION_ACTION) <= known_count:
-            credentials += (create_initial_credential(kit_hash),)
-            return RestoredAccess(replace(latest, credentials=credentials), is_later, secret)
-
-    new_hash = hash_credential(secret := generate_credential())
-    credentials += (added := NamedCredential(f"restore-{new_hash[:8]}", "administrator", new_hash),)
-    return RestoredAccess(replace(latest, credentials=credentials), is_later, secret, added.name)
+    if kit_hash == initial_hash:
+        return latest
+    credentials = tuple(item for item in latest.credentials if item.name != INITIAL_CREDENTIAL_NAME)
+    # It is certainly the later credential only if the backup records no revocation but that of the
+    # initial one.
+    actions = [entry.action for entry in list_records(snapshot, keys.AUDIT_ENTRIES, AuditEntry)]
+    known_count = int(bool(initial_hash) and not latest.has_credential(initial_hash))
+    if actions.count(ROTATION_ACTION) + actions.count(REVOCATION_ACTION) <= known_count:
+        credentials += (create_initial_credential(kit_hash),)
+    return replace(latest, credentials=credentials)
 
 
 def _list_revoked_serials(servers: Iterable[ServerAddress]) -> set[str]:
@@ -119,7 +156,7 @@ def _list_source_serials(source: Deployment) -> set[str]:
 
 def find_latest_servers(source: Deployment, manifest: Manifest) -> tuple[ServerAddress, ...]:
     """Return the addresses after the latest replacement or restore, each of which adds serials."""
-    servers = source.load_server_configs()[0].servers
+    servers = source.list_addresses()
     revoked_serials = _list_revoked_serials(manifest.servers)
     if _list_source_serials(source) <= revoked_serials:
         return manifest.servers or servers
@@ -135,4 +172,5 @@ def list_old_serials(source: Deployment, manifest: Manifest) -> set[str]:
         for key, _, _ in manifest.entries
         if key.startswith(keys.CERTIFICATES)
     }
+    used_serials |= read_record(load_kit(source.admin_kit)).issued_serials
     return used_serials | _list_revoked_serials(manifest.servers) | _list_source_serials(source)

@@ -6,6 +6,14 @@ from pathlib import Path
 from typing import Any
 
 from layerfair._support.serialization import encode_json
+from layerfair.admin.kit_record import (
+    KitRecord,
+    encode_link,
+    extend_file,
+    extend_record,
+    is_writable,
+    read_record,
+)
 from layerfair.admin.restored_access import list_old_serials
 from layerfair.backup.manifest import Manifest
 from layerfair.cluster.provisioning import (
@@ -15,10 +23,11 @@ from layerfair.cluster.provisioning import (
     write_identity,
     write_schema,
 )
+from layerfair.cluster.replacements import read_replacements
 from layerfair.config import ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
-from layerfair.protocol.kit import load_kit, write_kit
-from layerfair.tls.certificates import load_authority
+from layerfair.protocol.kit import Kit, load_kit, write_kit
+from layerfair.tls.certificates import load_authority, read_serial
 
 _COPIED_SETTINGS = (
     "etcd_executable",
@@ -35,7 +44,7 @@ def _copy_settings(
 ) -> dict[str, Any]:
     config = source.load_server_configs()[0]
     settings = {name: getattr(config, name) for name in _COPIED_SETTINGS}
-    if {server.host for server in servers} == {server.host for server in config.servers}:
+    if {server.host for server in servers} == {server.host for server in source.list_addresses()}:
         settings["listen_host"] = config.listen_host
     return settings | {"rounds": manifest.configured_settings}
 
@@ -72,15 +81,54 @@ def write_successor(
         config.bootstrap_path.write_bytes(encode_json(bootstrap))
 
 
-def copy_kits(deployment: Deployment, source: Deployment, admin_credential: str) -> None:
-    """Write the administrator kit and the source's other kits, with the new servers' URLs."""
+def link_successor(staged: Deployment, deployment: Deployment, source: Deployment) -> None:
+    """Give the staged `deployment` the source's record, and link the two administrator kits."""
+    kit, configs = load_kit(source.admin_kit), staged.load_server_configs()
+    # The new servers may never run, and their certificates must still be revoked later.
+    serials = {f"{read_serial(config.identity_path):x}" for config in configs}
+    extend_record(kit, KitRecord(issued_serials=frozenset(serials)))
+    if is_writable(kit):
+        link = encode_link(kit.directory, deployment.admin_kit)
+        extend_file(kit.directory, KitRecord(successors=link))
+    link = encode_link(deployment.admin_kit, kit.directory)
+    extend_file(staged.admin_kit, read_record(kit).merge(KitRecord(predecessors=link)))
+
+
+def copy_kits(
+    deployment: Deployment,
+    source: Deployment,
+    manifest: Manifest,
+    admin_credential: str,
+    is_durable: bool = False,
+) -> None:
+    """Write the administrator kit and the source's other kits, with the new servers' URLs.
+
+    The other kits keep the URLs and certificates of a reverse proxy.
+    """
     urls = [server.url for server in deployment.load_server_configs()[0].servers]
     certificate = load_authority(deployment.authority_directory).certificate_pem
     write_kit(deployment.admin_kit, None, urls, certificate, admin_credential)
+    old_servers = [server for c in source.load_server_configs() for server in c.configured_servers]
+    old_urls = {server.url for server in (*old_servers, *manifest.servers)}
+    old_urls.update(
+        url for item in read_replacements(source.admin_kit).values() for url in item.urls
+    )
+
+    def copy_kit(kit: Kit, parent_directory: Path) -> None:
+        kit_urls = [url for url in kit.server_urls if url not in old_urls and url not in urls]
+        write_kit(
+            parent_directory / kit.directory.name,
+            kit.member_id,
+            kit_urls if len(kit_urls) == len(kit.server_urls) else [*urls, *kit_urls],
+            kit.ca_path.read_bytes(),
+            kit.credential,
+            kit.member_index,
+            kit.credential_name,
+            trust_system_certificates=kit.trust_system_certificates,
+            is_durable=is_durable,
+        )
+
     for kit in source.load_member_kits():
-        directory = deployment.members_directory / kit.directory.name
-        write_kit(directory, kit.member_id, urls, certificate, kit.credential, kit.member_index)
-    for path in source.credentials_directory.glob("*/kit.json"):
-        kit, directory = load_kit(path.parent), deployment.credentials_directory / path.parent.name
-        if name := kit.credential_name:
-            write_kit(directory, None, urls, certificate, kit.credential, credential_name=name)
+        copy_kit(kit, deployment.members_directory)
+    for kit in source.load_named_kits():
+        copy_kit(kit, deployment.credentials_directory)

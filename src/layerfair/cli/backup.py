@@ -116,6 +116,8 @@ def restore_backup(
         typer.echo(f"  {config.directory}  ->  {config.address.url}")
     if result.access.is_later_than_backup:
         typer.echo("Credentials that were added, rotated or revoked after the backup stay so.")
+    if holders := result.access.removed_holders:
+        typer.echo(f"Recorded revocations and rotations end the access of {', '.join(holders)}.")
     if name := result.access.new_credential_name:
         typer.echo(
             f"The credential in {plan.source.admin_kit} is not the backup's, and is refused. "

@@ -19,14 +19,12 @@ from layerfair.cli.session_options import (
 
 app = typer.Typer(no_args_is_help=True, help="Change settings and maintain servers.")
 
-_SETTINGS_PATH = "/v1/admin/settings"
-
 
 def _patch_settings(kit: Path | None, timeout: float, patch: dict[str, Any]) -> Any:
+    from layerfair.admin.settings import patch_settings
+
     with connect(kit, timeout) as session:
-        return (
-            session.apply("PATCH", _SETTINGS_PATH, patch) if patch else session.get(_SETTINGS_PATH)
-        )
+        return patch_settings(session, patch)
 
 
 @app.command("pause")

@@ -89,9 +89,9 @@ def revoke_credential(
     name: Name, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
     """End a credential's access at once."""
-    from layerfair.admin.kits import save_access_list
+    from layerfair.admin.access import revoke_named_credential, save_access_list
 
     with connect(kit, timeout) as session:
-        session.apply("DELETE", f"/v1/admin/credentials/{name}")
+        revoke_named_credential(session, name)
         typer.echo(f"Revoked {name}.")
         save_access_list(session)

@@ -151,14 +151,15 @@ def revoke_member(
     member_id: MemberId, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
 ) -> None:
     """End a member's access at once, and drop its pending update and history at the next close."""
-    from layerfair.admin.kits import check_member_exists, fetch_member_list, save_access_list
+    from layerfair.admin import access
+    from layerfair.admin.kits import check_member_exists, fetch_member_list
 
     member_id = validate_member_id(member_id)
     with connect(kit, timeout) as session:
-        check_member_exists(member_id, fetch_member_list(session))
-        session.apply("POST", "/v1/admin/members/revoke", {"member_id": member_id})
+        check_member_exists(member_id, member_list := fetch_member_list(session))
+        access.revoke_member(session, member_list[member_id])
         typer.echo(f"Revoked {member_id}.")
-        save_access_list(session)
+        access.save_access_list(session)
 
 
 app.command("settings")(set_member_settings)

@@ -1,0 +1,12 @@
+# A second restore lowered or reused version numbers
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** A member received version 208 from a restored older backup, then 169 from a newer one. Restoring one
+  backup twice gave the same numbers to other weights.
+- **Cause:** No directory recorded the numbers that a restore had issued.
+- **Fix:** A restore records its first version, the time and `round_seconds` in the old and the new administrator kit,
+  under a lock. The next one applies its formula to these marks too. `cluster set round_seconds` adds a mark as well.
+- **Rejected:** Raising `published_version` in `roster.json` would let a stale list count as the later one.
+- **Cost:** Numbers jump further. Restores by 0.3 left no mark.
+- **Test:** `tests/admin/test_restore_records.py::test_each_restore_continues_above_all_earlier_ones` and
+  `test_restore_allows_for_rounds_that_were_shortened_after_the_backup`

@@ -1,0 +1,90 @@
+"""Revoke credentials, and record who has access, so that a restore undoes no revocation."""
+
+import json
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from layerfair._support.files import replace_file
+from layerfair.admin.kit_record import (
+    KitRecord,
+    extend_record,
+    is_writable,
+    list_linked_kits,
+    lock_records,
+)
+from layerfair.admin.session import AdminSession
+from layerfair.errors import ConfigurationError
+from layerfair.protocol.kit import hash_credential
+
+ACCESS_LIST_FILE_NAME = "roster.json"
+CREDENTIALS_PATH = "/v1/admin/credentials"
+
+
+def record_revocations(session: AdminSession, *credential_hashes: str) -> None:
+    extend_record(session.transport.kit, KitRecord(revoked_hashes=frozenset(credential_hashes)))
+
+
+def _get_order(access_list: dict[str, Any]) -> tuple[int, int]:
+    return access_list["published_version"], access_list["audit_entry_count"]
+
+
+def _write_unless_older(directory: Path, access_list: dict[str, Any]) -> None:
+    path = directory / ACCESS_LIST_FILE_NAME
+    with lock_records(directory):
+        with suppress(FileNotFoundError, ValueError, KeyError, TypeError):
+            if _get_order(json.loads(path.read_bytes())) > _get_order(access_list):
+                return
+        replace_file(path, json.dumps(access_list).encode())
+
+
+def save_access_list(session: AdminSession) -> None:
+    """List who has access in the kit, and in those that succeed it."""
+    # `members` gives the list its version, so `credentials` must be read after it.
+    members, credentials = session.get("/v1/admin/members"), session.get(CREDENTIALS_PATH)
+    # Every release that restores backups reads format version 1, and ignores unknown fields.
+    access_list = {"format_version": 1} | members | credentials
+    for kit in list_linked_kits(session.transport.kit, includes_predecessors=False):
+        if is_writable(kit):
+            _write_unless_older(kit.directory, access_list)
+    revoked = (member for member in members["members"] if member["revoked_at"] is not None)
+    record_revocations(session, *(member["credential_hash"] for member in revoked))
+
+
+def _revoke(session: AdminSession, credential_hash: str, send_request: Callable[[], None]) -> None:
+    """Record the hash first, because the outcome of an interrupted request is unknown.
+
+    Nothing is recorded for a request that the servers are certain to refuse: one without the
+    administrator role, or for the caller's own credential.
+    """
+    credentials = session.get(CREDENTIALS_PATH)["credentials"]
+    roles = {credential["credential_hash"]: credential["role"] for credential in credentials}
+    own_hash = hash_credential(session.transport.kit.credential)
+    if roles.get(own_hash) == "administrator" and own_hash != credential_hash:
+        with suppress(OSError, ConfigurationError):  # A full disk must not prevent a revocation.
+            record_revocations(session, credential_hash)
+    send_request()
+    try:
+        record_revocations(session, credential_hash)
+    except (OSError, ConfigurationError) as error:
+        raise ConfigurationError(
+            f"the credential is revoked, but that cannot be recorded: {error}. Take a new backup, "
+            "because restoring an earlier one would make the credential valid again"
+        ) from None
+
+
+def revoke_member(session: AdminSession, member: dict[str, Any]) -> None:
+    """`member` is an entry of the member list."""
+    path, body = "/v1/admin/members/revoke", {"member_id": member["member_id"]}
+    _revoke(session, member["credential_hash"], partial(session.apply, "POST", path, body))
+
+
+def revoke_named_credential(session: AdminSession, name: str) -> None:
+    for credential in session.get(CREDENTIALS_PATH)["credentials"]:
+        if credential["name"] == name:
+            path, credential_hash = f"{CREDENTIALS_PATH}/{name}", credential["credential_hash"]
+            return _revoke(session, credential_hash, partial(session.apply, "DELETE", path))
+    save_access_list(session)  # Another kit, or the HTTP API, may have revoked it.
+    raise ConfigurationError(f"there is no credential named {name!r}")

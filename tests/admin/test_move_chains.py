@@ -1,0 +1,107 @@
+"""A move belongs to one old deployment and one snapshot of it."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+from support.backups import restore_cluster
+from support.cluster import wait_until
+from support.commands import add_credential, run_command
+from support.moves import finish_move, list_server_options, prepare_move
+from support.raw_api import RawApi, connect_members
+
+from layerfair.admin import move
+from layerfair.client import Transport
+from layerfair.cluster.provisioning import Deployment
+from layerfair.errors import UnavailableError
+from layerfair.metadata import Transaction
+from layerfair.rounds import keys
+from layerfair.supervisor.stores import open_metadata_store
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+def finish_until(target, monkeypatch, text):
+    """Run `move finish` until just before the first request that contains `text`."""
+    request_json = Transport.request_json
+
+    def send_unless_interrupted(*arguments, **options):
+        if text in f"{arguments} {options}":
+            raise UnavailableError("interrupted")
+        return request_json(*arguments, **options)
+
+    with monkeypatch.context() as context:
+        context.setattr(Transport, "request_json", send_unless_interrupted)
+        with pytest.raises(UnavailableError, match="interrupted"):
+            move.finish_move(Deployment(target.directory), 120, print, lambda *_: None)
+
+
+@pytest.mark.parametrize("is_prepared_by_0_3", [False, True])
+def test_move_is_refused_after_its_source_was_restored(
+    cluster, tmp_path, stack, monkeypatch, is_prepared_by_0_3
+):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    connect_members(cluster)[0].complete_round()
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    if is_prepared_by_0_3:
+        (target.admin_kit / "move" / "source-id").unlink(missing_ok=True)
+    finish_until(target, monkeypatch, "'activated'")
+    cluster.close()
+    restored = restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored")
+    stack.enter_context(restored)
+    assert "can never finish" in finish_move(target, expected_code=1)
+    arguments = ("--from", cluster.directory, "--directory", target.directory)
+    arguments += (*list_server_options([target.servers[0].config.address.base_port]),)
+    assert "was restored" in run_command(None, "move", "prepare", *arguments, expected_code=1)
+    assert not target.servers[0].is_ready()
+    assert connect_members(restored)[0].complete_round().version > 100
+
+
+def test_two_snapshots_are_never_mixed(cluster, tmp_path, stack, monkeypatch):
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    earlier = RawApi(cluster.admin_kit).request("PUT", "/v1/admin/backups/earlier").body
+    finish_until(target, monkeypatch, "'activated'")
+    response = RawApi(target.admin_kit / "move").request("PUT", "/move/metadata", earlier)
+    assert response.problem == (409, "conflict")
+    assert "The move is complete" in finish_move(target)
+
+
+async def test_published_version_does_not_count_as_an_opened_move(cluster, tmp_path, stack):
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    with Transport(target.admin_kit / "move", retry_timeout=120) as transport:
+        transport.pool.probe_path = "/healthz"
+        assert not transport.request_json("GET", "/move/progress")["is_open"]
+    source, store = (open_metadata_store(c.servers[0].config) for c in (cluster, target))
+    published = (await source.read(keys.PUBLISHED)).get(keys.PUBLISHED).value
+    await store.commit(Transaction(puts={keys.PUBLISHED: published}))
+    await source.close()
+    await store.close()
+    assert "this move did not open" in finish_move(target, "--timeout", 60, expected_code=1)
+    assert connect_members(cluster)[0].complete_round().version == 1
+
+
+def test_old_server_answers_only_administrators_about_the_move(
+    cluster, tmp_path, stack, monkeypatch
+):
+    def request_state(api, **options):
+        body = json.dumps({"state": "copying", "server_urls": record["server_urls"]}).encode()
+        return api.request("PUT", f"/v1/admin/moves/{record['move_id']}", body, **options).status
+
+    admin, member = RawApi(cluster.admin_kit), connect_members(cluster)[0]
+    former = RawApi(add_credential(cluster.admin_kit, "former", "administrator"))
+    unknown = {"headers": {"Authorization": "Bearer unknown"}}
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    record = admin.get_json("/v1/status")["move"]
+    finish_until(target, monkeypatch, "/move/open")
+    wait_until(lambda: "forwarding to" in cluster.servers[0].log_path.read_text())
+    assert request_state(admin) == 200
+    assert {request_state(member), request_state(member, **unknown)} <= {401, 503}
+    finish_move(target)
+    run_command(target.admin_kit, "credential", "revoke", "former")
+    target.wait_until_ready()
+    assert [request_state(api) for api in (admin, member, former)] == [200, 403, 401]
+    assert request_state(member, **unknown) == 401

@@ -1,0 +1,217 @@
+"""Revocations and version numbers only grow, through any chain of commands, moves and restores."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, closing
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+from support.backups import restore_cluster
+from support.cluster import edit_file, start_cluster
+from support.commands import add_credential, run_command
+from support.moves import finish_move, prepare_move
+from support.raw_api import RawApi
+from support.released import extract_release
+
+from layerfair.admin import access, backup, restore
+from layerfair.admin.kits import fetch_member_list
+from layerfair.admin.session import AdminSession
+from layerfair.backup.manifest import open_backup
+from layerfair.cluster.provisioning import Deployment
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.protocol.kit import load_kit
+from layerfair.tls.certificates import create_authority, read_serial
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Its rounds are so long that the time that a test takes adds two version numbers."""
+    with start_cluster(tmp_path / "cluster", round_seconds=10**5) as cluster:
+        yield cluster
+
+
+def take_backup(cluster, directory):
+    run_command(cluster.admin_kit, "backup", "create", directory)
+    return open_backup(directory)
+
+
+def provision(saved, source_directory, directory, last_version=None):
+    plan = restore.RestorePlan(Deployment(source_directory), last_version=last_version)
+    return restore.provision_restore(directory, saved, plan)
+
+
+def list_holders(result):
+    access_list = result.access.access_list
+    member_ids = [member.member_id for member in access_list.members if not member.revoked_at]
+    return sorted(member_ids + [credential.name for credential in access_list.credentials])
+
+
+def test_interrupted_revocations_survive_a_restore(cluster, admin, tmp_path):
+    class InterruptedSession(AdminSession):
+        def apply(self, *arguments):
+            super().apply(*arguments)
+            raise UnavailableError("the response is lost")
+
+    revoked = [RawApi(add_credential(cluster.admin_kit, "former", "administrator"))]
+    revoked.append(RawApi(cluster.member_kits["member-001"]))
+    take_backup(cluster, tmp_path / "backup")
+    session = InterruptedSession(admin)
+    with pytest.raises(UnavailableError):
+        access.revoke_named_credential(session, "former")
+    with pytest.raises(UnavailableError):
+        access.revoke_member(session, fetch_member_list(session)["member-001"])
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
+        assert [api.request("GET", "/v1/status").status for api in revoked] == [401, 401]
+        assert RawApi(cluster.member_kits["member-002"]).get_json("/v1/status")["member_count"] == 2
+
+
+def test_refused_revocations_are_not_recorded(cluster, tmp_path):
+    auditor_kit = add_credential(cluster.admin_kit, "auditor", "auditor")
+    saved = take_backup(cluster, tmp_path / "backup")
+    run_command(cluster.admin_kit, "credential", "revoke", "admin", expected_code=1)
+    run_command(auditor_kit, "credential", "revoke", "admin", expected_code=1)
+    run_command(auditor_kit, "member", "revoke", "member-001", expected_code=1)
+    result = provision(saved, cluster.directory, tmp_path / "restored")
+    assert list_holders(result) == ["admin", "auditor", *cluster.member_kits]
+
+
+def test_old_kit_records_its_changes_in_the_moved_directory(cluster, tmp_path):
+    with ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        cluster.wait_until_ready()
+        saved = take_backup(moved, tmp_path / "backup")
+        run_command(cluster.admin_kit, "member", "revoke", "member-001")
+        run_command(cluster.admin_kit, "member", "add", "later")
+    cluster.close()
+    shutil.rmtree(cluster.directory)
+    result = provision(saved, moved.directory, tmp_path / "restored")
+    assert list_holders(result) == ["admin", "later", "member-002", "member-003"]
+
+
+def test_revocations_with_any_linked_kit_survive_a_restore_from_any_directory(cluster, tmp_path):
+    named_kit = add_credential(cluster.admin_kit, "alice", "administrator")
+    saved = take_backup(cluster, tmp_path / "backup")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        run_command(cluster.admin_kit, "member", "revoke", "member-001")
+        run_command(named_kit, "member", "revoke", "member-002")
+        run_command(restored.admin_kit, "member", "revoke", "member-003")
+        run_command(restored.admin_kit, "cluster", "rotate-admin")
+    result = provision(saved, restored.directory, tmp_path / "from-restored")
+    assert list_holders(result) == ["admin", "alice"]
+    result = provision(saved, cluster.directory, tmp_path / "from-original")
+    assert list_holders(result) == ["alice", result.access.new_credential_name]
+
+
+def test_revocation_with_a_read_only_kit_survives_a_restore(cluster, admin, tmp_path, monkeypatch):
+    saved, session = take_backup(cluster, tmp_path / "backup"), AdminSession(admin)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    contents = {path: path.read_bytes() for path in cluster.admin_kit.glob("*.json")}
+    with monkeypatch.context() as context:  # Permission bits do not bind root.
+        context.setattr(os, "access", lambda path, _: path != cluster.admin_kit)
+        access.revoke_member(session, fetch_member_list(session)["member-001"])
+        access.save_access_list(session)
+    assert {path: path.read_bytes() for path in cluster.admin_kit.glob("*.json")} == contents
+    result = provision(saved, cluster.directory, tmp_path / "restored")
+    assert list_holders(result) == ["admin", "member-002", "member-003"]
+
+
+def test_damaged_record_does_not_prevent_a_revocation(cluster):
+    (cluster.admin_kit / "record.json").write_text("{")
+    error = run_command(cluster.admin_kit, "member", "revoke", "member-001", expected_code=1)
+    assert "is revoked, but that cannot be recorded" in error
+    assert RawApi(cluster.member_kits["member-001"]).request("GET", "/v1/status").status == 401
+
+
+def test_each_restore_continues_above_all_earlier_ones(cluster, tmp_path):
+    newer = take_backup(cluster, tmp_path / "backup")
+    older = replace(newer, manifest=replace(newer.manifest, created_at=time.time() - 10**8))
+    versions = [provision(older, cluster.directory, tmp_path / "0").first_version]
+    assert versions[0] > 2000
+    for index, (source_directory, last_version) in enumerate(
+        [(tmp_path / "0", None), (cluster.directory, None), (tmp_path / "1", 5)], start=1
+    ):
+        result = provision(newer, source_directory, tmp_path / str(index), last_version)
+        assert result.first_version >= versions[-1] + 100
+        versions.append(result.first_version)
+
+
+def test_restore_allows_for_rounds_that_were_shortened_after_the_backup(
+    cluster, tmp_path, monkeypatch
+):
+    saved = take_backup(cluster, tmp_path / "backup")
+    run_command(cluster.admin_kit, "cluster", "set", "round_seconds=1")
+    monkeypatch.setattr(restore, "time", SimpleNamespace(time=lambda: time.time() + 1000))
+    assert provision(saved, cluster.directory, tmp_path / "restored").first_version > 2100
+
+
+def test_restore_allows_for_a_server_clock_that_was_ahead(cluster, admin, tmp_path, monkeypatch):
+    offset = -(10**8)  # Of the operator's clock.
+    clock = SimpleNamespace(time=lambda: time.time() + offset, sleep=time.sleep)
+    for module in (backup, restore):
+        monkeypatch.setattr(module, "time", clock)
+    backup.create_backup(AdminSession(admin), tmp_path / "backup", lambda *_: None)
+    saved = open_backup(tmp_path / "backup")
+    offset -= 10**4
+    with pytest.raises(ConfigurationError, match=r"in the future.*--last-version"):
+        provision(saved, cluster.directory, tmp_path / "refused")
+    assert not (tmp_path / "refused").exists()
+    offset += 10**4 + 500 * 10**5
+    assert provision(saved, cluster.directory, tmp_path / "restored").first_version > 1100
+
+
+def test_earlier_release_reads_the_access_list(cluster, tmp_path):
+    add_credential(cluster.admin_kit, "prometheus", "metrics")
+    script = """
+import pathlib, sys
+from layerfair._support.serialization import decode_json
+from layerfair.admin.restore import _MemberList
+content = pathlib.Path(sys.argv[1]).read_bytes()
+print(len(decode_json(_MemberList, content, is_partial=True).members))
+"""
+    environment = os.environ | extract_release("0.2.0", tmp_path / "release")
+    command = [sys.executable, "-c", script, cluster.admin_kit / "roster.json"]
+    assert subprocess.check_output(command, env=environment) == b"3\n"
+
+
+def test_restore_revokes_the_certificates_of_an_abandoned_move_and_a_rehearsal(cluster, tmp_path):
+    with ExitStack() as stack:
+        unused_configs = [prepare_move(stack, cluster, tmp_path / "moved", 1).servers[0].config]
+    run_command(cluster.admin_kit, "move", "abandon")
+    saved = take_backup(cluster, tmp_path / "backup")
+    rehearsal = provision(saved, cluster.directory, tmp_path / "rehearsal").deployment
+    unused_configs += rehearsal.load_server_configs()
+    serials = {f"{read_serial(config.identity_path):x}" for config in unused_configs}
+    for name in ("moved", "rehearsal"):
+        shutil.rmtree(tmp_path / name)
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        assert serials < set(RawApi(restored.admin_kit).get_json("/v1/status")["revoked_serials"])
+
+
+def test_kits_keep_a_reverse_proxy_through_rotation_and_restore(cluster, tmp_path):
+    proxy_url, (proxied, mixed, direct) = "https://proxy.example/1", cluster.member_kits.values()
+    certificates = (proxied / "ca.pem").read_bytes()
+    certificates += create_authority(tmp_path / "proxy").certificate_pem
+    (proxied / "ca.pem").write_bytes(certificates)
+    settings = json.loads((proxied / "kit.json").read_text())
+    settings |= {"server_urls": [proxy_url], "trust_system_certificates": True}
+    (proxied / "kit.json").write_text(json.dumps(settings))
+    run_command(cluster.admin_kit, "member", "rotate", "member-001")
+    take_backup(cluster, tmp_path / "backup")
+    arguments = (cluster, tmp_path / "backup", tmp_path / "restored")
+    with (
+        edit_file(mixed / "kit.json", lambda settings: settings["server_urls"].append(proxy_url)),
+        closing(restore_cluster(*arguments, server_count=1)) as restored,
+    ):
+        proxied, mixed, direct = map(load_kit, restored.member_kits.values())
+    assert (proxied.server_urls, proxied.trust_system_certificates) == ((proxy_url,), True)
+    assert proxied.ca_path.read_bytes() == certificates
+    assert mixed.server_urls == (restored.servers[0].url, proxy_url)
+    assert direct.server_urls == (restored.servers[0].url,)

@@ -1,0 +1,112 @@
+"""`cluster replace` and `cluster wait`, when replacements are prepared, repeated and chained."""
+
+from contextlib import ExitStack, closing
+
+import pytest
+from support.backups import restore_cluster
+from support.cluster import copy_deployment, start_cluster, wait_until
+from support.commands import add_credential, read_json, run_command
+
+from layerfair.cluster import maintenance
+from layerfair.cluster.local import LocalServer
+from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.cluster.provisioning import Deployment
+from layerfair.protocol import kit as kit_module
+from layerfair.protocol.kit import load_kit
+from layerfair.protocol.status import Status
+
+
+def replace_server(deployment, index, *options):
+    arguments = (f"server-{index + 1}", "--directory", deployment.directory, "--timeout", 120)
+    run_command(None, "cluster", "replace", *arguments, *options)
+    return deployment.load_server_configs()[index]
+
+
+def list_generations(config):
+    return [server.generation for server in config.configured_servers]
+
+
+def test_only_a_started_replacement_retires_a_machine_and_wait_awaits_it(tmp_path):
+    def get_wait_error(kit):
+        return run_command(kit, "cluster", "wait", "--timeout", 0, expected_code=1)
+
+    with ExitStack() as stack:
+        cluster = stack.enter_context(start_cluster(tmp_path / "running", server_count=3))
+        deployment = copy_deployment(cluster, tmp_path / "operator")
+        kit, (_, old, unreplaced) = deployment.admin_kit, cluster.servers
+        named_kit = add_credential(kit, "monitor", "auditor")
+        run_command(kit, "cluster", "wait")
+        ((port, reservation),) = reserve_free_blocks(1).items()
+        stack.enter_context(reservation)
+
+        replace_server(deployment, 2)  # At the same address, and never started.
+        for directory in (kit, named_kit):
+            wait_until(lambda d=directory: "new machine of server-3" in get_wait_error(d))
+        config = replace_server(deployment, 1, "--host", f"127.0.0.1:{port}")
+        assert list_generations(config) == [0, 1, 0]
+        cluster.servers.append(new := LocalServer(config, tmp_path / "new.log"))
+        new.start()
+        wait_until(lambda: not old.is_running(), 180)
+        record_path = kit / "replacements" / "server-3.json"
+        wait_until(lambda: f"delete {record_path}" in get_wait_error(kit), 180)
+        record_path.unlink()
+        assert "All 3 servers are healthy" in run_command(kit, "cluster", "wait", "--timeout", 300)
+        assert new.is_ready()
+        assert unreplaced.is_running()
+
+        following = replace_server(deployment, 0)
+        assert list_generations(following) == [1, 1, 0]
+        assert following.configured_servers[1] == config.address
+
+
+def test_replacement_drops_the_unconfirmed_generations_that_0_3_wrote(tmp_path):
+    with start_cluster(tmp_path / "single") as single:
+        status = Status.model_validate(read_json(single.admin_kit, "status"))
+    start_cluster(tmp_path / "three", server_count=3).close()
+    deployment = Deployment(tmp_path / "three")
+    addresses = deployment.list_addresses()
+    servers = [
+        status.servers[0].model_copy(update={"name": a.name, "url": a.url}) for a in addresses
+    ]
+    status = status.model_copy(update={"servers": servers, "deployment_id": None})
+    prepared = maintenance.replace_machine(deployment, "server-3", "mistyped.example")
+    text = (prepared.directory / "layerfair.toml").read_text()
+    for config in deployment.load_server_configs():
+        own_text = text.replace('name = "server-3"', f'name = "{config.address.name}"', 1)
+        (config.directory / "layerfair.toml").write_text(own_text)
+    config = maintenance.replace_machine(deployment, "server-2", None, status)
+    assert list_generations(config) == [0, 1, 0]
+    assert config.configured_servers[2] == addresses[2]
+
+
+@pytest.mark.parametrize("second_host", ["first.example", "second.example"])
+def test_interrupted_replacement_is_completed_in_every_kit(tmp_path, monkeypatch, second_host):
+    def replace_one_kit(path, *arguments):
+        replace_file(path, *arguments)
+        raise KeyboardInterrupt
+
+    start_cluster(tmp_path, server_count=3).close()
+    deployment, replace_file = Deployment(tmp_path), kit_module.replace_file
+    with monkeypatch.context() as context:
+        context.setattr(kit_module, "replace_file", replace_one_kit)
+        with pytest.raises(KeyboardInterrupt):
+            maintenance.replace_machine(deployment, "server-2", "first.example")
+    config = maintenance.replace_machine(deployment, "server-2", second_host)
+    kits = [*deployment.load_member_kits(), load_kit(deployment.admin_kit)]
+    assert {kit.server_urls for kit in kits} == {tuple(server.url for server in config.servers)}
+
+
+def test_restore_has_the_addresses_of_all_replacements_and_forgets_their_generations(tmp_path):
+    with start_cluster(tmp_path / "cluster", server_count=3) as cluster:
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    ((port, reservation),) = reserve_free_blocks(1).items()
+    deployment = Deployment(cluster.directory)
+    config = maintenance.replace_machine(deployment, "server-3", f"127.0.0.1:{port}")
+    reservation.close()
+    with closing(restore_cluster(cluster, tmp_path / "backup", tmp_path / "new")) as restored:
+        assert restored.servers[2].url == config.address.url
+        restored.start()
+        assert "All 3" in run_command(restored.admin_kit, "cluster", "wait", "--timeout", 300)
+        arguments = ("server-1", "--directory", cluster.directory, "--timeout", 120)
+        error = run_command(None, "cluster", "replace", *arguments, expected_code=1)
+        assert "has moved or was restored" in error
