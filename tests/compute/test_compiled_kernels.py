@@ -102,3 +102,13 @@ def test_read_only_installation_has_a_cache_that_survives_a_power_loss(tmp_path)
     for path in paths:
         path.write_bytes(b"")
     assert [run_sum(tmp_path, prelude)[1] for _ in range(2)] == [False, True]
+
+
+def test_cached_machine_code_with_a_flipped_bit_is_compiled_again(tmp_path):
+    variables = {"NUMBA_CACHE_DIR": str(tmp_path)}
+    digest, _ = run_sum(tmp_path, **variables)
+    (path,) = tmp_path.rglob("*add_weighted_rows*.nbc")
+    content = bytearray(path.read_bytes())
+    content[content.index(b"\x7fELF") + 9] ^= 1  # Padding, which no loader would notice.
+    path.write_bytes(content)
+    assert [run_sum(tmp_path, **variables) for _ in range(2)] == [(digest, False), (digest, True)]

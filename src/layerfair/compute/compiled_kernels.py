@@ -6,7 +6,6 @@ Unsigned indexes omit the test for negative ones, which would prevent vectorizat
 Measurements: journal/compiled-kernels.md.
 """
 
-import pickle
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -15,6 +14,7 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from layerfair.compute.kernel_cache import compile_or_load
 from layerfair.tensors.quantization import BLOCK_SIZE, SCALE_BYTES
 
 Records = NDArray[np.uint8]
@@ -38,11 +38,7 @@ def _compile_kernel(parameters: str, is_reordered: bool = False) -> Callable[[F]
     def compile_function(function: F) -> F:
         flags = {"reassoc", "contract"} if is_reordered else False
         kernel: Any = numba.njit(cache=True, nogil=True, fastmath=flags)(function)
-        try:
-            kernel.compile(f"void({parameters})")
-        except (EOFError, pickle.UnpicklingError):  # Numba does not sync the files of its cache.
-            kernel.recompile()  # Empties the cache.
-            kernel.compile(f"void({parameters})")
+        compile_or_load(kernel, f"void({parameters})")
         kernel.disable_compile()
         compiled: F = kernel
         return compiled
