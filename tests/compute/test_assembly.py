@@ -13,6 +13,7 @@ from layerfair.compute import assembly, messages, partial_file
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.compute.worker import Worker
+from layerfair.errors import UnavailableError
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.storage import layout
 from layerfair.storage.layout import StoredModel, create_reference
@@ -139,3 +140,26 @@ def test_later_jobs_do_not_overwrite_the_model_file_of_a_deposed_coordinators_jo
     server.before_task = run_later_jobs
     asyncio.run(server.assemble_and_verify(slow_request))
     assert later_versions == []
+
+
+@pytest.mark.parametrize("kind", ["model", "step"])
+def test_file_that_changes_after_its_hash_is_not_published(server, monkeypatch, kind):
+    request, is_hashed = server.create_request(1), asyncio.Event()
+    reference, hash_content = getattr(request.objects, kind), partial_file.PartialFile.hash_content
+
+    async def hash_and_corrupt(file):
+        await hash_content(file)
+        if file.reference == reference:
+            content = np.memmap(assembly.get_job_path(server.scratch, request.job_id, kind))
+            content[-1] ^= 1
+            is_hashed.set()
+
+    async def delay_encoding(task, arguments):
+        if task is partial_file.store_local_shards and reference in arguments:
+            await is_hashed.wait()
+
+    monkeypatch.setattr(partial_file.PartialFile, "hash_content", hash_and_corrupt)
+    server.before_task = delay_encoding
+    with pytest.raises(UnavailableError, match="changed between its hash and its encoding"):
+        asyncio.run(server.service.assemble_model(request))
+    assert not server.scratch.models.contains(reference)

@@ -32,7 +32,7 @@ _LOCK_POLL_SECONDS = 0.02
 _RETAINED_COUNT = 2
 
 
-def _compute_checksums(content: memoryview) -> bytes:
+def compute_block_checksums(content: memoryview) -> bytes:
     starts = range(0, len(content), BLOCK_BYTES)
     return b"".join(xxh3_64_digest(content[start : start + BLOCK_BYTES]) for start in starts)
 
@@ -56,7 +56,7 @@ class CachedModel:
             len(blocks) * CHECKSUM_BYTES,
             self.size + blocks.start * CHECKSUM_BYTES,
         )
-        if len(content) < length or _compute_checksums(content) != checksums:
+        if len(content) < length or compute_block_checksums(content) != checksums:
             self.path.unlink(missing_ok=True)
             raise UnavailableError(f"cached model {self.path.name} is corrupt and will be rebuilt")
         return content[start - offset : stop - offset]
@@ -79,7 +79,7 @@ class FileHasher:
                 if len(content := memoryview(os.pread(file.fileno(), size, self.offset))) < size:
                     raise OSError(f"{path} ends before byte {stop}")
                 updates.append(executor.submit(self.sha256.update, content))
-                self.checksums += _compute_checksums(content)
+                self.checksums += compute_block_checksums(content)
                 self.offset += size
                 if len(updates) > 2:
                     updates.popleft().result()
