@@ -1,9 +1,12 @@
 """The directories of the fork servers' sockets do not accumulate."""
 
+import shutil
 import tempfile
 from pathlib import Path
 
 from support.cluster import restart_server, start_cluster
+from support.processes import list_processes
+from support.raw_api import connect_members
 
 
 def test_start_deletes_only_the_directories_of_killed_servers(tmp_path, monkeypatch):
@@ -17,3 +20,17 @@ def test_start_deletes_only_the_directories_of_killed_servers(tmp_path, monkeypa
                 restart_server(cluster.servers[0])
                 assert not abandoned.exists()
                 assert {unrelated} < kept < set(Path(name).glob("pymp-*"))
+
+
+def test_workers_restart_after_a_cleanup_of_temporary_files(tmp_path, monkeypatch):
+    with tempfile.TemporaryDirectory() as name:
+        monkeypatch.setenv("TMPDIR", name)
+        with start_cluster(tmp_path, round_seconds=0.05) as cluster:
+            (directory,) = Path(name).glob("pymp-*")
+            workers = list_processes(cluster.servers[0], "compute_worker")
+            assert workers
+            shutil.rmtree(directory)
+            for worker in workers:
+                worker.kill()
+            assert connect_members(cluster)[0].complete_round().version == 1
+            assert directory.stat().st_mode & 0o777 == 0o700

@@ -1,12 +1,15 @@
 """A server's log, as an operator's alerts read it."""
 
 import json
+import logging
 import socket
 import subprocess
 
 from support.cluster import create_small_weights, start_cluster
 
 from layerfair.cluster.local import LocalCluster
+from layerfair.processes.startup import _JsonFormatter
+from layerfair.protocol.kit import generate_credential
 from layerfair.tensors.model_file import write_model
 
 
@@ -30,3 +33,12 @@ def test_a_port_in_use_is_reported_in_one_line(tmp_path):
     assert result.returncode == 1
     (line,) = result.stderr.splitlines()
     assert f"cannot listen on 127.0.0.1:{port}" in line
+
+
+def test_log_has_no_credential_that_an_error_quotes():
+    credential = generate_credential()
+    error = ValueError(f"PUT /v1/updates/{credential}")
+    record = logging.LogRecord("", 40, "", 0, "%s", (error,), (ValueError, error, None))
+    entry = json.loads(_JsonFormatter("server-1").format(record))
+    assert entry["message"] == "PUT /v1/updates/lf_[redacted]"
+    assert credential not in entry["exception"]

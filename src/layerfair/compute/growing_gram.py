@@ -9,7 +9,6 @@ import mmap
 import os
 import weakref
 from collections.abc import Iterator, Sequence
-from multiprocessing import reduction
 from typing import Any
 
 import numpy as np
@@ -65,15 +64,16 @@ class _SharedEntries:
             os.ftruncate(self._descriptor, self.values.nbytes)
             self.values = np.frombuffer(mmap.mmap(self._descriptor, 0), dtype)
 
-    def __getstate__(self) -> tuple[Any, Entries]:
+    def __getstate__(self) -> tuple[str | None, Entries]:
+        """The sender keeps this object until the worker answers, so the path stays valid."""
         if self._descriptor is None:
             return None, self.values
-        return reduction.DupFd(self._descriptor), self.values[:0]
+        return f"/proc/{os.getpid()}/fd/{self._descriptor}", self.values[:0]
 
-    def __setstate__(self, state: tuple[Any, Entries]) -> None:
-        handle, self.values = state
-        if handle:
-            with open(handle.detach(), "rb") as file:
+    def __setstate__(self, state: tuple[str | None, Entries]) -> None:
+        path, self.values = state
+        if path:
+            with open(path, "rb") as file:
                 memory = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
             self.values = np.frombuffer(memory, self.values.dtype)
 

@@ -8,6 +8,7 @@ import logging
 import multiprocessing
 import os
 import platform
+import re
 import resource
 import shutil
 import signal
@@ -23,12 +24,14 @@ from pathlib import Path
 from threadpoolctl import threadpool_limits
 
 from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError
 
 # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
 _MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
 _SERVER_MODULE = "layerfair.server.main"
 _HEAP_TRIM_INTERVAL_SECONDS = 10.0
 _LOCK_FILE_NAME = "layerfair.lock"
+_CREDENTIAL = re.compile(r"lf_[A-Za-z0-9_-]{43}")
 
 
 class _JsonFormatter(logging.Formatter):
@@ -46,7 +49,8 @@ class _JsonFormatter(logging.Formatter):
         }
         if record.exc_info:
             entry["exception"] = self.formatException(record.exc_info)
-        return json.dumps(entry)
+        # A client can put its credential anywhere, such as in a path that an error quotes.
+        return _CREDENTIAL.sub("lf_[redacted]", json.dumps(entry))
 
 
 def _trim_heap_periodically() -> None:
@@ -116,6 +120,16 @@ def _delete_abandoned_directories() -> None:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             shutil.rmtree(path.parent)
     Path(name).rename(directory / _LOCK_FILE_NAME)
+
+
+def restore_temporary_directory() -> None:
+    """Recreate the directory of the fork server's socket, if a cleanup has deleted it."""
+    directory = Path(util.get_temp_dir())
+    directory.mkdir(0o700, parents=True, exist_ok=True)
+    if directory.lstat().st_uid != os.geteuid():  # That user could replace the socket.
+        raise ConfigurationError(f"another user has created {directory}; restart the server")
+    if not (directory / _LOCK_FILE_NAME).exists():
+        _delete_abandoned_directories()
 
 
 def start_fork_server(*module_names: str) -> None:

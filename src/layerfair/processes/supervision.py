@@ -20,7 +20,11 @@ from layerfair._support.channel import Channel
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.watchdog import Watchdog, count_ticks
 from layerfair.config import ServerConfig
-from layerfair.processes.startup import get_process_context, initialize_child_process
+from layerfair.processes.startup import (
+    get_process_context,
+    initialize_child_process,
+    restore_temporary_directory,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -44,21 +48,40 @@ def _run_worker(
         uvloop.run(get_first_result([serve(Channel(connection)), count_ticks(ticks)]))
 
 
+def _list_fork_servers() -> list[psutil.Process]:
+    processes = []
+    for child in psutil.Process().children():
+        with suppress(psutil.NoSuchProcess):
+            if "multiprocessing.forkserver" in " ".join(child.cmdline()):
+                processes.append(child)
+    return processes
+
+
+def _fork_process(process: BaseProcess) -> None:
+    try:
+        process.start()
+    except FileNotFoundError:
+        logger.error("the fork server's socket was deleted, and it will be restarted")
+        restore_temporary_directory()
+        for fork_server in _list_fork_servers():
+            fork_server.kill()
+        raise
+
+
 async def _kill_hung_fork_server() -> NoReturn:
     """Run while a start is pending. The next start launches a new fork server."""
     while True:
         await asyncio.sleep(_SLOW_START_SECONDS)
-        for child in psutil.Process().children():
+        for child in _list_fork_servers():
             with suppress(psutil.NoSuchProcess):
-                if "multiprocessing.forkserver" in " ".join(child.cmdline()):
-                    failure = await Watchdog(child, lambda: 0).wait_for_failure()
-                    logger.error("the fork server %s and will be restarted", failure)
-                    child.kill()
+                failure = await Watchdog(child, lambda: 0).wait_for_failure()
+                logger.error("the fork server %s and will be restarted", failure)
+                child.kill()
 
 
 async def _start_process(process: BaseProcess, child_connection: socket.socket) -> psutil.Process:
     """Return a handle that, unlike `process`, also works after the fork server has failed."""
-    start = _start_executor.submit(process.start)
+    start = _start_executor.submit(_fork_process, process)
     # The thread outlives a cancellation, and the fork server exits if the descriptor is invalid.
     start.add_done_callback(lambda _: child_connection.close())
     await get_first_result([asyncio.wrap_future(start), _kill_hung_fork_server()])
