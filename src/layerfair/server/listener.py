@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from functools import partial
 from typing import Any
 
 from aiohttp import web
@@ -14,6 +15,7 @@ from layerfair._support.sockets import (
     listen_on_port,
 )
 from layerfair.errors import ConfigurationError
+from layerfair.server.request_handler import ApiRequestHandler
 from layerfair.tls.acceptor import Acceptor
 
 _BACKLOG = 4096
@@ -36,21 +38,18 @@ async def start_listener(
 
     With `is_shared`, the kernel spreads connections over all processes that listen.
     """
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        keepalive_timeout=_KEEPALIVE_SECONDS,
-        auto_decompress=False,
-        shutdown_timeout=_SHUTDOWN_SECONDS,
-        **handler_options,
+    handler_options.update(
+        access_log=None, keepalive_timeout=_KEEPALIVE_SECONDS, auto_decompress=False
     )
+    runner = web.AppRunner(application, shutdown_timeout=_SHUTDOWN_SECONDS, **handler_options)
+    is_public = tls.verify_mode != ssl.CERT_REQUIRED
     await runner.setup()
     try:
         listener = listen_on_port(host, port, is_shared)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error}") from error
     limit_retransmission_timeout(listener)  # Accepted connections inherit the options.
-    if tls.verify_mode == ssl.CERT_REQUIRED:
+    if not is_public:
         configure_peer_socket(listener)
         # The other servers' probes of this port send no byte, and then do not wake the process.
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
@@ -58,7 +57,8 @@ async def start_listener(
         limit_receive_buffer(listener, receive_buffer_bytes)
     listener.listen(_BACKLOG)
     assert runner.server is not None  # For the type checker: `setup` has created it.
-    acceptor = Acceptor(tls, runner.server)
+    create_api_handler = partial(ApiRequestHandler, runner.server, **handler_options)
+    acceptor = Acceptor(tls, create_api_handler if is_public else runner.server)
 
     async def serve_connections() -> None:
         try:
