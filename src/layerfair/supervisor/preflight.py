@@ -1,7 +1,6 @@
 """Start-up checks of a server directory. They change nothing."""
 
 import os
-from datetime import UTC, datetime
 
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -9,7 +8,7 @@ from layerfair.supervisor.etcd_process import check_etcd
 from layerfair.supervisor.etcd_versions import check_cluster_version, read_disk_version
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.standalone import check_database
-from layerfair.tls.certificates import read_expiry_time
+from layerfair.tls.certificates import check_certificate
 from layerfair.tls.contexts import create_api_context
 
 
@@ -23,11 +22,7 @@ def check_server_directory(config: ServerConfig) -> None:
             f"which deletes {config.bootstrap_marker_path.name}"
         )
     create_api_context(config)
-    if (expiry_time := read_expiry_time(config.identity_path)) < datetime.now(UTC):
-        raise ConfigurationError(
-            f"{config.identity_path} expired on {expiry_time:%Y-%m-%d}; "
-            "run `layerfair cluster renew-certificates`"
-        )
+    check_certificate(config.identity_path, config.ca_path, config.address.host)
     if len(config.servers) > 1:
         check_etcd(config)
     else:

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -143,3 +144,37 @@ async def warn_before_expiry(identity_path: Path) -> NoReturn:
                     expiry_time.date(),
                 )
         await asyncio.sleep(EXPIRY_CHECK_INTERVAL_SECONDS)
+
+
+def describe_expiry(expiry_time: datetime) -> str | None:
+    if expiry_time >= datetime.now(UTC):
+        return None
+    return f"expired on {expiry_time:%Y-%m-%d}; run `layerfair cluster renew-certificates`"
+
+
+def check_certificate(identity_path: Path, ca_path: Path, host: str) -> None:
+    """Raise ConfigurationError if members and servers would refuse the certificate for `host`."""
+    try:
+        certificate = x509.load_pem_x509_certificate(identity_path.read_bytes())
+        authorities = x509.load_pem_x509_certificates(ca_path.read_bytes())
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except (OSError, ValueError, x509.ExtensionNotFound) as error:
+        raise ConfigurationError(f"cannot load {identity_path} and {ca_path}: {error}") from error
+    if not any(_is_issued_by(certificate, authority) for authority in authorities):
+        problem = f"was not issued by {ca_path}, so it belongs to another deployment"
+    elif str(_build_alternative_name(host).value).lower() not in (
+        hosts := [str(name.value).lower() for name in names]
+    ):
+        problem = f"is for {hosts[0]}, and this server's host is {host}"
+    else:
+        problem = describe_expiry(certificate.not_valid_after_utc) or ""
+    if problem:
+        raise ConfigurationError(f"{identity_path} {problem}")
+
+
+def _is_issued_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True

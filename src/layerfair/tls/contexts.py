@@ -3,11 +3,14 @@
 import asyncio
 import logging
 import ssl
+from datetime import datetime
+from pathlib import Path
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
 from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import ConfigurationError
+from layerfair.tls.certificates import check_certificate, describe_expiry, read_expiry_time
 
 RELOAD_INTERVAL_SECONDS = 2.0
 _REVOKED_MESSAGE = "the peer's certificate belongs to a replaced machine"
@@ -16,6 +19,9 @@ _MAX_RECORD_BYTES = 16 * 1024
 logger = logging.getLogger(__name__)
 
 _configs_by_context: WeakKeyDictionary[ssl.SSLContext, ServerConfig] = WeakKeyDictionary()
+# By `identity_path`.
+_expiry_times: dict[Path, datetime] = {}
+_reload_errors: dict[Path, str] = {}
 
 
 class _RecordSizedSSLObject(ssl.SSLObject):
@@ -74,7 +80,8 @@ def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLCo
     try:
         context.load_cert_chain(config.identity_path)
         context.load_verify_locations(config.ca_path)
-    except OSError as error:
+        _expiry_times[config.identity_path] = read_expiry_time(config.identity_path)
+    except (OSError, ValueError) as error:
         raise ConfigurationError(
             f"cannot load {config.identity_path} and {config.ca_path}: {error}"
         ) from error
@@ -107,24 +114,45 @@ def create_peer_client_context(config: ServerConfig) -> ssl.SSLContext:
     return context
 
 
+def get_loaded_expiry_time(config: ServerConfig) -> datetime:
+    """Return when the certificate that this process uses expires. The file may have another."""
+    return _expiry_times[config.identity_path]
+
+
+def describe_certificate_problem(config: ServerConfig) -> str | None:
+    """A refused file is a problem too, since etcd and each new worker read it."""
+    if expiry := describe_expiry(get_loaded_expiry_time(config)):
+        return f"its certificate {expiry}"
+    return _reload_errors.get(config.identity_path)
+
+
+def _reload_contexts(config: ServerConfig) -> None:
+    check_certificate(path := config.identity_path, config.ca_path, config.address.host)
+    # A failed load leaves a context unusable, so try a partly copied file elsewhere.
+    ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(path)
+    for context, context_config in list(_configs_by_context.items()):
+        if context_config.identity_path == path:
+            context.load_cert_chain(path)
+    _expiry_times[path] = read_expiry_time(path)
+
+
 async def reload_certificates(config: ServerConfig) -> NoReturn:
     """Apply a renewed certificate to every context that this process created from `config`.
 
     Run one such task in each process. It also ends established connections to revoked peers.
     """
-    loaded_identity = b""
+    path, loaded_identity = config.identity_path, None
     while True:
         for connection in list(_peer_connections):
             connection.refresh_revocation()
         try:
-            identity = config.identity_path.read_bytes()
-            if identity != loaded_identity:
-                # A failed load leaves a context unusable, so try a partly copied file elsewhere.
-                ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(config.identity_path)
-                for context, context_config in list(_configs_by_context.items()):
-                    if context_config.identity_path == config.identity_path:
-                        context.load_cert_chain(config.identity_path)
+            if (identity := path.read_bytes()) != loaded_identity:
+                _reload_contexts(config)
                 loaded_identity = identity
-        except OSError as error:
-            logger.warning("cannot reload %s: %s", config.identity_path, error)
+            _reload_errors.pop(path, None)
+        except (OSError, ValueError, ConfigurationError) as error:
+            message = f"cannot reload {path}: {error}"
+            if message != _reload_errors.get(path):
+                logger.warning("%s", message)
+            _reload_errors[path] = message
         await asyncio.sleep(RELOAD_INTERVAL_SECONDS)

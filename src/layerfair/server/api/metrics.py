@@ -23,7 +23,7 @@ from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUND
 from layerfair.server.api.score_metrics import list_score_metrics
 from layerfair.server.api.status_reader import STATUS_READER
 from layerfair.server.node import NODE, Node
-from layerfair.tls.certificates import read_expiry_time
+from layerfair.tls.contexts import get_loaded_expiry_time
 
 _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _STATUS_GAUGES = {
@@ -139,7 +139,7 @@ def _list_server_metrics(node: Node, status: Status) -> Iterator[Metric]:
         (
             "certificate_expiry_timestamp_seconds",
             "When this server's certificate expires.",
-            read_expiry_time(config.identity_path).timestamp(),
+            get_loaded_expiry_time(config).timestamp(),
         ),
     ):
         yield _create_gauge(name, description, value)
