@@ -1,11 +1,13 @@
 """The records that survivors transfer to replace failed servers' tiles."""
 
 import random
+from collections import Counter
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
 import numpy as np
 
+from layerfair.compute import tile_loader
 from layerfair.compute.assignment import assign_chunks
 from layerfair.compute.row_objects import create_row_reference, get_tile_layout
 from layerfair.compute.tile_fetching import list_holders, save_absent_tiles
@@ -87,3 +89,23 @@ async def test_one_failure_reads_one_parity_record_for_each_lost_tile(tmp_path):
     await save_absent_tiles(worker, *holders, tile_indexes)
     is_parity = np.array(worker.network.fragment_indexes) >= LAYOUT.data_count
     assert is_parity.sum() == len(tile_indexes) > 0
+
+
+async def test_tiles_are_fetched_once_although_their_file_was_deleted(tmp_path, monkeypatch):
+    reference = create_row_reference("update", SCHEMA, "int4")
+    worker = create_worker(tmp_path, reference, bytes(reference.size))
+    worker.network.table.mark_down(8)
+    tile_indexes = range(8, LAYOUT.chunk_count, SERVER_COUNT)
+
+    def delete_file_once(*arguments):
+        monkeypatch.undo()
+        (worker.scratch.tiles / reference.object_id).unlink()
+        return tile_loader.open_reader(*arguments)
+
+    monkeypatch.setattr(tile_loader, "open_reader", delete_file_once)
+    with TileLoader(worker, [reference.object_id], tile_indexes) as loader:
+        for index in tile_indexes:
+            await loader.load_tile(index)
+    counts = Counter(worker.network.transferred_stripes)
+    assert len(counts) > 2
+    assert max(counts.values()) <= LAYOUT.data_count

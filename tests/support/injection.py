@@ -44,6 +44,10 @@ class Injector:
     def disarm(self, point, action):
         (self.directory / f"{point}.{action}").unlink()
 
+    def delay_working_servers(self, point, seconds):
+        """Delay a stage's response on each server that has had work in it."""
+        (self.directory / f"{point}.slow").write_text(str(seconds))
+
     def count_repeated_faults(self, point):
         return (self.directory / f"{point}.fail_always").stat().st_size
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import itertools
+import math
 import random
 import time
 import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
+from layerfair._support.concurrency import get_first_result
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import (
     RoundOutcome,
@@ -16,16 +18,19 @@ from layerfair.aggregation import (
 from layerfair.compute import messages
 from layerfair.compute.gram_driver import GramMemory
 from layerfair.compute.job_order import JobEpoch
+from layerfair.compute.running_stages import detect_lost_stage
 from layerfair.compute.step_driver import solve_round
 from layerfair.errors import UnavailableError
 from layerfair.rpc import HedgeTimeoutError, PeerClient, PeerError, gather_with_hedge
 from layerfair.rpc.reports import Link
-from layerfair.rpc.timing import SLOW_REQUEST_SECONDS, STAGE_HEDGE_SECONDS
+from layerfair.rpc.timing import HANG_SECONDS, SLOW_REQUEST_SECONDS, STAGE_HEDGE_SECONDS
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.placement import is_durable, plan_placement
 from layerfair.tensors.sketches import plan_sketch_widths
 
 _RELEASE_TIMEOUT_SECONDS = 5.0
+# One server may have all of their work, so the others' times predict nothing.
+_UNHEDGED_PATHS = (messages.SOLVE_PATH, messages.REPLAN_PATH)
 _job_numbers = itertools.count()
 _pending_releases: set[object] = set()
 
@@ -62,6 +67,7 @@ class RoundJob:
     server_indexes: tuple[int, ...]
     owner_indexes: tuple[int, ...]
     epoch: JobEpoch
+    timeout_factor: int = 1
     job_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     timings: dict[str, float] = field(default_factory=dict)
 
@@ -117,9 +123,13 @@ class RoundJob:
         source_timeouts: dict[int, Exception] = {}
 
         async def request_stage(index: int) -> bytes:
+            response = self.control.request(
+                index, path, bodies[index], self.epoch._asdict(), messages.STAGE_TIMEOUT_SECONDS
+            )
+            timeout = HANG_SECONDS * self.timeout_factor
             try:
-                return await self.control.request(
-                    index, path, bodies[index], self.epoch._asdict(), messages.STAGE_TIMEOUT_SECONDS
+                return await get_first_result(
+                    [response, detect_lost_stage(table, index, self.epoch, path, timeout)]
                 )
             except PeerError as error:
                 if error.status == messages.SOURCE_TIMEOUT_STATUS:
@@ -128,11 +138,12 @@ class RoundJob:
                     await asyncio.sleep(SLOW_REQUEST_SECONDS)
                 raise
 
+        hedge_seconds = math.inf if path in _UNHEDGED_PATHS else STAGE_HEDGE_SECONDS
         responses, errors = await gather_with_hedge(
             table,
             {index: request_stage(index) for index in self.server_indexes},
             required_count=table.majority_count,
-            min_hedge_seconds=STAGE_HEDGE_SECONDS,
+            min_hedge_seconds=hedge_seconds * self.timeout_factor,
             stop_on_error=True,
         )
         if errors:
@@ -143,7 +154,9 @@ class RoundJob:
         return [responses[index] for index in self.server_indexes]
 
 
-def create_job(control: PeerClient, grams: GramMemory, term_revision: int) -> RoundJob:
+def create_job(
+    control: PeerClient, grams: GramMemory, term_revision: int, timeout_factor: int
+) -> RoundJob:
     table = control.table
     if not (servers := list(control.get_roles().participant_indexes)):
         raise UnavailableError(
@@ -153,6 +166,5 @@ def create_job(control: PeerClient, grams: GramMemory, term_revision: int) -> Ro
     owners = [index for index in servers if table.get_health(index).is_complete]
     if len(owners) < table.majority_count:
         owners = servers
-    return RoundJob(
-        control, grams, tuple(servers), tuple(owners), JobEpoch(term_revision, next(_job_numbers))
-    )
+    epoch = JobEpoch(term_revision, next(_job_numbers))
+    return RoundJob(control, grams, tuple(servers), tuple(owners), epoch, timeout_factor)

@@ -111,6 +111,11 @@ class GramService:
         self._prefetch = asyncio.create_task(self._prefetch_after_failure(request))
         return b""
 
+    def is_using_saved_tiles(self) -> bool:
+        """Return whether the latest pass ran without a server, which may have returned since."""
+        request = self._state.request if self._state else None
+        return request is not None and len(request.owner_indexes) < self._layout.server_count
+
     def cancel_prefetch(self) -> None:
         if self._prefetch:
             self._prefetch.cancel()

@@ -1,7 +1,9 @@
 """Load one tile of many rows in their stored encodings."""
 
+import errno
 import itertools
 import os
+import resource
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Self
@@ -55,18 +57,18 @@ class TileLoader:
             )
         # By source and row. A source is a shard index, or the directory of saved tiles.
         self._descriptors: dict[int | str, dict[int, int | None]] = defaultdict(dict)
+        # Further files are opened for each read. The other half is for connections.
+        self._spare_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
     def __enter__(self) -> Self:
         # Opening all shards first lets the disk read them concurrently.
         for shard_index, row in itertools.product(self._record_indexes, self._records):
-            self._get_descriptor(row, shard_index)
+            if self._spare_descriptor_count:
+                self._get_descriptor(row, shard_index)
         return self
 
     def __exit__(self, *exception: object) -> None:
-        for descriptors in self._descriptors.values():
-            for descriptor in descriptors.values():
-                if descriptor is not None:
-                    os.close(descriptor)
+        self._close_rows(self._records)
 
     async def load_tile(self, index: int) -> None:
         """Read and verify the tile of every row. This overwrites the tile of any other loader."""
@@ -76,6 +78,8 @@ class TileLoader:
         directory = str(worker.scratch.tiles)
         if rows := self._read_records(index, directory, locate_saved_tile(worker, index), rows):
             await self._fetch_rows(index, rows)
+            # The saved tiles may be in a new file now, and a missing shard may have been repaired.
+            self._close_rows(rows)
 
     def list_groups(self, piece: Piece) -> list[RowGroup]:
         """Return the rows of a piece of the loaded tile."""
@@ -102,10 +106,21 @@ class TileLoader:
                     path = self._worker.network.local.get_path(object_id, source)
                     descriptor = os.open(path, os.O_RDONLY)
                     self._prefetch_records(descriptor, source, len(self._records[row]))
-            except OSError:
-                pass
+            except OSError as error:
+                if error.errno in (errno.EMFILE, errno.ENFILE):  # The file may well be intact.
+                    raise
             self._descriptors[source][row] = descriptor
+            self._spare_descriptor_count -= descriptor is not None
         return self._descriptors[source][row]
+
+    def _close_file(self, row: int, source: int | str) -> None:
+        if (descriptor := self._descriptors[source].pop(row, None)) is not None:
+            os.close(descriptor)
+            self._spare_descriptor_count += 1
+
+    def _close_rows(self, rows: Iterable[int]) -> None:
+        for row, source in itertools.product(rows, self._descriptors):
+            self._close_file(row, source)
 
     def _prefetch_records(self, descriptor: int, shard_index: int, record_size: int) -> None:
         """Start reading the required range. The kernel's readahead would cache parity too."""
@@ -129,6 +144,9 @@ class TileLoader:
                         continue
                 except OSError:
                     pass
+                finally:
+                    if self._spare_descriptor_count < 0:
+                        self._close_file(row, source)
                 if source == shard_index:
                     self._worker.network.local.mark_damaged(object_id, shard_index)
             absent_rows.append(row)

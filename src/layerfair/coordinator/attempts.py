@@ -10,6 +10,8 @@ from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import Link
 from layerfair.rpc.timing import HANG_SECONDS, NO_PROGRESS_SECONDS
 
+_MAX_TIMEOUT_FACTOR = 512  # The stages' own timeout applies from here on.
+
 
 @dataclass
 class AttemptHistory:
@@ -21,6 +23,8 @@ class AttemptHistory:
 
     server_index: int
     hang_timeout: float = HANG_SECONDS
+    timeout_factor: int = 1
+    """Doubles with each stage of a round that times out, so that a slow one can finish."""
     _first_failure_at: float | None = None
     _suspect_links: set[Link] = field(default_factory=set)
     _failed_links: set[Link] = field(default_factory=set)
@@ -35,6 +39,8 @@ class AttemptHistory:
         if isinstance(error, StageError):
             if error.lost_object_ids:
                 return  # No link is at fault, and this term must go on to confirm the loss.
+            if error.timed_out_links:
+                self.timeout_factor = min(2 * self.timeout_factor, _MAX_TIMEOUT_FACTOR)
             is_repeated = bool(self._suspect_links)
             self._suspect_links |= error.failed_links
             self._failed_links |= self._suspect_links if is_repeated else error.timed_out_links
@@ -52,6 +58,8 @@ class AttemptHistory:
         """Start the backoffs, after an attempt on `successful_indexes` or at the end of a term."""
         for link in self._failed_links:
             self._backoffs[link].record_failure(now)
+        if successful_indexes:
+            self.timeout_factor = 1
         for source, target in itertools.product(successful_indexes, repeat=2):
             self._backoffs.pop((source, target), None)
         self._suspect_links, self._failed_links, self._first_failure_at = set(), set(), None

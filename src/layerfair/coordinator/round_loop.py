@@ -204,7 +204,8 @@ class Coordinator:
         )
 
     def _create_job(self) -> RoundJob:
-        job = create_job(self.term.control, self._grams, self.term.revision)
+        timeout_factor = self._attempts.timeout_factor
+        job = create_job(self.term.control, self._grams, self.term.revision, timeout_factor)
         excluded = set(job.control.table.list_up()).difference(job.server_indexes)
         for index in sorted(excluded - self._excluded_indexes):
             logger.warning("%s is excluded from rounds", self.term.config.servers[index].name)

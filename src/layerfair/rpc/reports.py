@@ -55,6 +55,9 @@ class ServerHealth:
     failed_links: tuple[Link, ...] = ()
     """The links that are in backoff, after a stage that it coordinated failed on them."""
 
+    running_stage_ids: tuple[str, ...] = ()
+    """The stages of rounds that it has been computing for a second or longer."""
+
     has_metadata_contact: bool = True
     is_metadata_slow: bool = False
     """It has had a slow read from the metadata store, and no recent fast one."""

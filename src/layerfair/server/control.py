@@ -11,12 +11,14 @@ from layerfair.backup.restoration import load_backup
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.row_objects import get_row_encoding
+from layerfair.compute.running_stages import RunningStages
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.election import Election
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.processes.supervision import SupervisedWorker
+from layerfair.protocol.status import ServerProblem
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, find_record
 from layerfair.rounds.releases.records import get_releases
@@ -34,7 +36,7 @@ from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
 from layerfair.storage.catalog import OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.maintenance import ShardMaintainer
 from layerfair.storage.reader import ObjectLostError
-from layerfair.tls.contexts import create_peer_server_context
+from layerfair.tls.contexts import create_peer_server_context, describe_certificate_problem
 
 _MAINTENANCE_SECONDS = 1.0
 _RETRY_SECONDS = 0.2
@@ -49,6 +51,7 @@ class ControlPlane:
         self._control = PeerClient(node.config, node.table, "control_port", node.schema_version)
         self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
         self._models = ModelService(node.schema, node.network, node.scratch, pool)
+        self._stages = RunningStages()
         self._election = Election(
             node.config.server_index, node.metadata, node.table, self._coordinate
         )
@@ -77,7 +80,9 @@ class ControlPlane:
         config = self._node.config
         heartbeats = [*self._publisher.create_routes(), self._links.create_route()]
         return await start_listener(
-            create_control_application(self._node, self._grams, self._models, heartbeats),
+            create_control_application(
+                self._node, self._grams, self._models, self._stages, heartbeats
+            ),
             config.listen_host,
             config.address.control_port,
             create_peer_server_context(config),
@@ -179,11 +184,15 @@ class ControlPlane:
             slow_indexes=self._links.list_slow(),
             is_responsive=self._links.is_responsive,
             failed_links=self._attempts.list_failed_links(time.monotonic()),
+            running_stage_ids=self._stages.list_ids(),
             failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
             last_attempt_error=coordinator.last_attempt_error if coordinator else "",
             is_publishing=bool(coordinator and coordinator.term.is_publishing),
         )
         report = self._health.complete_report(report)
+        if detail := describe_certificate_problem(self._node.config):
+            problem = ServerProblem(code="unreachable", detail=detail)
+            report = replace(report, problems=(*report.problems, problem))
         self._publisher.publish_report(self._election.add_claim(report))
 
     async def _load_backup(self) -> None:
@@ -221,7 +230,8 @@ class ControlPlane:
 
     async def _collect_garbage(self) -> None:
         maintainer, table = self._maintainer, self._node.table
-        are_all_complete = all(
+        # A job keeps its owners, so it needs its fetched tiles after an absent server has returned.
+        are_all_complete = not self._grams.is_using_saved_tiles() and all(
             table.is_up(index) and table.get_health(index).is_complete
             for index in range(table.server_count)
         )

@@ -47,6 +47,7 @@ STEP_BY_DELETE_PREFIX = {
     "object/": "release_objects",
     "intent-mark": "abort_intents",
 }
+IDLE_RESPONSES = (b"", b'{"steps":{}}')
 _is_repairing = ContextVar("is_repairing", default=False)
 
 
@@ -196,6 +197,10 @@ def create_hooked_route(create_route, path, message_type, call):
         reach_point(point := "after" + path.replace("/", "_"))
         if getattr(request, "row_ids", None):
             fail_while_armed(point)
+        slow_path = CONTROL_DIRECTORY / f"{point}.slow"
+        if slow_path.exists() and response not in IDLE_RESPONSES:
+            (CONTROL_DIRECTORY / "delayed").touch()
+            await asyncio.sleep(float(slow_path.read_text()))
         return response
 
     return create_route(path, message_type, run_stage)

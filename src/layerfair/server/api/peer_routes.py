@@ -16,6 +16,7 @@ from layerfair.compute.assembly import read_payloads
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.job_order import JobEpoch, JobOrder
 from layerfair.compute.model_service import ModelService
+from layerfair.compute.running_stages import RunningStages
 from layerfair.deployment_identity import list_identity_paths
 from layerfair.errors import UnavailableError
 from layerfair.rounds import keys
@@ -117,7 +118,11 @@ def create_peer_application(node: Node) -> web.Application:
 
 
 def create_control_application(
-    node: Node, grams: GramService, models: ModelService, heartbeats: list[web.RouteDef]
+    node: Node,
+    grams: GramService,
+    models: ModelService,
+    stages: RunningStages,
+    heartbeats: list[web.RouteDef],
 ) -> web.Application:
     """The stages of a round, served by the one process that holds their state."""
 
@@ -126,12 +131,13 @@ def create_control_application(
 
     @web.middleware
     async def refuse_earlier_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if "job_number" in request.query:
-            await request.read()  # The body can be delayed for longer than the headers.
-            await order.admit_stage(
-                JobEpoch(*(int(request.query[key]) for key in JobEpoch._fields))
-            )
-        return await handler(request)
+        if "job_number" not in request.query:
+            return await handler(request)
+        await request.read()  # The body can be delayed for longer than the headers.
+        epoch = JobEpoch(*(int(request.query[key]) for key in JobEpoch._fields))
+        await order.admit_stage(epoch)
+        with stages.track_stage(epoch, request.path):
+            return await handler(request)
 
     order = JobOrder(read_term_revision)
     application = _create_application(
