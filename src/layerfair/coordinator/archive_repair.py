@@ -19,6 +19,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import Archive, find_record, get_record, get_revisions
 from layerfair.storage.catalog import declare_intent
+from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import ObjectReference, create_reference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import ObjectLostError, open_reader
@@ -108,6 +109,7 @@ async def _replace_segment(
     position = next((i for i, item in enumerate(segments) if item.reference == damaged), None)
     if position is None:  # It was merged into another segment, and then deleted.
         return
+    await confirm_snapshot(term.network, snapshot)
     first_round = segments[position - 1].last_round + 1 if position else 1
     numbers = range(first_round, segments[position].last_round + 1)
     content, lost = await asyncio.to_thread(_recover_frames, index, damaged_content, numbers)

@@ -26,6 +26,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.storage.catalog import declare_intent
+from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import create_reference
 from layerfair.storage.reader import read_object
 from layerfair.storage.writer import create_memory_source, write_object
@@ -48,6 +49,7 @@ async def archive_rounds(term: Term) -> NextWork:
     window = max(EVALUATION_WINDOW_ROUNDS, settings.max_staleness + 1)
     if numbers[-1] + window > get_record(state_snapshot, keys.COMMITTED, int):
         return term.metadata.wait_for_change(input_keys, state_snapshot.revision)
+    await confirm_snapshot(term.network, state_snapshot)
     # Closing the evaluation window first makes the reports final. Version 0 has no round.
     versions = range(archive.watermark, numbers.stop)
     if not await term.commit(
@@ -57,6 +59,7 @@ async def archive_rounds(term: Term) -> NextWork:
     round_keys = [keys.build_key(p, n) for p in (keys.ROUNDS, keys.REJECTIONS) for n in numbers]
     evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions]
     snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
+    await confirm_snapshot(term.network, snapshot)
     content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)
     deletion = Transaction(
         deletes=round_keys + update_keys[:_MAX_DELETES],

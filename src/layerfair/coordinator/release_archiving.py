@@ -18,6 +18,7 @@ from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import get_record
 from layerfair.rounds.releases.records import ReleaseResults, get_releases
+from layerfair.storage.confirmation import confirm_snapshot
 
 # Two more than are listed, so that a list does not lose a report while it is being built.
 _KEPT_COUNT = RECENT_REPORT_COUNT + 2
@@ -34,10 +35,12 @@ async def archive_release_reports(term: Term) -> NextWork:
         for number in list_numbers(snapshot, keys.CANDIDATE_RESULTS)[:-_KEPT_COUNT]
         if recommended is None or number != recommended.number
     ]:
+        await confirm_snapshot(term.network, snapshot)
         await term.commit(Transaction(deletes=expired))
     for number in list_numbers(snapshot, keys.RELEASE_RESULTS)[:-_KEPT_COUNT]:
         key = keys.build_key(keys.RELEASE_RESULTS, number)
         details = await term.metadata.read(key, keys.RELEASE_ARCHIVE)
+        await confirm_snapshot(term.network, details)
         content = encode_json(ArchivedRelease(get_record(details, key, ReleaseResults)))
         frame = join_frames({number: await asyncio.to_thread(zlib.compress, content)})
         deletion = Transaction(deletes=[key])

@@ -28,6 +28,7 @@ from layerfair.rounds.records import (
 )
 from layerfair.rounds.releases.records import get_releases
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, SCANNED_OBJECTS_PER_SECOND
+from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.large_values import (
     OWNER_PREFIX,
     list_owned_object_ids,
@@ -63,6 +64,7 @@ async def expire_versions(term: Term) -> NextWork:
         if retained.version not in required_versions and not retained.is_pinned
     ][:_MAX_DELETES]
     if expired:
+        await confirm_snapshot(term.network, snapshot)
         await term.commit(
             Transaction(get_revisions(snapshot, *compared_keys, *expired), deletes=expired)
         )
@@ -75,7 +77,7 @@ async def release_objects(term: Term) -> NextWork:
 
     An object that one snapshot shows to be unreachable never becomes reachable again.
     """
-    value_prefixes, revision = await release_replaced_values(term.metadata)
+    value_prefixes, revision = await release_replaced_values(term.metadata, term.network)
     snapshot = await term.metadata.read(
         *_ROOT_KEYS,
         keys.build_range(keys.VERSIONS),
@@ -95,6 +97,7 @@ async def release_objects(term: Term) -> NextWork:
         if entry.key not in reachable and entry.revision > held_revision
     ]
     if deletes := expired_holds + unreachable[:_MAX_DELETES]:
+        await confirm_snapshot(term.network, snapshot)
         await term.commit(Transaction(get_revisions(snapshot, *expired_holds), deletes=deletes))
     await asyncio.sleep(len(reachable) / SCANNED_OBJECTS_PER_SECOND)
     roots = [*_ROOT_KEYS, keys.VERSIONS, keys.HOLDS, *value_prefixes]

@@ -1,5 +1,6 @@
 """A small compare-and-swap interface over etcd (several servers) or SQLite (one server)."""
 
+from layerfair.metadata.checksums import CorruptValueError
 from layerfair.metadata.store import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -15,6 +16,7 @@ __all__ = [
     "MAX_TRANSACTION_BYTES",
     "MAX_TRANSACTION_OPERATIONS",
     "RECHECK_SECONDS",
+    "CorruptValueError",
     "Entry",
     "MetadataStore",
     "Range",

@@ -13,6 +13,7 @@ from contextlib import aclosing, suppress
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import Change, ChangeNotifier
+from layerfair.metadata.checksums import CorruptValueError, verify_entry
 from layerfair.metadata.gateway import (
     REQUEST_TIMEOUT_SECONDS,
     EtcdGateway,
@@ -77,7 +78,8 @@ def _encode_range(key_range: Range, revision: int = 0) -> Json:
 def _decode_entries(response: Json) -> list[Entry]:
     return [
         Entry(
-            b64decode(kv["key"]).decode(), b64decode(kv.get("value", "")), int(kv["mod_revision"])
+            *verify_entry(b64decode(kv["key"]), b64decode(kv.get("value", ""))),
+            int(kv["mod_revision"]),
         )
         for kv in response.get("kvs", ())
     ]
@@ -103,8 +105,8 @@ def _encode_transaction(transaction: Transaction) -> Json:
         {"request_delete_range": _encode_bounds(item)} for item in transaction.list_deleted_ranges()
     ]
     puts: list[Json] = [
-        {"request_put": {"key": _encode_bytes(key.encode()), "value": _encode_bytes(value)}}
-        for key, value in transaction.puts.items()
+        {"request_put": {"key": _encode_bytes(key), "value": _encode_bytes(value)}}
+        for key, value in transaction.encode_puts()
     ]
     operations = deletes + puts or [_NO_OP_OPERATION]
     return {"compare": comparisons, "success": operations}
@@ -136,6 +138,12 @@ class EtcdStore:
     async def read_at_revision(self, revision: int, *ranges: Range) -> Snapshot:
         """Read a revision that the member has applied. This adds no entry to the Raft log."""
         results = await self._fetch_at_revision(list(ranges), revision, REQUEST_TIMEOUT_SECONDS)
+        return Snapshot(revision, results)
+
+    async def read_committed_revision(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
+        """Read a revision that any member has returned, even if this one is still behind it."""
+        await self._read_small([])
+        results = await self._fetch_at_revision(list(ranges), revision, LARGE_READ_TIMEOUT_SECONDS)
         return Snapshot(revision, results)
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -213,6 +221,8 @@ class EtcdStore:
                 task.exception()  # Marks a failure as retrieved if the probe failed too.
         try:
             return Snapshot(revision, task.result())
+        except CorruptValueError:
+            raise
         except UnavailableError as error:
             raise _ReadFailedError(str(error)) from error
 

@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeVar
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import Change, ChangeNotifier
+from layerfair.metadata.checksums import verify_entry
 from layerfair.metadata.commit_signal import CommitSignal
 from layerfair.metadata.store import (
     RECHECK_SECONDS,
@@ -103,7 +104,7 @@ def _select_range(connection: sqlite3.Connection, key_range: Range) -> RangeResu
     value_column = "x''" if key_range.keys_only else "value"
     query = f"SELECT key, {value_column}, revision {_IN_RANGE} AND revision > ?"
     rows = connection.execute(query, (*bounds, key_range.after_revision))
-    return [Entry(key.decode(), value, revision) for key, value, revision in rows]
+    return [Entry(*verify_entry(key, value), revision) for key, value, revision in rows]
 
 
 def _apply_transaction(connection: sqlite3.Connection, transaction: Transaction) -> int | None:
@@ -117,7 +118,7 @@ def _apply_transaction(connection: sqlite3.Connection, transaction: Transaction)
     if not has_deleted and not transaction.puts:
         return revision
     revision += 1
-    rows = [(key.encode(), revision, value) for key, value in transaction.puts.items()]
+    rows = [(key, revision, value) for key, value in transaction.encode_puts()]
     connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
     connection.execute("UPDATE revisions SET latest = ?", (revision,))
     if has_deleted:

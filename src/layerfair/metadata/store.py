@@ -1,11 +1,13 @@
 """The contract that every metadata backend implements."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import chain, islice, takewhile
 from typing import Protocol
+
+from layerfair.metadata.checksums import add_checksum
 
 # The limit applies separately to a transaction's comparisons and to its writes.
 MAX_TRANSACTION_OPERATIONS = 16_384
@@ -55,6 +57,8 @@ class Snapshot:
 
     def __init__(self, revision: int, results: Mapping[Range, RangeResult]) -> None:
         self.revision = revision
+        self.results = results
+        """As the backend returned them. `set_value` does not change them."""
         self._entries: dict[str, Entry] = {}
         self._counts: dict[str, int] = {}
         # Where ranges overlap, an entry with its value must replace a keys-only entry.
@@ -92,6 +96,8 @@ class Transaction:
     puts: Mapping[str, bytes] = field(default_factory=dict)
     deletes: Sequence[str] = ()
     delete_prefixes: Sequence[str] = ()
+    checksummed_keys: Container[str] = ()
+    """The keys of `puts` that are stored with a checksum. Other values must be UTF-8."""
 
     def merge(self, other: "Transaction") -> "Transaction":
         """Return one transaction with the parts of both. For a key in both, `other` applies."""
@@ -101,6 +107,13 @@ class Transaction:
             [*self.deletes, *other.deletes],
             [*self.delete_prefixes, *other.delete_prefixes],
         )
+
+    def encode_puts(self) -> list[tuple[bytes, bytes]]:
+        """Return the keys and values as a backend stores them."""
+        return [
+            (key.encode(), add_checksum(key, value) if key in self.checksummed_keys else value)
+            for key, value in self.puts.items()
+        ]
 
     def list_deleted_ranges(self) -> list[Range]:
         prefixes = [Range(prefix, is_prefix=True) for prefix in self.delete_prefixes]
@@ -138,7 +151,10 @@ class MetadataStore(Protocol):
     """
 
     async def read(self, *ranges: Range | str) -> Snapshot:
-        """Read all ranges at one revision, linearizably. Raises UnavailableError."""
+        """Read all ranges at one revision, linearizably.
+
+        Raises UnavailableError, which is a CorruptValueError if a checksum is wrong.
+        """
 
     async def commit(self, transaction: Transaction) -> int | None:
         """Return the resulting revision, or None if a comparison failed.

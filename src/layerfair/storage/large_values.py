@@ -6,6 +6,7 @@ writes an owner record that names the key, and the object is reachable while tha
 """
 
 import asyncio
+import json
 import zlib
 from collections.abc import Sequence
 from dataclasses import replace
@@ -14,6 +15,7 @@ from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot, Transaction
 from layerfair.storage.catalog import declare_intent
+from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import ObjectReference, create_reference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import read_object
@@ -24,19 +26,22 @@ OWNER_PREFIX = "value-owner/"  # The key that points to an object, by object ID
 _POINTER_PREFIX = b"\0zlib-object-v1 "  # Every other value is text.
 _CACHED_VALUE_COUNT = 4
 _MAX_RELEASE_COUNT = 1000
+_DEPLOYMENT_KEY, _PUBLISHED_KEY = "deployment", "published"
+_FIRST_CHECKSUM_FORMAT = 4
 
 
 class LargeValueStore:
     """Implements `MetadataStore` for values of any size, on top of `backend`."""
 
     def __init__(self, backend: MetadataStore, network: ShardNetwork) -> None:
-        self._backend = backend
+        self.backend = backend
+        self._is_migrated = False
         self._network = network
         self._value_by_pointer: dict[bytes, bytes] = {}
         self._load_lock = asyncio.Lock()
 
     async def read(self, *ranges: Range | str) -> Snapshot:
-        snapshot = await self._backend.read(*ranges)
+        snapshot = await self.backend.read(*ranges)
         for entry in snapshot.list(""):
             if entry.value.startswith(_POINTER_PREFIX):
                 snapshot.set_value(entry.key, await self._load_value(entry.value))
@@ -46,7 +51,7 @@ class LargeValueStore:
         puts = dict(transaction.puts)
         large_keys = [key for key, value in puts.items() if len(value) > MAX_VALUE_BYTES]
         if not large_keys:
-            return await self._backend.commit(transaction)
+            return await self.backend.commit(await self._request_checksums(transaction))
         contents = {}
         for key in large_keys:
             content = await asyncio.to_thread(zlib.compress, puts[key], 1)
@@ -55,12 +60,13 @@ class LargeValueStore:
             puts[key] = _POINTER_PREFIX + encode_json(reference)
             puts[OWNER_PREFIX + reference.object_id] = key.encode()
             self._cache_value(puts[key], transaction.puts[key])
-        async with declare_intent(self._backend, *contents) as intent:
+        async with declare_intent(self.backend, *contents) as intent:
             await gather_or_cancel(
                 write_object(self._network, reference, create_memory_source(content))
                 for reference, content in contents.items()
             )
-            revision = await self._backend.commit(intent.extend(replace(transaction, puts=puts)))
+            transaction = intent.extend(replace(transaction, puts=puts))
+            revision = await self.backend.commit(await self._request_checksums(transaction))
             intent.is_consumed = revision is not None
         return revision
 
@@ -71,16 +77,31 @@ class LargeValueStore:
         timeout: float = RECHECK_SECONDS,
         key_count: int = 1,
     ) -> bool:
-        return await self._backend.wait_for_change(prefixes, after_revision, timeout, key_count)
+        return await self.backend.wait_for_change(prefixes, after_revision, timeout, key_count)
 
     async def list_alarms(self) -> list[str]:
-        return await self._backend.list_alarms()
+        return await self.backend.list_alarms()
 
     async def get_size_bytes(self) -> int:
-        return await self._backend.get_size_bytes()
+        return await self.backend.get_size_bytes()
 
     async def close(self) -> None:
-        await self._backend.close()
+        await self.backend.close()
+
+    async def _request_checksums(self, transaction: Transaction) -> Transaction:
+        """Add checksums unless a server of an earlier format may still have to read the values.
+
+        The identity never has one, so that such a server can read that it must stop.
+        """
+        is_initial = transaction.expected_revisions.get(_PUBLISHED_KEY) == 0
+        is_supported = self._is_migrated or is_initial or _DEPLOYMENT_KEY in transaction.puts
+        if transaction.puts and not is_supported:
+            entry = (await self.backend.read(_DEPLOYMENT_KEY)).get(_DEPLOYMENT_KEY)
+            if entry and json.loads(entry.value)["format_version"] >= _FIRST_CHECKSUM_FORMAT:
+                is_supported = self._is_migrated = True
+        if not is_supported:
+            return transaction
+        return replace(transaction, checksummed_keys=transaction.puts.keys() - {_DEPLOYMENT_KEY})
 
     async def _load_value(self, pointer: bytes) -> bytes:
         async with self._load_lock:  # Concurrent readers of a value share one transfer.
@@ -98,7 +119,9 @@ class LargeValueStore:
             del self._value_by_pointer[next(iter(self._value_by_pointer))]
 
 
-async def release_replaced_values(metadata: MetadataStore) -> tuple[list[str], int]:
+async def release_replaced_values(
+    metadata: MetadataStore, network: ShardNetwork
+) -> tuple[list[str], int]:
     """Delete the owner records whose key has since been rewritten or deleted.
 
     Return the prefixes under which a change can replace a value, and the revision checked.
@@ -109,6 +132,7 @@ async def release_replaced_values(metadata: MetadataStore) -> tuple[list[str], i
     snapshot = await metadata.read(*(Range(o.value.decode(), keys_only=True) for o in owners))
     current = {(entry.key, entry.revision) for entry in snapshot.list("")}
     if replaced := [o.key for o in owners if (o.value.decode(), o.revision) not in current]:
+        await gather_or_cancel(confirm_snapshot(network, s) for s in (owner_snapshot, snapshot))
         await metadata.commit(Transaction(deletes=replaced[:_MAX_RELEASE_COUNT]))
     prefixes = {owner.value.decode().partition("/")[0] for owner in owners}
     return [OWNER_PREFIX, *prefixes], owner_snapshot.revision

@@ -14,6 +14,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import RECHECK_SECONDS, MetadataStore, Range, Snapshot
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX, list_objects
 from layerfair.storage.codec import Buffer, compute_fragment_checksum
+from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.placement import plan_extra_shards
@@ -92,14 +93,15 @@ class ShardMaintainer:
                 lambda: (local.get_change_times(), local.list_object_ids())
             )
         intent_ids = await self._read_new_objects()
+        snapshot = None
         # Only a read of the whole catalog permits a deletion.
         if intent_ids is None or stored_ids - self.objects.keys() - intent_ids:
-            intent_ids = await self._read_all_objects()
-            await asyncio.to_thread(
-                local.delete_objects, stored_ids - self.objects.keys() - intent_ids
-            )
+            intent_ids = _list_intent_ids(snapshot := await self._read_all_objects())
         await asyncio.to_thread(local.delete_abandoned_writes, self.objects)
         await self._classify_shards()
+        if snapshot and (unrecorded_ids := stored_ids - self.objects.keys() - intent_ids):
+            await confirm_snapshot(self.network, snapshot)
+            await asyncio.to_thread(local.delete_objects, unrecorded_ids)
         if stored_ids.isdisjoint(intent_ids):  # Nothing signals that an intent was aborted.
             self._change_times = change_times
 
@@ -118,13 +120,13 @@ class ShardMaintainer:
         self.objects, self._revision = objects, snapshot.revision
         return _list_intent_ids(snapshot)
 
-    async def _read_all_objects(self) -> set[str]:
-        """Replace `objects`, and return the intents' IDs."""
+    async def _read_all_objects(self) -> Snapshot:
+        """Replace `objects`, and return the snapshot of the catalog."""
         snapshot = await self.metadata.read(_OBJECTS, _INTENTS)
         self.objects = {reference.object_id: reference for reference in list_objects(snapshot)}
         self._revision = snapshot.revision
         self._full_read_due_at = time.monotonic() + RECHECK_SECONDS
-        return _list_intent_ids(snapshot)
+        return snapshot
 
     async def _classify_shards(self) -> None:
         local, own_index = self.network.local, self.network.server_index

@@ -28,6 +28,7 @@ from layerfair.server.link_probes import create_probe_route
 from layerfair.server.node import Node
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
+from layerfair.storage.confirmation import DIGEST_PATH, DigestQuery, answer_digest_query
 from layerfair.storage.reader import ObjectLostError
 from layerfair.storage.shards import RecordAddress, ShardWrite
 
@@ -102,6 +103,9 @@ def create_peer_application(node: Node) -> web.Application:
     async def list_shards(query: network.ShardQuery) -> Buffer:
         return encode_json(await asyncio.to_thread(network.answer_query, store, query))
 
+    async def compute_digest(query: DigestQuery) -> Buffer:
+        return await answer_digest_query(node.metadata.backend, query)
+
     async def send_payloads(request: messages.PayloadsRequest) -> Buffer:
         return await asyncio.to_thread(read_payloads, node.scratch, request)
 
@@ -112,6 +116,7 @@ def create_peer_application(node: Node) -> web.Application:
             create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
+            create_route(DIGEST_PATH, DigestQuery, compute_digest),
             create_route(OUTCOME_PATH, OutcomeQuery, node.lookup.answer_query),
         ],
     )
