@@ -1,10 +1,18 @@
 """Authenticate each request, and limit each credential's rate and concurrency."""
 
+import asyncio
+import time
+
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from layerfair.admin_actions.audit import Origin
-from layerfair.errors import ConfigurationError, InvalidUpdateError, RequestError
+from layerfair.errors import (
+    ConfigurationError,
+    InvalidUpdateError,
+    RequestError,
+    UnavailableError,
+)
 from layerfair.protocol.credentials import CredentialRole
 from layerfair.protocol.kit import hash_credential
 from layerfair.rounds.members import Caller, authenticate
@@ -15,6 +23,9 @@ from layerfair.tls.acceptor import is_authenticated, mark_authenticated
 CALLER = web.RequestKey("caller", Caller)
 LIMITER = web.AppKey("limiter", MemberLimiter)
 _IS_CONFIRMED = web.RequestKey("is_confirmed", bool)
+_RECHECK_SECONDS = 2.0
+# A download outlasts an election or a slow read, but not a partition that hides a revocation.
+_MAX_UNCHECKED_SECONDS = 20.0
 # By credential hash, the result of its latest authentication in this process. It grants no access.
 _known_callers: dict[str, Caller] = {}
 # No model is listed: the difference between two versions can reveal a member's update.
@@ -65,11 +76,31 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
         mark_authenticated(request.transport)
         if route.resource:
             _check_permission(request[CALLER], request.method, route.resource.canonical)
+        recheck = asyncio.create_task(_abort_response_when_revoked(request, credential_hash))
         try:
             return await handler(request)
         except (RequestError, InvalidUpdateError, ConfigurationError, web.HTTPException):
             await confirm_caller(request)  # A revoked credential gets 401, whatever it requests.
             raise
+        finally:
+            recheck.cancel()
+
+
+async def _abort_response_when_revoked(request: web.Request, credential_hash: str) -> None:
+    """Authenticate again at intervals, while the handler sends a response."""
+    checked_at = time.monotonic()
+    while time.monotonic() - checked_at < _MAX_UNCHECKED_SECONDS:
+        await asyncio.sleep(_RECHECK_SECONDS)
+        try:
+            if request.writer.output_size:
+                await authenticate(request.app[NODE].metadata, credential_hash)
+            checked_at = time.monotonic()
+        except UnavailableError:
+            continue
+        except (RequestError, ConfigurationError):
+            break
+    if request.transport:
+        request.transport.abort()
 
 
 def parse_authorization(request: web.Request) -> tuple[str, str]:
