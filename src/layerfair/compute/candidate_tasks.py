@@ -1,18 +1,21 @@
 """Worker tasks that average versions, and turn the average into a candidate and its step.
 
-The average is a file of float32 values in coordinate order. Every tensor is cut at the same
-offsets from its start, so tied tensors keep equal bytes and share their payloads.
+The average is a file of float32 values in coordinate order, whose checksums the caller keeps.
+Every tensor is cut at the same offsets from its start, so tied tensors keep equal bytes and share
+their payloads.
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_digest
 
 from layerfair.compute.worker import Worker
+from layerfair.errors import UnavailableError
 from layerfair.protocol.encodings import StepEncoding
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import CachedModel
@@ -64,21 +67,33 @@ def _read_values(model: CachedModel, record: StepRecord) -> NDArray[Any]:
     return np.frombuffer(content, DTYPE_BY_CODE[record.dtype_code])
 
 
-def _read_average(file: BinaryIO, segment: Segment) -> NDArray[np.float32]:
+def _read_average(
+    file: BinaryIO, segment: Segment, checksums: Mapping[int, bytes]
+) -> NDArray[np.float32]:
     content = os.pread(file.fileno(), 4 * segment.record.value_count, 4 * segment.coordinate)
+    if xxh3_64_digest(content) != checksums[segment.coordinate]:
+        raise UnavailableError(f"the average in {file.name} is corrupt, and will be restarted")
     return np.frombuffer(content, np.float32)
 
 
 async def add_to_average(
-    worker: Worker, path: Path, model: ObjectReference, weight: float, batch: Sequence[Segment]
-) -> None:
-    """Move the average at `path` toward the cached `model`."""
+    worker: Worker,
+    path: Path,
+    model: ObjectReference,
+    weight: float,
+    batch: Sequence[Segment],
+    checksums: Mapping[int, bytes],
+) -> dict[int, bytes]:
+    """Move the average at `path` toward the cached `model`. Checksums are by coordinate."""
+    new_checksums = {}
     with worker.scratch.models.open(model) as cached, path.open("r+b") as file:
         for segment in batch:
-            average = _read_average(file, segment) if weight < 1 else None
+            average = _read_average(file, segment, checksums) if weight < 1 else None
             values = update_average(average, _read_values(cached, segment.record), weight)
             file.seek(4 * segment.coordinate)
             file.write(values.data)
+            new_checksums[segment.coordinate] = xxh3_64_digest(values.data)
+    return new_checksums
 
 
 async def write_candidate(
@@ -87,9 +102,13 @@ async def write_candidate(
     release: ObjectReference,
     model_path: Path,
     batch: Sequence[Segment],
-) -> list[bytes]:
-    """Write `release` plus its rounded difference to the average. Return the payloads."""
-    payloads = []
+    checksums: Mapping[int, bytes],
+) -> list[tuple[bytes, bytes]]:
+    """Write `release` plus its rounded difference to the average.
+
+    Return each segment's payload, and the checksum of its written values.
+    """
+    results = []
     with (
         worker.scratch.models.open(release) as cached,
         average_path.open("rb") as average_file,
@@ -97,10 +116,10 @@ async def write_candidate(
     ):
         for segment in batch:
             record, base = segment.record, _read_values(cached, segment.record)
-            change = compute_candidate_change(_read_average(average_file, segment), base)
+            change = compute_candidate_change(_read_average(average_file, segment, checksums), base)
             encoder = PayloadEncoder(record.bit_count)
             values = apply_record(record, encoder.append_values(change), base.view(np.uint8))
             model_file.seek(record.model_offset)
             model_file.write(values.data)
-            payloads.append(encoder.build_payload())
-    return payloads
+            results.append((encoder.build_payload(), xxh3_64_digest(values.data)))
+    return results

@@ -5,12 +5,20 @@ from layerfair.config import ServerConfig
 from layerfair.tensors import ModelSchema
 
 
+def _get_model_size(schema: ModelSchema) -> int:
+    return sum(tensor.size * tensor.dtype.itemsize for tensor in schema.tensors)
+
+
 def get_reserved_bytes(config: ServerConfig, schema: ModelSchema) -> int:
     """Return the free disk space that uploads must leave, so that a round can always finish.
 
     A round writes a model, a step and a direction as up to k shards, and the first two as files.
     It also writes the step's payloads, and may have to rebuild its base model.
     """
-    model_size = sum(tensor.size * tensor.dtype.itemsize for tensor in schema.tensors)
-    row_size = get_row_size(schema, "float32")
+    model_size, row_size = _get_model_size(schema), get_row_size(schema, "float32")
     return config.limits.reserved_disk_bytes + 3 * model_size + 5 * row_size
+
+
+def get_candidate_bytes(schema: ModelSchema) -> int:
+    """Return the space for the average, the release, a candidate and its step."""
+    return 2 * (get_row_size(schema, "float32") + _get_model_size(schema))

@@ -36,6 +36,8 @@ class ServerHealth:
     """The median duration of the latest synced probe writes."""
     is_too_slow_to_lead: bool = False
     """Its disk is fast enough for the stages, but delays each of a round's many transactions."""
+    is_too_full_to_coordinate: bool = False
+    """Its disk has no room for building a candidate."""
     worker_restart_count: int = 0
     has_stalled_workers: bool = False
     """A worker does not respond, or all workers of one kind have stayed down past a timeout."""

@@ -100,6 +100,7 @@ def assign_roles(own_index: int, server_count: int, reports: Reports) -> Roles:
             *participants.rank[1:],
             own.leader_index in slow_peers | etcd_cut_peers,
             is_slow_follower and not own.is_publishing,
+            own.is_too_full_to_coordinate and not own.is_publishing,
             has_slow_disk,
         ),
         leader=(*followers.rank, has_slow_disk),

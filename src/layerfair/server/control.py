@@ -8,6 +8,7 @@ from dataclasses import replace
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair._support.task_failures import NextWork
 from layerfair.backup.restoration import load_backup
+from layerfair.compute.disk_reserve import get_candidate_bytes
 from layerfair.compute.gram_service import GramService
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.row_objects import get_row_encoding
@@ -51,6 +52,7 @@ class ControlPlane:
         self._control = PeerClient(node.config, node.table, "control_port", node.schema_version)
         self._grams = GramService(node.schema, node.config.server_index, self._control, pool)
         self._models = ModelService(node.schema, node.network, node.scratch, pool)
+        self._min_coordinator_bytes = node.reserved_bytes + get_candidate_bytes(node.schema)
         self._stages = RunningStages()
         self._election = Election(
             node.config.server_index, node.metadata, node.table, self._coordinate
@@ -172,8 +174,12 @@ class ControlPlane:
         table, own_index = self._node.table, self._node.config.server_index
         monitor, coordinator = self._metadata_monitor, self._coordinator
         is_confirmed = self._identity.stored_identity and self._election.is_deployment_initialized
+        previous = table.get_health(own_index)
+        # The free space is 0 until the first probe, and `disk_full` covers a real 0.
+        is_too_full = 0 < previous.free_disk_bytes < self._min_coordinator_bytes
         report = replace(
-            table.get_health(own_index),
+            previous,
+            is_too_full_to_coordinate=is_too_full or previous.has_problem("disk_full"),
             generation=self._node.config.address.generation,
             is_ready=monitor.has_contact and bool(is_confirmed),
             has_metadata_contact=monitor.has_contact,
