@@ -6,6 +6,7 @@ import re
 import time
 import tomllib
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self, TypeVar
@@ -21,6 +22,7 @@ from pydantic import (
     model_validator,
 )
 
+from layerfair._support.checksummed_json import read_json_file
 from layerfair._support.paths import describe_missing_file
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, StepEncoding
@@ -242,13 +244,17 @@ class ServerConfig:
         """The current addresses. Names and order are fixed; a replaced machine's host is not."""
         cache = self._address_cache
         if time.monotonic() >= cache.expiry_time:
-            try:
-                learned = AddressFile.model_validate_json(self.addresses_path.read_bytes()).servers
-            except (OSError, ValidationError):  # The supervisor rewrites the file.
-                learned = ()
+            learned = self.read_learned_addresses()
             cache.servers = merge_addresses(cache.servers or self.configured_servers, learned)
             cache.expiry_time = time.monotonic() + ADDRESS_REFRESH_SECONDS
         return cache.servers
+
+    def read_learned_addresses(self) -> tuple[ServerAddress, ...]:
+        """Return nothing if the file is damaged, since the supervisor then learns them again."""
+        with suppress(OSError, ValidationError):
+            if file := read_json_file(self.addresses_path):
+                return AddressFile.model_validate_json(file.content).servers
+        return ()
 
     @property
     def address(self) -> ServerAddress:

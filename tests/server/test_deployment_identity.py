@@ -10,6 +10,7 @@ from support.commands import run_command
 from support.injection import wait_until_healthy
 from support.raw_api import connect_members
 
+from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.serialization import decode_json
 from layerfair.rounds.records import Member
 
@@ -107,8 +108,12 @@ def test_newer_metadata_is_refused(single_server, key, fields, expected_text):
 
 @pytest.mark.parametrize("name", ["schema.json", "bootstrap.json", "data/deployment.json"])
 def test_newer_file_is_refused(single_server, name):
-    path = single_server.config.directory / name
-    with edit_file(path, lambda document: document.update(format_version=5)):
+    def raise_format_version(document):
+        document["format_version"] = 5
+        if document.pop("checksum", None):
+            document.update(json.loads(add_checksum(json.dumps(document).encode())))
+
+    with edit_file(single_server.config.directory / name, raise_format_version):
         assert_refused(single_server, f"{name} has format_version 5")
 
 

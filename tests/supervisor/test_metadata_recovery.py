@@ -80,22 +80,6 @@ async def test_acknowledged_write_survives_the_lost_write_sequence(start_metadat
     await assert_recovered(cluster, b"2")
 
 
-async def test_undetectable_rollback_never_leaves_two_histories(start_metadata_cluster):
-    cluster = await start_metadata_cluster(3)
-    a, b, c = cluster.servers
-    c.kill()
-    await wait_until_recorded(b, [a])
-    copy_directory = copy_disk(b)  # Later than anything that c has recorded.
-    await write_value(a, b"2")
-    await wait_until_recorded(a, [a])
-    a.kill(), restore_disk(b, copy_directory)
-    await start_servers([b, c])
-    await write_value(b, b"3")
-    a.start()
-    await assert_recovered(cluster, b"3")
-    assert "lost writes" in a.log_path.read_text()
-
-
 async def test_old_disk_rejoins_while_the_others_run(start_metadata_cluster):
     cluster = await start_metadata_cluster(3)
     a, _, c = cluster.servers

@@ -1,13 +1,14 @@
 """Clusters of real supervisors and etcd members, without the rest of the server."""
 
 import asyncio
+import re
 import shutil
 import sys
 import time
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
@@ -86,6 +87,12 @@ async def wait_until_recorded(server, observers):
         return all(record.observed_positions.get(name, (0, 0)) > position for record in records)
 
     await retry_until(is_recorded)
+
+
+async def wait_for_log(server, pattern):
+    await asyncio.to_thread(
+        wait_until, lambda: re.search(pattern, server.log_path.read_text()), TIMEOUT_SECONDS
+    )
 
 
 def copy_disk(server):

@@ -5,7 +5,7 @@ import mmap
 import os
 from pathlib import Path
 
-DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 """Other errors of a read, such as too many open files, say nothing about the data."""
 # O_DIRECT needs an offset and a length that are multiples of the device's logical block size.
 _ALIGNMENT_BYTES = 64 * 1024

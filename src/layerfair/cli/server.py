@@ -11,23 +11,43 @@ def start_server(
     check: Annotated[
         bool, typer.Option("--check", help="Validate the configuration and exit.")
     ] = False,
+    confirm_disk: Annotated[
+        bool,
+        typer.Option(
+            "--confirm-disk",
+            help="Confirm that the data directory was not restored from a snapshot or copy, and "
+            "exit. A server that waits for absent servers after a reboot then continues.",
+        ),
+    ] = False,
 ) -> None:
     """Run one server. The same command starts, restarts and rejoins it."""
     import asyncio
+    from contextlib import suppress
 
     from layerfair.compute.kernel_loading import list_preloaded_modules
     from layerfair.config import load_server_config
+    from layerfair.errors import UnavailableError
     from layerfair.processes import start_fork_server
     from layerfair.processes.control_monitor import fork_control_process
     from layerfair.processes.startup import configure_logging
 
     config = load_server_config(directory)
+    if confirm_disk:
+        from layerfair.supervisor.disk_proof import save_disk_confirmation
+
+        save_disk_confirmation(config)
+        typer.echo(f"The disk of {config.address.name} is confirmed until the next reboot.")
+        return
     if not check:
         configure_logging(config)
         ticks = fork_control_process()
         start_fork_server(*list_preloaded_modules(config.schema_path, config.data_directory))
 
-    from layerfair.server.identity_checks import check_local_files, check_shared_state
+    from layerfair.server.identity_checks import (
+        check_local_files,
+        check_shared_state,
+        check_single_server,
+    )
     from layerfair.supervisor.preflight import check_etcd_compatibility, check_server_directory
 
     check_server_directory(config)
@@ -37,6 +57,8 @@ def start_server(
         asyncio.run(check_etcd_compatibility(config))
         typer.echo(f"{config.address.name} of {len(config.servers)} at {config.address.url}: valid")
         return
+    with suppress(UnavailableError):  # The running server checks its metadata again.
+        asyncio.run(check_single_server(config))
 
     from layerfair.server.main import run_server
 

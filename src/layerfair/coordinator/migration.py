@@ -8,7 +8,7 @@ from layerfair.coordinator.fenced_term import Term
 from layerfair.deployment_identity import (
     FORMAT_VERSION,
     DeploymentIdentity,
-    build_identity,
+    build_server_identity,
     check_stored_identity,
 )
 from layerfair.errors import UnavailableError
@@ -61,7 +61,7 @@ def _plan_migration(
             moved_keys.append(entry.key)
     if get_record(snapshot, keys.PUBLISHED, Published).format_version == 2:
         puts |= pin_older_versions(snapshot, get_settings(snapshot).retained_versions)
-    identity = build_identity(term.config)
+    identity = build_server_identity(term.config)
     if stored:
         identity = replace(identity, schema_version=stored.schema_version)
     elif schemas := snapshot.list(keys.SCHEMAS):  # They come from a backup.

@@ -1,14 +1,19 @@
 """The headers with which two servers verify, in every request, that they may work together."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import replace
 
 from layerfair._support.serialization import decode_stored_json, encode_json
 from layerfair.config import ServerConfig
-from layerfair.deployment_identity import DeploymentIdentity, build_identity, describe_differences
+from layerfair.deployment_identity import (
+    DeploymentIdentity,
+    build_server_identity,
+    describe_differences,
+)
 from layerfair.errors import ConfigurationError
 
-# Returns a server's stored identity to any peer, including one that does not match.
+# Returns a server's stored identity to any peer of its deployment, even one that does not match.
 IDENTITY_PATH = "/identity"
 # The body of a response with this status names the difference between the two servers.
 MISMATCH_STATUS = 421
@@ -23,7 +28,7 @@ class Handshake:
     def __init__(self, config: ServerConfig, schema_version: int | None) -> None:
         self._schema_version = "" if schema_version is None else str(schema_version)
         self._server_name = config.address.name
-        self._identity = build_identity(config)
+        self._identity = build_server_identity(config)
         self.response_headers = {_IDENTITY_HEADER: encode_json(self._identity).decode()}
 
     def build_request_headers(self, recipient_name: str) -> dict[str, str]:
@@ -31,6 +36,14 @@ class Handshake:
             _RECIPIENT_HEADER: recipient_name,
             _SCHEMA_HEADER: self._schema_version,
         }
+
+    def is_foreign(self, headers: Mapping[str, str]) -> bool:
+        """Return whether the peer has another deployment ID."""
+        with suppress(ConfigurationError):
+            encoded = headers.get(_IDENTITY_HEADER, "").encode()
+            peer_id = decode_stored_json(DeploymentIdentity, encoded, "a peer").deployment_id
+            return peer_id not in (None, self._identity.deployment_id)
+        return False
 
     def describe_mismatch(self, headers: Mapping[str, str], peer_name: str) -> str:
         """Return why a peer's request or response is refused, or an empty string."""

@@ -1,16 +1,17 @@
 """The reports of every server, in memory shared by all processes of one server.
 
-The table only steers work away from failed servers. No safety property depends on it.
+The reports only steer work away from failed servers. No safety property depends on them.
 """
 
 import ctypes
 import time
 from dataclasses import replace
 from enum import IntEnum
-from multiprocessing.sharedctypes import RawArray
+from multiprocessing.sharedctypes import RawArray, RawValue
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.metadata.condition import MetadataCondition
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc.backoff import Backoff
 from layerfair.rpc.reports import ServerHealth
@@ -51,6 +52,7 @@ class PeerTable:
         self.server_count = server_count
         self.majority_count = get_majority_count(server_count)
         self._rows = RawArray(_Row, server_count)
+        self.metadata_condition = RawValue(MetadataCondition)
         # Each process caches the decoded rows with their write counts, and the latest roles.
         self._decoded = [(0, ServerHealth())] * server_count
         self._roles: tuple[object, Roles] | None = None

@@ -132,9 +132,9 @@ class HealthMonitor:
         self._has_been_ready |= is_ready
         if not is_ready:  # Every task fails then, and another problem names the cause.
             self.task_failures.clear_failures()
-        self._set_problem(
-            "maintenance_failing", "; ".join(self.task_failures.list_descriptions()) or None
-        )
+        metadata_problem = table.metadata_condition.problem if report.is_ready else ""
+        failures = filter(None, [metadata_problem, *self.task_failures.list_descriptions()])
+        self._set_problem("maintenance_failing", "; ".join(failures) or None)
         return replace(
             table.get_reports(own_index, report)[own_index],
             is_ready=is_ready,
@@ -146,6 +146,8 @@ class HealthMonitor:
         return tuple(ServerProblem(code=code, detail=text) for code, text in self._details.items())
 
     def _describe_metadata_outage(self) -> str:
+        if problem := self.node.table.metadata_condition.problem:
+            return problem
         if self.node.table.server_count == 1:
             return "the metadata database is not ready"
         if self._is_metadata_responding:

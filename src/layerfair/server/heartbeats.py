@@ -16,16 +16,31 @@ import aiohttp
 from aiohttp import web
 
 from layerfair._support.serialization import decode_json, encode_json
+from layerfair.config import ServerConfig
 from layerfair.protocol.status import ServerProblem
 from layerfair.rpc import PeerClient, PeerError, PeerTable, ServerHealth
 from layerfair.rpc.handshake import MISMATCH_STATUS
 from layerfair.rpc.timing import DUPLICATE_SECONDS, FAILURE_SECONDS, HEARTBEAT_SECONDS
+from layerfair.supervisor.peers import Machine
 
 logger = logging.getLogger(__name__)
 
 _HEARTBEAT_PATH = "/heartbeat"
 # It ends FAILURE_SECONDS after the missing heartbeat was due.
 _LAST_REQUEST_SECONDS = HEARTBEAT_SECONDS + FAILURE_SECONDS - DUPLICATE_SECONDS
+
+
+def list_machines(config: ServerConfig, table: PeerTable) -> dict[str, Machine]:
+    """Describe the servers that send heartbeats, by name."""
+    return {
+        config.servers[index].name: Machine(
+            generation=(health := table.get_health(index)).generation,
+            is_complete=health.is_ready
+            and health.is_complete
+            and not (health.missing_shard_count or health.problems),
+        )
+        for index in table.list_up()
+    }
 
 
 def _get_terms(report: ServerHealth) -> tuple[int, int]:

@@ -5,6 +5,7 @@ import logging
 from contextlib import suppress
 from dataclasses import dataclass
 
+from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
@@ -13,8 +14,10 @@ from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_identity import (
     IDENTITY_FILE_NAME,
     DeploymentIdentity,
+    check_deployment_id,
     check_stored_identity,
-    list_identity_paths,
+    is_provisioned_without_id,
+    read_stored_identities,
 )
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata import RECHECK_SECONDS, Snapshot, Transaction
@@ -29,7 +32,7 @@ from layerfair.rounds.settings_agreement import (
 from layerfair.rpc import PeerClient, PeerError, PeerTable
 from layerfair.rpc.handshake import IDENTITY_PATH
 from layerfair.server.node import Node
-from layerfair.supervisor.disk import list_recorded_servers
+from layerfair.supervisor.disk import read_record
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.tensors import ModelSchema
 from layerfair.tls.certificates import read_serial
@@ -47,11 +50,12 @@ def check_local_files(config: ServerConfig) -> None:
     """Check the server directory and the data directory, without changing them."""
     decode_stored_json(ModelSchema, config.schema_path.read_bytes(), config.schema_path)
     decode_stored_json(BootstrapFile, config.bootstrap_path.read_bytes(), config.bootstrap_path)
-    for path in list_identity_paths(config):
-        check_stored_identity(config, path.read_bytes(), str(path))
+    for path, encoded in read_stored_identities(config).items():
+        check_stored_identity(config, encoded, str(path))
+    record = read_record(config)
     # Format 1 stored no identity, but its disk record names the servers.
     configured_names = {server.name for server in config.configured_servers}
-    if missing_names := sorted(set(list_recorded_servers(config)) - configured_names):
+    if record and (missing_names := sorted(set(record.observed_positions) - configured_names)):
         raise ConfigurationError(
             f"{config.directory} does not match its deployment: the list of servers in "
             f"{CONFIG_FILE_NAME} lacks {', '.join(missing_names)}. Undo the change"
@@ -60,14 +64,21 @@ def check_local_files(config: ServerConfig) -> None:
 
 async def check_shared_state(config: ServerConfig) -> None:
     """Check the identities that reachable peers store, or a single server's metadata."""
-    if len(config.servers) > 1:
-        await _check_peers(config)
-    elif get_sqlite_path(config).exists():
-        metadata = open_metadata_store(config)
-        try:
-            _check_metadata(config, await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED))
-        finally:
-            await metadata.close()
+    await (_check_peers(config) if len(config.servers) > 1 else check_single_server(config))
+
+
+async def check_single_server(config: ServerConfig) -> None:
+    """Check a single server's metadata, without changing it."""
+    if len(config.servers) > 1 or not get_sqlite_path(config).exists():
+        return
+    metadata = open_metadata_store(config)
+    try:
+        snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED)
+    finally:
+        await metadata.close()
+    is_first_start = config.bootstrap_marker_path.exists()
+    if not _check_metadata(config, snapshot) and snapshot.get(keys.PUBLISHED) and is_first_start:
+        check_deployment_id(config, None, _METADATA_SOURCE)  # Format 1 stored no identity.
 
 
 async def _check_peers(config: ServerConfig) -> None:
@@ -78,7 +89,11 @@ async def _check_peers(config: ServerConfig) -> None:
             encoded = await client.request_unconditionally(
                 index, IDENTITY_PATH, b"", None, _PEER_TIMEOUT_SECONDS
             )
-            check_stored_identity(config, encoded, config.servers[index].name)
+            name = config.servers[index].name
+            # A server of an earlier release also answers a server of another deployment.
+            is_old = decode_stored_json(DeploymentIdentity, encoded, name).predates_ids
+            if not is_old or is_provisioned_without_id(config):
+                check_stored_identity(config, encoded, name)
 
     try:
         await gather_or_cancel(map(check_peer, range(len(config.servers))))
@@ -91,7 +106,7 @@ async def wait_for_confirmation(config: ServerConfig, table: PeerTable) -> None:
 
     With a wrong list, a rejoining supervisor could remove another server's etcd member.
     """
-    while not list_identity_paths(config) and table.server_count > 1 >= len(table.list_up()):
+    while not read_stored_identities(config) and table.server_count > 1 >= len(table.list_up()):
         await _check_peers(config)
         await asyncio.sleep(_RETRY_SECONDS)
 
@@ -123,10 +138,15 @@ class IdentityMonitor:
         self._settings_difference: str | None = None
         self._certificate_key: str | None = None
         self._checked_revision: int | None = None
+        self._discard_count = node.table.metadata_condition.discard_count
 
     async def run(self) -> None:
         """Raise ConfigurationError on a mismatch, and ModelReplacedError on a new schema."""
+        node = self._node
         while True:
+            if node.table.metadata_condition.discard_count != self._discard_count:
+                # The workers' caches may hold values from the damaged database.
+                raise ModelReplacedError(node.schema, node.schema_version)
             try:
                 await self._check_next_change()
             except (UnavailableError, OSError):
@@ -158,14 +178,18 @@ class IdentityMonitor:
                 if (version := identity.schema_version) != self._node.schema_version:
                     raise ModelReplacedError(await read_schema(metadata, version), version)
                 path = config.data_directory / IDENTITY_FILE_NAME
+                # An earlier release, which may run until the migration, refuses a checksum.
+                content = entry.value if identity.predates_ids else add_checksum(entry.value)
                 with suppress(OSError):  # A server with a full disk still answers reads.
-                    await asyncio.to_thread(replace_file, path, entry.value)
+                    await asyncio.to_thread(replace_file, path, content)
             self.stored_identity = identity if identity and identity.is_current else None
             self._checked_revision = revision
             self.metadata_checked.set()
         for _ in range(round(RECHECK_SECONDS / _CERTIFICATE_CHECK_SECONDS)):
             if self.stored_identity:
                 await self._record_certificate()
+            if self._node.table.metadata_condition.is_blocked:
+                return
             timeout = get_seconds_until_tick(_CERTIFICATE_CHECK_SECONDS)
             if await metadata.wait_for_change(_CHECKED_KEYS, snapshot.revision, timeout):
                 return

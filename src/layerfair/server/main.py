@@ -27,6 +27,7 @@ from layerfair.processes.supervision import SupervisedWorker
 from layerfair.rpc import PeerTable, ServerHealth
 from layerfair.server.control import ControlPlane
 from layerfair.server.forwarding import forward_requests, read_saved_move, wait_for_activation
+from layerfair.server.heartbeats import list_machines
 from layerfair.server.http_worker import SharedMemory, serve_http
 from layerfair.server.identity_checks import ModelReplacedError, wait_for_confirmation
 from layerfair.server.node import open_node
@@ -89,7 +90,9 @@ async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
 
     async def run_supervisor() -> None:
         await wait_for_confirmation(config, table)
-        await supervise_metadata(config)
+        await supervise_metadata(
+            config, table.metadata_condition, partial(list_machines, config, table)
+        )
 
     await _run_until_failure(
         _serve_until_moved(config, table),

@@ -47,7 +47,7 @@ def open_node(
     config: ServerConfig, schema: ModelSchema, schema_version: int, table: PeerTable
 ) -> Node:
     network = open_shard_network(config, table)
-    metadata = SealableStore(open_metadata_store(config), network)
+    metadata = SealableStore(open_metadata_store(config, table.metadata_condition), network)
     return Node(
         config=config,
         schema=schema,

@@ -5,16 +5,28 @@ write what they see to their own disks. A disk whose position is behind any peer
 has therefore been rolled back, and an intact disk never is.
 """
 
+import json
 import shutil
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 from pydantic import BaseModel, ConfigDict, ValidationError
 
+from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.files import delete_file, replace_file, sync_path
 from layerfair.config import ServerConfig
+from layerfair.deployment_id import read_deployment_id
+from layerfair.deployment_identity import check_deployment_id
 from layerfair.errors import ConfigurationError
-from layerfair.supervisor.etcd_process import has_raft_log
+
+_FIELDS_BEFORE_CHECKSUMS = {
+    "format_version",
+    "server_name",
+    "position",
+    "member_id",
+    "is_voter",
+    "observed_positions",
+}
 
 
 class Position(NamedTuple):
@@ -37,6 +49,12 @@ class DiskRecord(BaseModel):
     is_voter: bool = True
     observed_positions: dict[str, Position] = {}
     """The latest committed position of every server, this one included."""
+    deployment_id: str | None = None
+    """None if an earlier release wrote the record. Such a release ignores this and the next two."""
+    log_index: int = 0
+    """A committed entry that the Raft log holds durably."""
+    fault: str | None = None
+    """Why the member must never vote again."""
 
     @property
     def is_founding(self) -> bool:
@@ -53,39 +71,40 @@ def _get_discarded_directory(config: ServerConfig) -> Path:
 
 
 def save_record(config: ServerConfig, record: DiskRecord) -> None:
-    replace_file(_get_record_path(config), record.model_dump_json().encode())
+    replace_file(_get_record_path(config), add_checksum(record.model_dump_json().encode()))
 
 
-def _read_record(path: Path) -> DiskRecord | None:
-    try:
-        return DiskRecord.model_validate_json(path.read_bytes())
-    except FileNotFoundError:
+def read_record(config: ServerConfig) -> DiskRecord | None:
+    """Return None if the record is missing or damaged.
+
+    Raises ConfigurationError if another deployment or a newer release wrote it.
+    """
+    if (file := read_json_file(path := _get_record_path(config))) is None:
         return None
+    if not file.is_verified and set(json.loads(file.content)) != _FIELDS_BEFORE_CHECKSUMS:
+        return None
+    try:
+        record = DiskRecord.model_validate_json(file.content)
     except ValidationError as error:
         for detail in error.errors():
-            if detail["loc"] == ("format_version",):
+            if file.is_verified and detail["loc"] == ("format_version",):
                 raise ConfigurationError(
                     f"{path} has format_version {detail['input']!r}; expected 1 or 2"
                 ) from None
         return None
-
-
-def list_recorded_servers(config: ServerConfig) -> list[str]:
-    """Return the names of the servers whose positions this disk has recorded."""
-    record = _read_record(_get_record_path(config))
-    return list(record.observed_positions) if record else []
+    check_deployment_id(config, record.deployment_id, path)
+    return record
 
 
 def load_record(config: ServerConfig) -> DiskRecord | None:
-    """Return the record if the disk may hold a usable member. Consumes the bootstrap marker."""
+    """Return the record if it is this server's. Consumes the bootstrap marker."""
+    record, name = read_record(config), config.address.name
     if config.bootstrap_marker_path.exists():
         if not any(config.data_directory.glob(f"{config.metadata_directory.name}*/[!.]*")):
-            save_record(config, DiskRecord(server_name=config.address.name))
+            record = DiskRecord(server_name=name, deployment_id=read_deployment_id(config))
+            save_record(config, record)
         delete_file(config.bootstrap_marker_path)
-    record = _read_record(_get_record_path(config))
-    if record is None or record.server_name != config.address.name:
-        return None
-    return record if record.is_founding or has_raft_log(config) else None
+    return record if record and record.server_name == name else None
 
 
 def discard_disk(config: ServerConfig) -> None:

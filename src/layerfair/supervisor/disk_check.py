@@ -1,27 +1,33 @@
-"""Decides whether the local etcd member may resume under its old ID."""
+"""Decides whether the local etcd member may resume under its old ID.
+
+Evidence of damage stops a member from voting. Only a write that the other servers commit without
+it permits discarding its files. See docs/metadata-recovery.md.
+"""
 
 import asyncio
-import logging
+import shlex
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
+from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair._support.quorum import get_majority_count, get_minority_count
 from layerfair.config import ServerConfig
-from layerfair.errors import UnavailableError
-from layerfair.metadata.etcd import EtcdStore
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata.condition import MetadataCondition
 from layerfair.supervisor import etcd_cluster
+from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.disk import DiskRecord, Position
-from layerfair.supervisor.etcd_process import has_raft_log
+from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
+from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
+from layerfair.supervisor.raft_log import read_last_index
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
 ABSENT_PEER_TIMEOUT_SECONDS = 2.0
 """Without a quorum: how long to wait for the remaining peers once enough disks are present."""
 BARRIER_TIMEOUT_SECONDS = 6.0
 """How long enough running peers get to form a quorum without this server."""
-
-logger = logging.getLogger(__name__)
 
 
 def find_rollback(record: DiskRecord, reports: Iterable[PeerReport]) -> str | None:
@@ -35,25 +41,62 @@ def find_rollback(record: DiskRecord, reports: Iterable[PeerReport]) -> str | No
     return None
 
 
+async def _find_log_fault(config: ServerConfig, record: DiskRecord) -> str | None:
+    directory = get_etcd_directory(config)
+    if not has_raft_log(config):
+        return None if record.is_founding else "the Raft log is missing"
+    try:
+        applied_index = await asyncio.to_thread(read_applied_index, directory / "member/snap/db")
+        last_index = await read_last_index(directory, lambda path: path.read_bytes())
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRORS:
+            raise
+        return f"a file in {directory} is unreadable: {error.strerror}"
+    if last_index < record.log_index:
+        return f"the Raft log ends at entry {last_index}, and it had entry {record.log_index}"
+    # etcd would skip the entries in between, and apply the later ones to an older state.
+    if last_index < applied_index:
+        return f"the Raft log ends at entry {last_index}, and the database at {applied_index}"
+    return None
+
+
+async def _check_for_lost_writes(
+    config: ServerConfig, record: DiskRecord, peers: Peers, reports: Mapping[str, PeerReport]
+) -> None:
+    """Raise UnavailableError if any voter has the position that this server saw committed."""
+    observed = record.observed_positions[record.server_name]
+    for voter in peers.list_voters(reports):
+        if reports[voter.name].database_state == "verified":
+            async with peers.connect_to_server(voter) as store:
+                positions = (await etcd_cluster.read_cluster_state(store)).positions
+            if positions.get(record.server_name, Position()) >= observed:
+                raise UnavailableError(f"the other servers disagree on {config.address.name}")
+
+
 async def _check_against_quorum(
-    config: ServerConfig, record: DiskRecord, peers: Peers, store: EtcdStore
+    config: ServerConfig, disk: LocalDisk, peers: Peers, reports: Mapping[str, PeerReport]
 ) -> str | None:
-    # After the barrier, a quorum without this server holds every committed write. A rollback
-    # too recent for any peer's record can then no longer lose one.
-    await etcd_cluster.commit_barrier(store)
-    await etcd_cluster.publish_address(store, config.address)
-    state = await etcd_cluster.read_cluster_state(store)
+    async with peers.connect_to_voter(reports) as store:
+        # After the barrier, a quorum without this server holds every committed write. A rollback
+        # too recent for any peer's record can then no longer lose one.
+        await etcd_cluster.commit_barrier(store)
+        state = await etcd_cluster.read_cluster_state(store)
+        membership = await etcd_cluster.read_membership(store)
     peers.learn_addresses(state.addresses)
+    if (record := disk.record) is None:
+        return None
     committed = state.positions.get(record.server_name, Position())
+    if committed < record.observed_positions.get(record.server_name, Position()):
+        await _check_for_lost_writes(config, record, peers, reports)
+        await disk.save_fault("the disk's history has diverged from the cluster's")
+        raise ConfigurationError(
+            "the other servers have lost writes that this server saw committed, so "
+            f"{config.data_directory} may hold the only copy of them, and is left unchanged. To "
+            "give up those writes and rejoin, move that directory aside and start the server again"
+        )
     if committed > record.position:
         return f"the disk is an old copy: it is at {record.position}, and announced {committed}"
-    if committed < record.observed_positions.get(record.server_name, Position()):
-        logger.critical(
-            "the cluster has lost writes that this server saw committed, after more than a "
-            "minority of servers failed; this server now adopts the cluster's history"
-        )
-        return "the disk's history has diverged from the cluster's"
-    member = (await etcd_cluster.read_membership(store)).find_member(config.address.etcd_peer_url)
+    member = membership.find_member(config.address.etcd_peer_url)
     if member is None or record.member_id not in (None, member.member_id):
         return "its etcd member was removed"
     if member.has_started and not has_raft_log(config):
@@ -61,35 +104,70 @@ async def _check_against_quorum(
     return None
 
 
-async def find_disk_fault(
-    config: ServerConfig, record: DiskRecord, peers: Peers, is_etcd_failing: bool
+def _describe_obstacle(
+    config: ServerConfig, is_proven: bool, reports: Collection[PeerReport]
 ) -> str | None:
-    """Return why the disk must be discarded, or None once it is safe to start etcd on it."""
-    server_count = len(peers.servers)
-    min_disk_count = get_minority_count(server_count) + 1
-    wait_log = WaitLog("start etcd")
-    enough_disks_time = time.monotonic()
+    """Return why a member without a known fault may not start while there is no quorum."""
+    minority_count = get_minority_count(len(config.servers))
+    # With fewer disks no quorum can form, and a peer that arrives later may know of a rollback.
+    disk_count = 1 + sum(report.has_usable_disk for report in reports)
+    if disk_count <= minority_count:
+        return f"{disk_count} of the {minority_count + 1} needed servers are present"
+    # A rollback goes unnoticed only if each server that has recorded it is absent or reverted.
+    present_names = {config.address.name, *(report.server_name for report in reports)}
+    absent_names = [server.name for server in config.servers if server.name not in present_names]
+    proven_count = sum(report.has_usable_disk and report.is_disk_proven for report in reports)
+    if is_proven or not absent_names or len(config.servers) - proven_count <= minority_count:
+        return None
+    return (
+        "after a reboot, this server cannot tell whether its disk was reverted while "
+        f"{', '.join(absent_names)} cannot be reached. Start the missing servers or, if this disk "
+        "was not restored from a snapshot or copy, run on this machine: "
+        f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
+    )
+
+
+async def find_disk_fault(
+    config: ServerConfig,
+    disk: LocalDisk,
+    peers: Peers,
+    condition: MetadataCondition,
+    defect: str | None,
+) -> str | None:
+    """Return why the disk can now be discarded, or None once it is safe to start etcd on it.
+
+    A member with a `defect` has a valid Raft log, so it resumes if the others lack a quorum.
+    """
+    if record := disk.record:
+        await disk.save_fault(None if record.fault else disk.copies.find_rollback(record))
+        disk.set_fault(disk.get_fault() or await _find_log_fault(config, record))
+    elif not config.metadata_directory.exists():
+        return disk.get_fault()
+    wait_log, ready_time = WaitLog("start etcd", condition), time.monotonic()
     while True:
         reports = await peers.fetch_reports()
-        if rollback := find_rollback(record, reports.values()):
-            return rollback
-        voter_count = sum(report.is_voting for report in reports.values())
-        may_have_quorum = voter_count >= get_majority_count(server_count)
-        if may_have_quorum:
+        if record and not disk.get_fault():
+            # A record of an earlier release has no checksum, so its evidence is not made permanent.
+            verified = (r for r in reports.values() if r.record and r.record.deployment_id)
+            await disk.save_fault(find_rollback(record, verified))
+            disk.is_proven = disk.copies.is_proven(record)
+        fault = disk.get_fault()
+        suspicion = fault or (record and find_rollback(record, reports.values()))
+        may_have_quorum = len(peers.list_voters(reports)) >= get_majority_count(len(peers.servers))
+        if may_have_quorum or suspicion:
             with suppress(UnavailableError):
-                async with peers.connect_to_voter(reports) as store:
-                    fault = await _check_against_quorum(config, record, peers, store)
-                # Giving up a member that cannot run is safe only while the others have a quorum.
-                return fault or ("etcd keeps failing on it" if is_etcd_failing else None)
-
-        # With fewer disks no quorum can form, and a peer that arrives later may know of a rollback.
-        disk_count = 1 + sum(report.record is not None for report in reports.values())
-        if disk_count < min_disk_count:
-            wait_log.report(f"{disk_count} of the {min_disk_count} needed servers are present")
-            enough_disks_time = time.monotonic()
+                found = await _check_against_quorum(config, disk, peers, reports)
+                return fault or found or defect
+        if suspicion:
+            obstacle = f"{suspicion}; a rejoin needs a majority of servers with intact disks"
         else:
-            timeout = ABSENT_PEER_TIMEOUT_SECONDS if len(reports) < server_count - 1 else 0.0
+            obstacle = _describe_obstacle(config, disk.is_proven, reports.values()) or ""
+        if obstacle:
+            wait_log.report(obstacle)
+            ready_time = time.monotonic()
+        else:
+            timeout = ABSENT_PEER_TIMEOUT_SECONDS if len(reports) < len(peers.servers) - 1 else 0.0
             timeout = BARRIER_TIMEOUT_SECONDS if may_have_quorum else timeout
-            if time.monotonic() - enough_disks_time >= timeout:
+            if time.monotonic() - ready_time >= timeout:
                 return None
         await asyncio.sleep(RETRY_DELAY_SECONDS)

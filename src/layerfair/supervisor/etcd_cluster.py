@@ -1,5 +1,6 @@
 """The `cluster/` keys and the membership calls, through any one etcd member."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from pydantic import TypeAdapter
@@ -59,15 +60,15 @@ async def publish_position(store: EtcdStore, state: ClusterState, record: DiskRe
     await store.commit(Transaction({key: state.key_revisions.get(key, 0)}, puts))
 
 
-async def publish_address(store: EtcdStore, address: ServerAddress) -> None:
-    """Record `address`, unless that generation or a later one is recorded."""
-    key = ADDRESSES_PREFIX + address.name
-    entry = (await store.read(key)).get(key)
-    recorded_generation = ServerAddress.model_validate_json(entry.value).generation if entry else 0
-    if address.generation > recorded_generation:
-        puts = {key: address.model_dump_json().encode()}
-        if await store.commit(Transaction({key: entry.revision if entry else 0}, puts)) is None:
-            raise UnavailableError(f"{key} was changed concurrently")
+async def publish_address(
+    store: EtcdStore, state: ClusterState, address: ServerAddress, server_names: Iterable[str]
+) -> None:
+    """Record `address`. Raises UnavailableError if any machine was replaced since `state`."""
+    keys = [ADDRESSES_PREFIX + name for name in server_names]
+    revisions = {key: state.key_revisions.get(key, 0) for key in keys}
+    puts = {ADDRESSES_PREFIX + address.name: address.model_dump_json().encode()}
+    if await store.commit(Transaction(revisions, puts)) is None:
+        raise UnavailableError("another machine was replaced concurrently")
 
 
 async def commit_barrier(store: EtcdStore) -> None:

@@ -66,6 +66,7 @@ _DAMAGE_PATTERN = re.compile(
     rb'|"(fatal|panic)".*(failed to unmarshal|"proto: |"unexpected EOF")'
     rb"|failed to open database.*(invalid database|version mismatch|checksum error|size too small)"
     rb"|^panic: freepages: "
+    rb"|read \S+/member/\S+: (input/output error|bad message|structure needs cleaning)"
 )
 # bbolt has no page checksums, so damage usually appears as a crash in the code that loads a file.
 _CRASH_PATTERN = re.compile(

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair._support.files import replace_file
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -50,8 +51,12 @@ def _get_version_path(config: ServerConfig) -> Path:
 
 def read_disk_version(config: ServerConfig) -> EtcdVersion | None:
     """Return the version that was last started on this disk, if that is recorded."""
-    path = _get_version_path(config)
-    return parse_version(path.read_text(errors="replace")) if path.exists() else None
+    try:
+        return parse_version(_get_version_path(config).read_text(errors="replace"))
+    except OSError as error:
+        if isinstance(error, FileNotFoundError) or error.errno in DAMAGE_ERRORS:
+            return None
+        raise
 
 
 def save_disk_version(config: ServerConfig, version: EtcdVersion) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from typing import Literal
 
@@ -10,6 +10,7 @@ import aiohttp
 from aiohttp import web
 from pydantic import BaseModel, ValidationError
 
+from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.files import replace_file
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import (
@@ -20,6 +21,8 @@ from layerfair.config import (
     list_revoked_serials,
     merge_addresses,
 )
+from layerfair.deployment_id import read_deployment_id
+from layerfair.deployment_identity import may_peers_lack_id
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
@@ -34,15 +37,42 @@ from layerfair.tls.contexts import (
 from layerfair.tls.revocation import extend_revocation_list
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
-HASH_TIMEOUT = aiohttp.ClientTimeout(total=30, connect=1.5)
+HASH_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5)
 
 
-class PeerReport(BaseModel):
+DatabaseState = Literal["unverified", "verified", "disputed"]
+
+
+class Machine(BaseModel):
+    """What the heartbeats say about a running machine."""
+
+    generation: int
+    is_complete: bool
+    """It is ready, has no problem, and holds all of its shards."""
+
+
+class _PeerMessage(BaseModel):
+    """A request for a report. Those of earlier releases have no body."""
+
+    deployment_id: str | None = None
+    replaced_addresses: list[ServerAddress] = []
+    """Only those that the cluster has committed."""
+
+
+class PeerReport(_PeerMessage):
+    """The defaults describe an earlier release, which ignores the fields that have one."""
+
     format_version: Literal[1] = 1
     server_name: str
     record: DiskRecord | None
     is_etcd_running: bool
-    replaced_addresses: list[ServerAddress]
+    is_disk_proven: bool = True
+    database_state: DatabaseState = "verified"
+    running_machines: dict[str, Machine] = {}
+
+    @property
+    def has_usable_disk(self) -> bool:
+        return self.record is not None and self.record.fault is None
 
     @property
     def is_voting(self) -> bool:
@@ -51,14 +81,23 @@ class PeerReport(BaseModel):
 
 @asynccontextmanager
 async def serve_report(
-    config: ServerConfig, get_report: Callable[[], PeerReport]
+    config: ServerConfig, peers: "Peers", get_report: Callable[[], PeerReport]
 ) -> AsyncIterator[None]:
     async def handle_request(request: web.BaseRequest) -> web.Response:
+        try:
+            message = _PeerMessage.model_validate_json(await request.read() or b"{}")
+        except (ValidationError, ConnectionError):
+            return web.Response(status=400)
+        if peers.is_foreign(message):
+            return web.Response(status=421, text="this server belongs to another deployment")
         connection = request.get_extra_info("ssl_object")  # None if it was closed meanwhile.
         if connection is None or is_peer_revoked(config, connection):
             # The addresses tell a replaced machine to stop.
             refusal = get_report().model_copy(update={"record": None, "is_etcd_running": False})
             return web.json_response(text=refusal.model_dump_json(), status=403)
+        # After the loss of its disk, this server may know no current address to ask.
+        with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
+            peers.learn_addresses(message.replaced_addresses)
         return web.json_response(text=get_report().model_dump_json())
 
     server = web.Server(handle_request, access_log=None)
@@ -84,7 +123,9 @@ class Peers:
 
     def __init__(self, config: ServerConfig) -> None:
         self.servers = config.servers
+        self.deployment_id = read_deployment_id(config)
         self._config = config
+        self._committed_addresses = {item.name: item for item in config.read_learned_addresses()}
         self._context = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self._context), timeout=REQUEST_TIMEOUT
@@ -96,17 +137,31 @@ class Peers:
     def list_others(self) -> list[ServerAddress]:
         return [server for server in self.servers if server.name != self._config.address.name]
 
+    def list_voters(self, reports: Mapping[str, PeerReport]) -> list[ServerAddress]:
+        return [s for s in self.list_others() if s.name in reports and reports[s.name].is_voting]
+
     def list_replaced_addresses(self) -> list[ServerAddress]:
-        return [server for server in self.servers if server.generation > 0]
+        """Omit what only `layerfair.toml` lists, since that machine may never have started."""
+        return list(self._committed_addresses.values())
+
+    def is_foreign(self, message: _PeerMessage) -> bool:
+        if message.deployment_id is None:
+            return not may_peers_lack_id(self._config)
+        return message.deployment_id != self.deployment_id
 
     def learn_addresses(self, addresses: Iterable[ServerAddress]) -> None:
-        """Adopt newer addresses. Raises ConfigurationError if this machine has been replaced."""
-        servers = merge_addresses(self.servers, addresses)
-        if servers != self.servers:
+        """Adopt committed addresses. Raises ConfigurationError if this machine was replaced."""
+        committed = dict(self._committed_addresses)
+        for address in addresses:
+            known = committed.get(address.name)
+            if address.generation > (known.generation if known else 0):
+                committed[address.name] = address
+        if committed != self._committed_addresses:
+            servers = merge_addresses(self.servers, committed.values())
             extend_revocation_list(self._config.revocation_list_path, list_revoked_serials(servers))
-            content = AddressFile(servers=tuple(item for item in servers if item.generation > 0))
-            replace_file(self._config.addresses_path, content.model_dump_json().encode())
-            self.servers = servers
+            content = AddressFile(servers=tuple(committed.values())).model_dump_json().encode()
+            replace_file(self._config.addresses_path, add_checksum(content))
+            self.servers, self._committed_addresses = servers, committed
         successor = self.servers[self._config.server_index]
         if successor.generation > self._config.address.generation:
             raise ConfigurationError(
@@ -115,21 +170,25 @@ class Peers:
             )
 
     async def fetch_reports(self) -> dict[str, PeerReport]:
-        """Return the report of every reachable peer, by name."""
+        """Return the report of every reachable peer of this deployment, by name."""
         replies = await asyncio.gather(*map(self._fetch_report, self.list_others()))
         reports = {report.server_name: report for report in replies if report is not None}
         self.learn_addresses(item for r in reports.values() for item in r.replaced_addresses)
         return reports
 
     @asynccontextmanager
-    async def connect_to_voter(self, reports: dict[str, PeerReport]) -> AsyncIterator[EtcdStore]:
+    async def connect_to_voter(self, reports: Mapping[str, PeerReport]) -> AsyncIterator[EtcdStore]:
         """Connect to a random voter, so that a retry is likely to avoid one that is cut off."""
-        voters = [s for s in self.list_others() if s.name in reports and reports[s.name].is_voting]
-        if not voters:
+        voters = self.list_voters(reports)
+        if not (verified := [s for s in voters if reports[s.name].database_state == "verified"]):
             raise UnavailableError("no other server with a running etcd member is reachable")
-        voter = random.choice(voters)
+        async with self.connect_to_server(random.choice(verified)) as store:
+            yield store
+
+    @asynccontextmanager
+    async def connect_to_server(self, server: ServerAddress) -> AsyncIterator[EtcdStore]:
         store = EtcdStore(
-            EtcdGateway(format_url(voter.host, voter.etcd_client_port), self._context)
+            EtcdGateway(format_url(server.host, server.etcd_client_port), self._context)
         )
         try:
             yield store
@@ -137,7 +196,10 @@ class Peers:
             await store.close()
 
     async def fetch_listed_ids(self, peer_url: str) -> set[int | None]:
-        """Return the IDs that reachable etcd members give to `peer_url`; None where unlisted."""
+        """Return the IDs that reachable etcd members give to `peer_url`; None where unlisted.
+
+        This includes members of another deployment, since a starting etcd would ask them too.
+        """
         listed_ids: set[int | None] = set()
 
         async def fetch_listed_id(server: ServerAddress) -> None:
@@ -177,8 +239,13 @@ class Peers:
         return reply.get("hash", 0), reply.get("compact_revision", 0)
 
     async def _fetch_report(self, server: ServerAddress) -> PeerReport | None:
+        url = format_url(server.host, server.supervisor_port)
+        message = _PeerMessage(
+            deployment_id=self.deployment_id, replaced_addresses=self.list_replaced_addresses()
+        )
         try:
-            async with self._session.get(format_url(server.host, server.supervisor_port)) as reply:
-                return PeerReport.model_validate_json(await reply.read())
+            async with self._session.get(url, data=message.model_dump_json()) as reply:
+                report = PeerReport.model_validate_json(await reply.read())
         except (aiohttp.ClientError, OSError, ValidationError):
             return None
+        return None if self.is_foreign(report) else report

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
+from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.disk import DiskRecord, Position
@@ -22,6 +23,7 @@ from layerfair.supervisor.membership import (
     plan_rejoin_step,
 )
 from layerfair.supervisor.peers import PeerReport, Peers
+from layerfair.supervisor.replacement import announce_machine
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
 UNREACHABLE_ANNOUNCER_TIMEOUT_SECONDS = 5.0
@@ -71,7 +73,7 @@ async def _advance_rejoin(
 ) -> Learner:
     """Run steps until the learner is added. Raises UnavailableError when one must be retried."""
     address = config.address
-    await etcd_cluster.publish_address(store, address)
+    await announce_machine(address, peers, store)
     while True:
         state = await etcd_cluster.read_cluster_state(store)
         peers.learn_addresses(state.addresses)
@@ -97,6 +99,7 @@ async def _advance_rejoin(
                     member_id=member_id,
                     is_voter=False,
                     observed_positions=state.positions,
+                    deployment_id=peers.deployment_id,
                 )
                 peer_urls = {f"{item.member_id:x}": item.peer_url for item in membership.members}
                 return Learner(record, peer_urls | {address.name: address.etcd_peer_url})
@@ -116,9 +119,11 @@ async def _wait_until_listed(config: ServerConfig, peers: Peers, member_id: int 
         await asyncio.sleep(RETRY_DELAY_SECONDS)
 
 
-async def add_learner(config: ServerConfig, peers: Peers, version: EtcdVersion) -> Learner:
+async def add_learner(
+    config: ServerConfig, peers: Peers, version: EtcdVersion, condition: MetadataCondition
+) -> Learner:
     """Remove this server's old member and add a learner. Waits for a quorum of other servers."""
-    wait_log = WaitLog("rejoin, which needs a majority of servers with intact disks")
+    wait_log = WaitLog("rejoin, which needs a majority of servers with intact disks", condition)
     stall_detector = _StallDetector()
     while True:
         reports = await peers.fetch_reports()

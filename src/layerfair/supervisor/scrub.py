@@ -1,49 +1,144 @@
-"""Finds silent damage in the local etcd database, whose pages have no checksums.
-
-etcd's own periodic check raises an alarm that stops the whole cluster; this one costs a rejoin.
-"""
+"""Finds silent damage in the local etcd member, and keeps requests away from it until then."""
 
 import asyncio
+import logging
 import random
-from collections import Counter
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
 
 from layerfair._support.quorum import get_majority_count
-from layerfair.config import ServerAddress
+from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
+from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
-from layerfair.supervisor.peers import Peers
+from layerfair.supervisor.comparison import Comparison, Outcome, compare_with_peers
+from layerfair.supervisor.file_scrub import find_damaged_file
+from layerfair.supervisor.leadership import EtcdLeadership
+from layerfair.supervisor.peers import DatabaseState, Peers
+from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS
 
 SCRUB_INTERVAL_SECONDS = 60.0
-APPLY_DELAY_SECONDS = 1.0
-"""Lets the peers apply a revision before they are asked for its hash."""
+RECHECK_SECONDS = 2.0
+MAX_UNCOMPARED_SECONDS = 5 * SCRUB_INTERVAL_SECONDS
+MAX_FIRST_FILE_SCRUB_SECONDS = 600.0
 MIN_MISMATCH_COUNT = 2
 """Hashes can also differ briefly during a compaction."""
+CORRUPTION = "the etcd database is corrupt"
+
+logger = logging.getLogger(__name__)
 
 
-async def _differs_from_majority(address: ServerAddress, peers: Peers, store: EtcdStore) -> bool:
-    revision = (await store.read()).revision
-    await asyncio.sleep(APPLY_DELAY_SECONDS)
-    own_hash = await peers.fetch_database_hash(address, revision)
-    others = peers.list_others()
-    # Hashing reads the whole database, so the others are asked only after one has disagreed.
-    if own_hash in (None, await peers.fetch_database_hash(random.choice(others), revision)):
-        return False
-    hashes = await asyncio.gather(*(peers.fetch_database_hash(item, revision) for item in others))
-    ((common_hash, server_count),) = Counter(hashes).most_common(1)
-    is_majority = server_count >= get_majority_count(len(peers.servers))
-    return is_majority and common_hash not in (None, own_hash)
+class Scrubber:
+    """Covers one run of etcd. Creating it blocks the server's requests to the member."""
 
+    def __init__(
+        self, config: ServerConfig, peers: Peers, store: EtcdStore, condition: MetadataCondition
+    ) -> None:
+        self._config = config
+        self._peers = peers
+        self._store = store
+        self._condition = condition
+        self._leadership = EtcdLeadership(store.gateway, [server.name for server in peers.servers])
+        self._problems: dict[str, str] = {}
+        self.database_state: DatabaseState = "unverified"
+        self.first_verified = asyncio.Event()
+        condition.is_blocked, condition.problem = True, ""
 
-async def wait_for_corruption(address: ServerAddress, peers: Peers, store: EtcdStore) -> None:
-    """Return once a majority of servers agree on contents that the local database does not have."""
-    mismatch_count = 0
-    while True:
+    async def wait_for_corruption(self) -> Comparison:
+        """Return once other servers have shown that the local database is damaged."""
+        mismatch_count, agreed_at = 0, time.monotonic()
+        while True:
+            comparison = await self._compare_databases()
+            outcome, is_new = comparison.outcome, not self.first_verified.is_set()
+            is_mismatch = outcome in (Outcome.DISPUTED, Outcome.OUTVOTED)
+            mismatch_count = mismatch_count + 1 if is_mismatch else 0
+            is_confirmed = mismatch_count >= MIN_MISMATCH_COUNT
+            if outcome is Outcome.CORRUPT or (outcome is Outcome.OUTVOTED and is_confirmed):
+                self._set_state("disputed", CORRUPTION)
+                return comparison
+            if outcome is Outcome.AGREED or (outcome is Outcome.PARTLY_AGREED and is_new):
+                self._set_state("verified", None)
+            elif is_confirmed:
+                names = ", ".join(comparison.differing_names)
+                problem = (
+                    f"the etcd database differs from that of {names}; start the other servers, "
+                    "which show which one is damaged"
+                )
+                self._set_state("unverified" if is_new else "disputed", problem)
+                await self._yield_leadership(comparison.better_name if is_new else None)
+            elif not is_new and time.monotonic() - agreed_at > MAX_UNCOMPARED_SECONDS:
+                self._set_problem("database", "the etcd database cannot be compared with a peer's")
+            if outcome is Outcome.AGREED:
+                agreed_at = time.monotonic()
+                await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+            else:
+                is_urgent = (is_new or is_mismatch) and not is_confirmed
+                await asyncio.sleep(RETRY_DELAY_SECONDS if is_urgent else RECHECK_SECONDS)
+
+    async def wait_for_damaged_file(self, get_log_index: Callable[[], int]) -> str:
+        """Return a description of a file from which etcd could not restart."""
+        interval = self._config.limits.scrub_interval_seconds
+        # The first pass comes early, so that a server that restarts often is scrubbed too.
+        await asyncio.sleep(min(interval, MAX_FIRST_FILE_SCRUB_SECONDS))
+        while True:
+            try:
+                if damage := await find_damaged_file(self._config, get_log_index()):
+                    self._set_problem("files", damage)
+                    return damage
+            except OSError as error:  # etcd has deleted a file, for example.
+                logger.debug("the scrub of etcd's files will be retried: %s", error)
+                await asyncio.sleep(RECHECK_SECONDS)
+            else:
+                await asyncio.sleep(interval)
+
+    async def wait_for_other_quorum(self) -> None:
+        """Return once the other servers appear able to continue without this member."""
+        while True:
+            with suppress(OSError):
+                voters = self._peers.list_voters(await self._peers.fetch_reports())
+                if len(voters) >= get_majority_count(len(self._peers.servers)):
+                    return
+            # Two damaged members that stop together must not do so again.
+            await asyncio.sleep(random.uniform(0.5, 1.5) * RECHECK_SECONDS)
+
+    async def avoid_leadership(self, successor_name: str | None) -> NoReturn:
+        while True:
+            await self._yield_leadership(successor_name)
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _compare_databases(self) -> Comparison:
         try:
-            is_mismatch = await _differs_from_majority(address, peers, store)
-        except UnavailableError:
-            continue
-        mismatch_count = mismatch_count + 1 if is_mismatch else 0
-        if mismatch_count >= MIN_MISMATCH_COUNT:
-            return
-        if not is_mismatch:
-            await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+            await self._store.read()
+            reports = await self._peers.fetch_reports()
+            result = await compare_with_peers(
+                self._config.address, self._store, self._peers, reports
+            )
+        except (UnavailableError, OSError):
+            return Comparison(Outcome.UNKNOWN)
+        # A database that has just been started is the suspect, not one that agreed while running.
+        is_trusted = self.database_state == "verified" and all(
+            reports[name].database_state == "unverified" for name in result.differing_names
+        )
+        is_dismissed = result.outcome is Outcome.DISPUTED and is_trusted
+        return Comparison(Outcome.AGREED) if is_dismissed else result
+
+    async def _yield_leadership(self, successor_name: str | None) -> None:
+        with suppress(UnavailableError):
+            leader_index = (await self._leadership.read_status()).leader_index
+            if successor_name and leader_index == self._config.server_index:
+                successor_index = self._leadership.server_names.index(successor_name)
+                await self._leadership.transfer_leadership(successor_index)
+
+    def _set_state(self, state: DatabaseState, problem: str | None) -> None:
+        self.database_state, self._condition.is_blocked = state, state != "verified"
+        self._set_problem("database", problem)
+        if state == "verified":
+            self.first_verified.set()
+
+    def _set_problem(self, subject: str, problem: str | None) -> None:
+        if problem and problem != self._problems.get(subject):
+            logger.error("%s", problem)
+        self._problems[subject] = problem or ""
+        self._condition.problem = "; ".join(filter(None, self._problems.values()))

@@ -5,17 +5,20 @@ import logging
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
 from pydantic import ValidationError
 
-from layerfair._support.concurrency import sleep_until_tick
+from layerfair._support.concurrency import get_first_result, sleep_until_tick
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import disk, etcd_cluster
+from layerfair.supervisor.comparison import Outcome
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
@@ -29,10 +32,12 @@ from layerfair.supervisor.etcd_versions import (
     read_disk_version,
     save_disk_version,
 )
-from layerfair.supervisor.peers import PeerReport, Peers, serve_report
+from layerfair.supervisor.local_disk import LocalDisk
+from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
-from layerfair.supervisor.scrub import wait_for_corruption
+from layerfair.supervisor.replacement import announce_machine
+from layerfair.supervisor.scrub import CORRUPTION, Scrubber
 from layerfair.supervisor.standalone import prepare_database
 from layerfair.supervisor.stores import open_local_etcd
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
@@ -54,22 +59,35 @@ logger = logging.getLogger(__name__)
 
 
 class _Supervisor:
-    def __init__(self, config: ServerConfig, peers: Peers) -> None:
+    def __init__(
+        self,
+        config: ServerConfig,
+        peers: Peers,
+        condition: MetadataCondition,
+        list_machines: Callable[[], dict[str, Machine]],
+    ) -> None:
         self._config = config
         self._peers = peers
-        self._record = disk.load_record(config)
-        self._is_etcd_running = False
+        self._condition = condition
+        self._list_machines = list_machines
+        self._disk = LocalDisk(config)
+        self._scrubber: Scrubber | None = None  # Exists while etcd runs.
         self._damage_report_count = 0
-        self._is_corrupt = False
+        self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
+        self._has_served_damage = False
         self._has_promotion_timed_out = False
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
     def get_report(self) -> PeerReport:
         return PeerReport(
+            deployment_id=self._peers.deployment_id,
             server_name=self._config.address.name,
-            record=self._record,
-            is_etcd_running=self._is_etcd_running,
+            record=self._disk.record,
+            is_etcd_running=self._scrubber is not None,
+            is_disk_proven=self._disk.is_proven,
+            database_state=self._scrubber.database_state if self._scrubber else "unverified",
             replaced_addresses=self._peers.list_replaced_addresses(),
+            running_machines=self._list_machines(),
         )
 
     async def run(self) -> NoReturn:
@@ -87,21 +105,18 @@ class _Supervisor:
             )
 
     async def _find_fault(self) -> str | None:
-        """Return why the local member must be replaced, or None if it may resume."""
-        if self._record is None:
-            return "the disk holds no usable etcd member"
-        if self._is_corrupt:
-            return "the etcd database is corrupt"
+        """Return why the local member can now be replaced, or None if it may resume."""
         # A promotion that timed out may have taken effect, so the quorum may need this disk.
         is_failing = (
             self._has_promotion_timed_out or self._damage_report_count >= MAX_DAMAGE_REPORTS
         )
-        return await find_disk_fault(self._config, self._record, self._peers, is_failing)
+        defect = self._damage or ("etcd keeps failing on it" if is_failing else None)
+        return await find_disk_fault(self._config, self._disk, self._peers, self._condition, defect)
 
     async def _run_member(self) -> None:
         """Start etcd once it is safe to, and return when it has exited."""
         config, address = self._config, self._config.address
-        self._record = disk.load_record(config)
+        self._disk.reload_record()
         # A package upgrade can replace the executable while the server runs.
         version = await asyncio.to_thread(check_etcd, config)
         fault, peer_versions = await asyncio.gather(
@@ -110,22 +125,24 @@ class _Supervisor:
         check_cluster_version(version, None if fault else read_disk_version(config), peer_versions)
         self._has_promotion_timed_out = False
 
-        if self._record is None or fault is not None:
+        record = self._disk.record
+        if record is None or fault is not None:
             logger.warning("rejoining as a new etcd member, because %s", fault)
-            self._record = None
-            disk.discard_disk(config)
-            self._damage_report_count, self._is_corrupt = 0, False
-            learner = await add_learner(config, self._peers, version)
+            self._disk.discard_files()
+            self._condition.discard_count += self._has_served_damage
+            self._damage_report_count, self._damage, self._has_served_damage = 0, None, False
+            learner = await add_learner(config, self._peers, version, self._condition)
             record, peer_urls, is_new_cluster = learner.record, learner.peer_urls, False
-            await self._save_record(record)
-        elif has_raft_log(config) or not self._record.is_founding:
+            await self._disk.save_record(record)
+        elif has_raft_log(config) or not record.is_founding:
             # With no peer URL, etcd cannot join under the old ID if the log has just vanished.
-            record, peer_urls = self._record, {address.name: address.etcd_peer_url}
-            is_new_cluster = False
+            peer_urls, is_new_cluster = {address.name: address.etcd_peer_url}, False
         else:
-            record, is_new_cluster = self._record, True
             peer_urls = {server.name: server.etcd_peer_url for server in config.configured_servers}
+            is_new_cluster = True
 
+        await asyncio.to_thread(self._disk.copies.save_position, record.position)
+        self._disk.is_proven = self._condition.is_blocked = True
         await asyncio.to_thread(save_disk_version, config, version)
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
             await self._monitor_process(etcd.child, record)
@@ -140,20 +157,21 @@ class _Supervisor:
 
     async def _monitor_process(self, process: subprocess.Popen[bytes], record: DiskRecord) -> None:
         store = open_local_etcd(self._config)
+        self._scrubber = scrubber = Scrubber(self._config, self._peers, store, self._condition)
         tasks = [
-            asyncio.create_task(self._maintain_member(store, record)),
-            asyncio.create_task(self._scrub_database(store)),
+            asyncio.create_task(self._maintain_member(store, record, scrubber)),
+            asyncio.create_task(self._scrub_database(scrubber)),
+            asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(QuotaMaintainer(store, self._config.etcd_quota_bytes).run()),
             asyncio.create_task(self._poll_peers()),
         ]
-        self._is_etcd_running = True
         try:
             while process.poll() is None:
                 await sleep_until_tick(EXIT_POLL_INTERVAL_SECONDS)
                 if done := [task for task in tasks if task.done()]:
                     return done.pop().result()
         finally:
-            self._is_etcd_running = False
+            self._scrubber, self._condition.is_blocked = None, True
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
@@ -166,12 +184,32 @@ class _Supervisor:
             with suppress(OSError):  # A full disk cannot store a new address.
                 await self._peers.fetch_reports()
 
-    async def _scrub_database(self, store: EtcdStore) -> None:
-        await wait_for_corruption(self._config.address, self._peers, store)
-        logger.error("the etcd database differs from that of a majority of servers")
-        self._is_corrupt = True
+    async def _scrub_database(self, scrubber: Scrubber) -> None:
+        """Return once the database is known to be damaged, and etcd should be stopped."""
+        comparison = await scrubber.wait_for_corruption()
+        self._damage = CORRUPTION
+        self._has_served_damage |= scrubber.first_verified.is_set()
+        if comparison.outcome is Outcome.OUTVOTED:
+            await self._disk.save_fault(CORRUPTION)
+        else:
+            # The member's vote may be needed by the only intact one, also to repair other members.
+            await get_first_result(
+                [
+                    scrubber.avoid_leadership(comparison.better_name),
+                    scrubber.wait_for_other_quorum(),
+                ]
+            )
 
-    async def _maintain_member(self, store: EtcdStore, record: DiskRecord) -> None:
+    async def _scrub_files(self, scrubber: Scrubber) -> None:
+        """Return once a file is damaged, and the other servers can replace this member."""
+        self._damage = await scrubber.wait_for_damaged_file(
+            lambda: self._disk.record.log_index if self._disk.record else 0
+        )
+        await scrubber.wait_for_other_quorum()
+
+    async def _maintain_member(
+        self, store: EtcdStore, record: DiskRecord, scrubber: Scrubber
+    ) -> None:
         """Promote the member, then record positions for ever. Returns if etcd must be stopped."""
         if not record.is_voter and record.member_id is not None:
             try:
@@ -185,18 +223,19 @@ class _Supervisor:
                 return
             self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
             if not is_promoted:
-                logger.error("etcd did not start as member %x", record.member_id)
+                await self._disk.save_fault(f"etcd did not start as member {record.member_id:x}")
                 return
             logger.info("caught up, and promoted to voter %x", record.member_id)
             record = record.model_copy(update={"is_voter": True})
-            self._record = record
+            self._disk.record = record
+        await scrubber.first_verified.wait()
         await self._record_positions(store, record)
 
     async def _record_positions(self, store: EtcdStore, record: DiskRecord) -> NoReturn:
         """Store the peers' positions, and advance this server's after each write or election."""
         wait_log = WaitLog("reach a majority of servers")
         state: etcd_cluster.ClusterState | None = None
-        raft_term, advanced_at = None, 0.0
+        raft_term, advanced_at, log_index = None, 0.0, record.log_index
         while True:
             try:
                 status = await store.gateway.read_status()
@@ -213,11 +252,15 @@ class _Supervisor:
                     or time.monotonic() - advanced_at >= IDLE_RECORD_INTERVAL_SECONDS
                 )
                 if is_due or state is not previous:
-                    record = await self._update_record(store, state, record, int(is_due))
-                    await self._save_record(record)
+                    record = await self._update_record(store, state, record, int(is_due), log_index)
+                    await self._disk.save_record(record)
                 if is_due:
                     raft_term, advanced_at = status.get("raftTerm"), time.monotonic()
                     await etcd_cluster.publish_position(store, state, record)
+                    # etcd has synced the entries that were committed before that request.
+                    log_index = int(status["raftIndex"])
+                if previous is None:  # A disk that was moved to a new machine needs no rejoin.
+                    await announce_machine(self._config.address, self._peers, store)
                 wait_log = WaitLog("reach a majority of servers")
             except (UnavailableError, OSError, ValidationError) as error:
                 wait_log.report(error)
@@ -225,7 +268,12 @@ class _Supervisor:
             await sleep_until_tick(RECORD_INTERVAL_SECONDS)
 
     async def _update_record(
-        self, store: EtcdStore, state: etcd_cluster.ClusterState, record: DiskRecord, increment: int
+        self,
+        store: EtcdStore,
+        state: etcd_cluster.ClusterState,
+        record: DiskRecord,
+        increment: int,
+        log_index: int,
     ) -> DiskRecord:
         self._peers.learn_addresses(state.addresses)
         disk.delete_discarded_disk(self._config)
@@ -236,16 +284,9 @@ class _Supervisor:
             position=Position(position.join_revision, position.sequence + increment),
             member_id=member_id,
             observed_positions=state.positions,
+            deployment_id=self._peers.deployment_id,
+            log_index=log_index,
         )
-
-    async def _save_record(self, record: DiskRecord) -> None:
-        write = asyncio.create_task(asyncio.to_thread(disk.save_record, self._config, record))
-        try:
-            await asyncio.shield(write)
-        except asyncio.CancelledError:
-            await asyncio.wait([write])  # A late write could resurrect a discarded record.
-            raise
-        self._record = record
 
 
 def _check_etcd_ports(config: ServerConfig) -> None:
@@ -256,9 +297,14 @@ def _check_etcd_ports(config: ServerConfig) -> None:
             raise ConfigurationError(f"etcd cannot listen on port {port}: {error}") from error
 
 
-async def supervise_metadata(config: ServerConfig) -> NoReturn:
+async def supervise_metadata(
+    config: ServerConfig,
+    condition: MetadataCondition | None = None,
+    list_machines: Callable[[], dict[str, Machine]] = dict,
+) -> NoReturn:
     """Run the metadata backend until cancelled. The caller must hold the data directory's lock.
 
+    `list_machines` returns the running machines by server name, this one included.
     Raises ConfigurationError when only an operator can make this server run.
     """
     if len(config.servers) == 1:
@@ -269,8 +315,8 @@ async def supervise_metadata(config: ServerConfig) -> NoReturn:
     expiry_task = asyncio.create_task(warn_before_expiry(config.identity_path))
     try:
         peers.learn_addresses(())
-        supervisor = _Supervisor(config, peers)
-        async with serve_report(config, supervisor.get_report):
+        supervisor = _Supervisor(config, peers, condition or MetadataCondition(), list_machines)
+        async with serve_report(config, peers, supervisor.get_report):
             await supervisor.run()
     finally:
         expiry_task.cancel()

@@ -1,33 +1,58 @@
 """Connects a server's processes to its metadata backend."""
 
+import ssl
 from pathlib import Path
 
 from layerfair.config import ServerConfig, format_url
+from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore
+from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
-from layerfair.metadata.gateway import EtcdGateway
+from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
 from layerfair.metadata.sqlite import SqliteStore
 from layerfair.tls.contexts import create_peer_client_context
 
 _LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
+class _GuardedGateway(EtcdGateway):
+    """Refuses to use keys while the supervisor has not verified the member's database."""
+
+    def __init__(self, url: str, context: ssl.SSLContext, condition: MetadataCondition) -> None:
+        super().__init__(url, context)
+        self._condition = condition
+
+    async def call(self, path: str, body: Json, timeout: float = REQUEST_TIMEOUT_SECONDS) -> Json:
+        self._check_condition(path)
+        reply = await super().call(path, body, timeout)
+        self._check_condition(path)  # Another etcd process may have answered.
+        return reply
+
+    def _check_condition(self, path: str) -> None:
+        if self._condition.is_blocked and path.startswith("kv/"):
+            raise UnavailableError("no other server has confirmed this server's metadata")
+
+
 def get_sqlite_path(config: ServerConfig) -> Path:
     return config.metadata_directory / "metadata.sqlite"
 
 
-def open_local_etcd(config: ServerConfig) -> EtcdStore:
+def open_local_etcd(config: ServerConfig, condition: MetadataCondition | None = None) -> EtcdStore:
     context = create_peer_client_context(config)
     context.check_hostname = False  # The certificate need not name listen_host.
     host = _LOOPBACK_BY_WILDCARD.get(config.listen_host, config.listen_host)
-    return EtcdStore(EtcdGateway(format_url(host, config.address.etcd_client_port), context))
+    url = format_url(host, config.address.etcd_client_port)
+    return EtcdStore(_GuardedGateway(url, context, condition or MetadataCondition()))
 
 
-def open_metadata_store(config: ServerConfig) -> MetadataStore:
+def open_metadata_store(
+    config: ServerConfig, condition: MetadataCondition | None = None
+) -> MetadataStore:
     """Return a store that connects on first use.
 
-    It raises UnavailableError until `supervise_metadata` has started the backend.
+    It raises UnavailableError until `supervise_metadata` has started the backend, and while
+    `condition` is blocked.
     """
     if len(config.servers) == 1:
         return SqliteStore(get_sqlite_path(config))
-    return open_local_etcd(config)
+    return open_local_etcd(config, condition)

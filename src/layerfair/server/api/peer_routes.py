@@ -17,7 +17,7 @@ from layerfair.compute.gram_service import GramService
 from layerfair.compute.job_order import JobEpoch, JobOrder
 from layerfair.compute.model_service import ModelService
 from layerfair.compute.running_stages import RunningStages
-from layerfair.deployment_identity import list_identity_paths
+from layerfair.deployment_identity import read_stored_identities
 from layerfair.errors import UnavailableError
 from layerfair.rounds import keys
 from layerfair.rounds.records import get_revision
@@ -73,8 +73,10 @@ def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Applicati
 
     @web.middleware
     async def verify_peer(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path == IDENTITY_PATH and (paths := list_identity_paths(node.config)):
-            return web.Response(body=paths[0].read_bytes())
+        is_identity_request = request.path == IDENTITY_PATH
+        if is_identity_request and not handshake.is_foreign(request.headers):
+            for identity in read_stored_identities(node.config).values():
+                return web.Response(body=identity)
         if mismatch := handshake.describe_mismatch(request.headers, "the requesting server"):
             return web.Response(status=MISMATCH_STATUS, text=mismatch)
         response = await handler(request)

@@ -1,0 +1,122 @@
+"""Compares the local etcd database with those of the other servers.
+
+etcd's own check raises an alarm that stops the whole cluster; this one costs a rejoin.
+"""
+
+import random
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from layerfair._support.quorum import get_majority_count
+from layerfair.config import ServerAddress
+from layerfair.errors import UnavailableError
+from layerfair.metadata import CorruptValueError, Range
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
+from layerfair.supervisor.peers import PeerReport, Peers
+
+_POSITIONS = Range(POSITIONS_PREFIX, is_prefix=True)
+
+
+class _Relation(Enum):
+    EQUAL = auto()
+    SAME_REVISIONS = auto()  # The hashes cannot be compared, as during a compaction.
+    OTHER_HASH = auto()
+    LOWER_REVISIONS = auto()
+    OTHER_REVISIONS = auto()
+
+
+class Outcome(Enum):
+    AGREED = auto()
+    PARTLY_AGREED = auto()  # A peer has the same revisions, and no hash could be compared.
+    UNKNOWN = auto()
+    DISPUTED = auto()  # Peers differ, and nothing shows which database is damaged.
+    OUTVOTED = auto()
+    CORRUPT = auto()  # A value fails its checksum here, and passes it on a peer.
+
+
+@dataclass(frozen=True)
+class Comparison:
+    outcome: Outcome
+    differing_names: tuple[str, ...] = ()
+    better_name: str | None = None
+    """A peer whose database is more likely intact. A leader copies its own to lagging members."""
+
+
+async def _compare_members(
+    peers: Peers, first: ServerAddress, first_store: EtcdStore, second: ServerAddress
+) -> _Relation:
+    async with peers.connect_to_server(second) as second_store:
+        # Each read is an entry in the Raft log, so equal histories give increasing revisions.
+        min_revision = (await second_store.read()).revision
+        snapshot = await first_store.read(_POSITIONS)
+        if snapshot.revision < min_revision:
+            return _Relation.LOWER_REVISIONS
+        if snapshot.revision > (await second_store.read()).revision:
+            return _Relation.OTHER_REVISIONS
+        # Concurrent writes widen those bounds, and also renew these keys and their revisions.
+        other = await second_store.read_at_revision(snapshot.revision, _POSITIONS)
+    if snapshot.list("") != other.list(""):
+        return _Relation.OTHER_REVISIONS
+    first_hash = await peers.fetch_database_hash(first, snapshot.revision)
+    second_hash = await peers.fetch_database_hash(second, snapshot.revision)
+    if not (first_hash and second_hash and first_hash[1] == second_hash[1]):
+        return _Relation.SAME_REVISIONS
+    return _Relation.EQUAL if first_hash == second_hash else _Relation.OTHER_HASH
+
+
+async def _find_corrupt_key(store: EtcdStore) -> str | None:
+    try:
+        await store.read(Range("", is_prefix=True))
+    except CorruptValueError as error:
+        return error.key
+    return None
+
+
+async def _do_peers_agree(peers: Peers, servers: list[ServerAddress]) -> bool:
+    """Return whether a majority of all servers has the database of one of `servers`."""
+    majority_count = get_majority_count(len(peers.servers))
+    for index, first in enumerate(servers[: max(0, len(servers) - majority_count + 1)]):
+        async with peers.connect_to_server(first) as store:
+            relations = [
+                await _compare_members(peers, first, store, other) for other in servers[index + 1 :]
+            ]
+        if 1 + relations.count(_Relation.EQUAL) >= majority_count:
+            return True
+    return False
+
+
+async def compare_with_peers(
+    address: ServerAddress, store: EtcdStore, peers: Peers, reports: Mapping[str, PeerReport]
+) -> Comparison:
+    """Ask one voter after another until one agrees, since each hash reads a whole database."""
+    voters = peers.list_voters(reports)
+    outcome, differing, better_name = Outcome.UNKNOWN, [], None
+    for voter in random.sample(voters, len(voters)):
+        with suppress(UnavailableError):
+            relation = await _compare_members(peers, address, store, voter)
+            if relation is _Relation.EQUAL:
+                return Comparison(Outcome.AGREED)
+            if relation is _Relation.SAME_REVISIONS:
+                outcome = Outcome.PARTLY_AGREED
+                continue
+            async with peers.connect_to_server(voter) as peer_store:
+                if key := await _find_corrupt_key(store):
+                    with suppress(CorruptValueError):
+                        await peer_store.read(key)
+                        return Comparison(Outcome.CORRUPT, (voter.name,), voter.name)
+                # Snapshots copy damage, so peers with a corrupt value never outvote this server.
+                if await _find_corrupt_key(peer_store):
+                    outcome = Outcome.AGREED if relation is _Relation.OTHER_HASH else outcome
+                    continue
+            differing.append(voter)
+            is_verified = reports[voter.name].database_state == "verified"
+            if is_verified or relation is _Relation.LOWER_REVISIONS:
+                better_name = voter.name
+    if await _do_peers_agree(peers, differing):
+        outcome = Outcome.OUTVOTED
+    elif differing and outcome is Outcome.UNKNOWN:
+        outcome = Outcome.DISPUTED
+    return Comparison(outcome, tuple(sorted(server.name for server in differing)), better_name)

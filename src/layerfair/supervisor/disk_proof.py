@@ -1,0 +1,129 @@
+"""Copies of the disk's position outside the disk, which show whether it was reverted.
+
+Both are written after the record, so an intact disk is never behind them. The one in the server
+directory exposes a reverted data directory. The one in memory survives every restart of the
+processes but no reboot, so a disk that is not behind it is current.
+"""
+
+import hashlib
+import os
+import stat
+from contextlib import suppress
+from pathlib import Path
+
+from pydantic import BaseModel, ValidationError
+
+from layerfair._support.checksummed_json import add_checksum, read_json_file
+from layerfair._support.files import replace_file
+from layerfair.config import ServerConfig
+from layerfair.deployment_id import read_deployment_id
+from layerfair.errors import ConfigurationError
+from layerfair.supervisor.disk import DiskRecord, Position, read_record
+from layerfair.supervisor.etcd_process import has_raft_log
+
+_MEMORY_ROOT = Path("/dev/shm")
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+_FILE_BYTES = 512
+
+
+class _PositionFile(BaseModel):
+    deployment_id: str
+    server_name: str
+    position: Position
+    boot_id: str
+
+
+def _read_boot_id() -> str:
+    return _BOOT_ID_PATH.read_text().strip()
+
+
+def _get_confirmation_path(config: ServerConfig) -> Path:
+    return config.metadata_directory / "confirmation-v1.json"
+
+
+class PositionCopies:
+    def __init__(self, config: ServerConfig) -> None:
+        self._config = config
+        self._deployment_id = read_deployment_id(config)
+        self._boot_id = _read_boot_id()
+        directory_digest = hashlib.sha256(os.fsencode(config.directory.resolve())).hexdigest()
+        file_name = f"{self._deployment_id}-{directory_digest[:16]}.json"
+        self.memory_path = _MEMORY_ROOT / f"layerfair-{os.getuid()}" / file_name
+        self.directory_path = config.directory / "position-v1.json"
+
+    def save_position(self, position: Position) -> None:
+        """Record that the disk is current at `position`, in each copy that is writable."""
+        content = self._encode_position(position).ljust(_FILE_BYTES)
+        for path in self._list_paths():
+            try:
+                # One write in place needs no free space, and a killed process cannot tear it.
+                with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+                    file.write(content)
+            except OSError:
+                with suppress(OSError):
+                    path.unlink()
+
+    def save_confirmation(self, position: Position) -> None:
+        """The file is readable by all, since the operator may be another user than the server."""
+        replace_file(path := _get_confirmation_path(self._config), self._encode_position(position))
+        path.chmod(0o644)
+
+    def find_rollback(self, record: DiskRecord) -> str | None:
+        # A record of an earlier release does not identify the deployment that it belongs to.
+        for path in self._list_paths() if record.deployment_id else [self.directory_path]:
+            if (copy := self._read_copy(path)) and copy.position > record.position:
+                return (
+                    f"the disk is an old copy: it is at {record.position}, "
+                    f"and {path} has recorded {copy.position}"
+                )
+        return None
+
+    def is_proven(self, record: DiskRecord) -> bool:
+        """Return whether the disk is current, given that `find_rollback` has found nothing."""
+        if record.deployment_id is None or (record.is_founding and not has_raft_log(self._config)):
+            return True
+        if self.memory_path in self._list_paths() and self._read_copy(self.memory_path):
+            return True
+        copy = self._read_copy(_get_confirmation_path(self._config))
+        return bool(copy and (copy.position, copy.boot_id) == (record.position, self._boot_id))
+
+    def _list_paths(self) -> list[Path]:
+        """Omit the copy in memory unless its directory is this user's."""
+        with suppress(OSError):
+            self.memory_path.parent.mkdir(mode=0o700, exist_ok=True)
+            status = self.memory_path.parent.lstat()
+            if stat.S_ISDIR(status.st_mode) and status.st_uid == os.getuid():
+                return [self.directory_path, self.memory_path]
+        return [self.directory_path]
+
+    def _encode_position(self, position: Position) -> bytes:
+        copy = _PositionFile(
+            deployment_id=self._deployment_id,
+            server_name=self._config.address.name,
+            position=position,
+            boot_id=self._boot_id,
+        )
+        return add_checksum(copy.model_dump_json().encode())
+
+    def _read_copy(self, path: Path) -> _PositionFile | None:
+        with suppress(OSError, ValidationError):
+            if (file := read_json_file(path)) and file.is_verified:
+                copy = _PositionFile.model_validate_json(file.content)
+                owner = (self._deployment_id, self._config.address.name)
+                return copy if (copy.deployment_id, copy.server_name) == owner else None
+        return None
+
+
+def save_disk_confirmation(config: ServerConfig) -> None:
+    """Record the operator's statement that the disk was not reverted, until the next reboot."""
+    if len(config.servers) == 1:
+        raise ConfigurationError("a single server never waits for a confirmation of its disk")
+    if (record := read_record(config)) is None:
+        raise ConfigurationError(f"{config.metadata_directory} holds no etcd member to confirm")
+    copies = PositionCopies(config)
+    if fault := record.fault or copies.find_rollback(record):
+        raise ConfigurationError(
+            f"cannot confirm {config.data_directory}, because {fault}. The server rejoins once a "
+            "majority of servers with intact disks runs"
+        )
+    copies.save_confirmation(record.position)

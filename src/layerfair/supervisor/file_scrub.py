@@ -1,0 +1,61 @@
+"""Verifies, on the device, the files of a running etcd member that it reads only when it starts."""
+
+import asyncio
+import os
+from pathlib import Path
+
+from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
+from layerfair.config import ServerConfig
+from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.raft_log import is_snapshot_intact, read_last_index
+
+_CHUNK_BYTES = 2**20
+_MIN_MISMATCH_COUNT = 3
+
+
+def _read_whole_file(path: Path) -> bytes:
+    return read_from_device(path, 0, path.stat().st_size)
+
+
+def _matches_page_cache(path: Path) -> bool:
+    """Return whether the device has the bytes that etcd has mapped, which the hashes cover."""
+
+    def differs_from_cache(offset: int) -> bool:
+        cached = os.pread(file.fileno(), _CHUNK_BYTES, offset)
+        is_different = read_from_device(path, offset, _CHUNK_BYTES) != cached
+        return is_different and os.pread(file.fileno(), _CHUNK_BYTES, offset) == cached
+
+    with path.open("rb") as file:
+        status = os.fstat(file.fileno())
+        is_equal = not any(
+            all(differs_from_cache(offset) for _ in range(_MIN_MISMATCH_COUNT))
+            for offset in range(0, status.st_size, _CHUNK_BYTES)
+        )
+        # A defragmentation and a snapshot replace the file.
+        return is_equal or not os.path.samestat(status, path.stat())
+
+
+async def find_damaged_file(config: ServerConfig, log_index: int) -> str | None:
+    """Describe the damage, if any. The Raft log must reach `log_index`."""
+    directory = get_etcd_directory(config)
+    database_path = directory / "member/snap/db"
+    try:
+        if (last_index := await read_last_index(directory, _read_whole_file)) < log_index:
+            return f"the Raft log is damaged after entry {last_index} of {log_index}"
+        # etcd does not create a snapshot file atomically, so the newest may be incomplete.
+        for path in sorted(directory.glob("member/snap/*.snap"))[-1:]:
+            for _ in range(_MIN_MISMATCH_COUNT):
+                if is_snapshot_intact(await asyncio.to_thread(_read_whole_file, path)):
+                    break
+                await asyncio.sleep(1)
+            else:
+                return f"{path.name} is damaged"
+        if not database_path.exists():
+            return "the etcd database was deleted"
+        if not await asyncio.to_thread(_matches_page_cache, database_path):
+            return "the etcd database is damaged on the device"
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRORS:
+            raise
+        return f"a file of etcd is unreadable: {error.strerror}"
+    return None

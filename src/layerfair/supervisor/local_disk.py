@@ -1,0 +1,66 @@
+"""The running supervisor's view of its record, and the order in which that is written."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from layerfair.config import ServerConfig
+from layerfair.supervisor.disk import DiskRecord, discard_disk, load_record, save_record
+from layerfair.supervisor.disk_proof import PositionCopies
+
+logger = logging.getLogger(__name__)
+
+
+class LocalDisk:
+    def __init__(self, config: ServerConfig) -> None:
+        self._config = config
+        self.copies = PositionCopies(config)
+        self.record = load_record(config)
+        self.is_proven = False
+        """Whether the disk is known to be the one that this server wrote last."""
+        self._write_lock = asyncio.Lock()
+
+    def reload_record(self) -> None:
+        """A fault is kept, since it may not be stored."""
+        if self.record is None or self.record.fault is None:
+            self.record, self.is_proven = load_record(self._config), False
+
+    async def save_record(self, record: DiskRecord) -> None:
+        """Write `record`, and then the copies of its position. A fault that is set is kept."""
+
+        def write_files(content: DiskRecord) -> None:
+            save_record(self._config, content)
+            if content.fault is None:
+                self.copies.save_position(content.position)
+
+        async with self._write_lock:
+            write = asyncio.create_task(asyncio.to_thread(write_files, self._add_fault(record)))
+            try:
+                await asyncio.shield(write)
+            except asyncio.CancelledError:
+                await asyncio.wait([write])  # A late write could resurrect a discarded record.
+                raise
+            self.record = self._add_fault(record)
+
+    def _add_fault(self, record: DiskRecord) -> DiskRecord:
+        return record.model_copy(update={"fault": self.record and self.record.fault})
+
+    def set_fault(self, fault: str | None) -> None:
+        """Stop the member from voting until the process restarts, and finds `fault` again."""
+        if fault and self.record and self.record.fault is None:
+            logger.error("this server's etcd member must not vote, because %s", fault)
+            self.record = self.record.model_copy(update={"fault": fault})
+
+    async def save_fault(self, fault: str | None) -> None:
+        """Like `set_fault`, but for good, since the source of the evidence may stop."""
+        self.set_fault(fault)
+        if fault and self.record:
+            with suppress(OSError):
+                await self.save_record(self.record)
+
+    def get_fault(self) -> str | None:
+        return self.record.fault if self.record else "the disk holds no usable etcd member"
+
+    def discard_files(self) -> None:
+        self.record = None
+        discard_disk(self._config)

@@ -1,0 +1,104 @@
+"""Reads etcd's write-ahead log and snapshot files, which etcd verifies only when it starts.
+
+etcd takes a damaged or missing end of the log for a torn write, and silently drops it.
+"""
+
+import asyncio
+import struct
+from collections.abc import Callable
+from pathlib import Path
+
+import google_crc32c
+
+_FRAME_HEADER = struct.Struct("<Q")
+_ENTRY_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 4, 5
+_INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
+_RECORDS_PER_YIELD = 1000
+
+
+def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:
+    value = shift = 0
+    while (byte := message[offset]) & 0x80 and shift < 64:
+        value |= (byte & 0x7F) << shift
+        offset, shift = offset + 1, shift + 7
+    return value | byte << shift, offset + 1
+
+
+def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
+    """Return a protobuf message's integers by field number, and its last field of bytes.
+
+    Raises IndexError if the message is malformed.
+    """
+    integers, data, offset = {}, b"", 0
+    while offset < len(message):
+        tag = message[offset]
+        value, offset = _decode_varint(message, offset + 1)
+        if tag & 7 == 0:
+            integers[tag >> 3] = value
+        elif tag & 7 == 2 and offset + value <= len(message):
+            data, offset = message[offset : offset + value], offset + value
+        else:
+            raise IndexError(f"invalid field at offset {offset}")
+    return integers, data
+
+
+class _LogReader:
+    """Follows the running CRC-32C through consecutive segments."""
+
+    def __init__(self) -> None:
+        self._checksum: int | None = None
+        self._last_records: dict[int, bytes] = {}
+
+    def get_last_index(self) -> int:
+        return max(
+            _decode_message(self._last_records.get(record_type, b""))[0].get(field, 0)
+            for record_type, field in _INDEX_FIELD_BY_RECORD.items()
+        )
+
+    async def read_segment(self, content: bytes) -> bool:
+        """Return False at the first invalid record."""
+        offset = record_count = 0
+        while offset + _FRAME_HEADER.size <= len(content):
+            (header,) = _FRAME_HEADER.unpack_from(content, offset)
+            if header == 0:  # The preallocated remainder.
+                break
+            size, offset = header & (2**56 - 1), offset + _FRAME_HEADER.size
+            end_offset = offset + size + (header >> 56 & 7 if header >> 63 else 0)
+            if end_offset > len(content) or not self._read_record(content[offset : offset + size]):
+                return False
+            offset, record_count = end_offset, record_count + 1
+            if record_count % _RECORDS_PER_YIELD == 0:
+                await asyncio.sleep(0)
+        return record_count > 0
+
+    def _read_record(self, record: bytes) -> bool:
+        try:
+            integers, data = _decode_message(record)
+        except IndexError:
+            return False
+        record_type, checksum = integers.get(1, 0), integers.get(2, 0)
+        if record_type == _CHECKSUM_RECORD and self._checksum is None:
+            self._checksum = checksum  # Of the segments that etcd has deleted.
+        self._checksum = google_crc32c.extend(self._checksum or 0, data)
+        if checksum != self._checksum or not 1 <= record_type <= _SNAPSHOT_RECORD:
+            return False
+        self._last_records[record_type] = data
+        return True
+
+
+async def read_last_index(etcd_directory: Path, read_file: Callable[[Path], bytes]) -> int:
+    """Return the index of the last entry or snapshot before the first invalid record."""
+    reader = _LogReader()
+    for path in sorted(etcd_directory.glob("member/wal/*.wal")):
+        if not await reader.read_segment(await asyncio.to_thread(read_file, path)):
+            break
+    return reader.get_last_index()
+
+
+def is_snapshot_intact(content: bytes) -> bool:
+    """Verify the content of a `.snap` file."""
+    try:
+        integers, data = _decode_message(content)
+    except IndexError:
+        return False
+    return bool(data) and integers.get(1) == google_crc32c.value(data)

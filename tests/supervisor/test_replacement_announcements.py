@@ -1,0 +1,110 @@
+"""A machine is retired only by its own replacement, and only when the others can spare it."""
+
+import asyncio
+
+import pytest
+from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
+from support.metadata_cluster import (
+    connect,
+    read_value,
+    retry_until,
+    start_servers,
+    use_metadata_server,
+    wait_for_log,
+    write_value,
+)
+from support.raw_api import RawApi
+
+from layerfair.cluster.local import LocalServer
+from layerfair.cluster.maintenance import replace_machine
+from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.config import CONFIG_FILE_NAME
+from layerfair.errors import UnavailableError
+from layerfair.supervisor import etcd_cluster
+
+
+@pytest.fixture
+def create_replacement(tmp_path_factory):
+    reservations, deployments = [], []
+
+    def create(cluster, server_name):
+        if not deployments:
+            directory = tmp_path_factory.mktemp("operator") / "deployment"
+            deployments.append(copy_deployment(cluster, directory))
+        ((base_port, reservation),) = reserve_free_blocks(1).items()
+        reservations.append(reservation)
+        config = replace_machine(deployments[0], server_name, f"127.0.0.1:{base_port}")
+        cluster.servers.append(LocalServer(config, config.directory / "server.log"))
+        return cluster.servers[-1]
+
+    yield create
+    for reservation in reservations:
+        reservation.close()
+
+
+async def test_prepared_generation_retires_nobody(start_metadata_cluster, create_replacement):
+    """An earlier release wrote each prepared generation into every server's configuration."""
+    cluster = await start_metadata_cluster(3)
+    a, b, c = cluster.servers
+    new = create_replacement(cluster, "server-2")
+    use_metadata_server(new)
+    path = new.config.directory / CONFIG_FILE_NAME
+    with edit_file(path, lambda document: document["servers"][2].update(generation=1)):
+        new.start()
+        await wait_for_log(new, "generation 1 of server-3, which has not joined")
+        new.kill()
+    assert [server.config.read_learned_addresses() for server in (a, b, c)] == [()] * 3
+    await start_servers([new])
+    await wait_for_log(b, "server-2 was replaced")
+    await write_value(c, b"2")
+    assert c.config.read_learned_addresses() == (new.config.address,)
+
+
+def test_running_machine_is_retired_only_once_the_others_are_healthy(tmp_path, create_replacement):
+    def get_third_server():
+        server = RawApi(cluster.admin_kit).request("GET", "/v1/status").json.get("servers")
+        return server and (server[2]["generation"], server[2]["state"])
+
+    with start_cluster(tmp_path, server_count=3) as cluster:
+        _, absent, old = cluster.servers
+        absent.wipe()
+        new = create_replacement(cluster, "server-3")
+        new.start()
+        wait_until(lambda: "only once server-2 is healthy" in new.log_path.read_text(), 120)
+        wait_until(lambda: get_third_server() == (0, "healthy"), 120)
+        absent.start()
+        wait_until(lambda: get_third_server() == (1, "healthy"), 180)
+        wait_until(lambda: not old.is_running())
+
+
+async def test_two_machines_are_not_retired_on_the_same_observation(start_metadata_cluster):
+    cluster = await start_metadata_cluster(3)
+    servers = cluster.servers[0].config.servers
+    names = [server.name for server in servers]
+    async with connect(cluster.servers[0]) as store:
+        state = await retry_until(lambda: etcd_cluster.read_cluster_state(store))
+        await write_value(
+            cluster.servers[0],
+            servers[1].model_dump_json().encode(),
+            etcd_cluster.ADDRESSES_PREFIX + names[1],
+        )
+        with pytest.raises(UnavailableError):
+            await etcd_cluster.publish_address(store, state, servers[2], names)
+        state = await retry_until(lambda: etcd_cluster.read_cluster_state(store))
+    assert state.addresses == [servers[1]]
+
+
+async def test_empty_disk_learns_the_addresses_of_replaced_peers(
+    start_metadata_cluster, create_replacement
+):
+    cluster = await start_metadata_cluster(3)
+    a, *replaced = cluster.servers
+    for old in replaced:
+        old.kill()
+        new = create_replacement(cluster, old.config.address.name)
+        use_metadata_server(new)
+        await start_servers([new])
+    await asyncio.to_thread(a.wipe)
+    await write_value(new, b"2")
+    a.start()
+    assert await read_value(a) == b"2"
