@@ -4,14 +4,16 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.frames import decode_content, split_frames
-from layerfair.archive.index import ArchiveIndex
-from layerfair.errors import RequestError, UnavailableError
+from layerfair.archive.index import ArchiveIndex, IndexUnavailableError
+from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
@@ -33,6 +35,7 @@ from layerfair.storage.reader import ObjectLostError, read_object
 
 logger = logging.getLogger(__name__)
 
+T = TypeVar("T")
 OUTCOME_PATH = "/archive/outcome"
 _INDEX_WAIT_SECONDS = 2.0
 # A current index needs about this long for a new batch of rounds, and so do those of the peers.
@@ -42,6 +45,16 @@ _SUMMARY_WAIT_SECONDS = 5.0
 
 def list_outcome_keys(member_id: str, update_id: str) -> list[str]:
     return [keys.build_key(keys.UPDATES, member_id, update_id), keys.ARCHIVE]
+
+
+async def _poll_index(query_index: Callable[[], T], timeout: float) -> T:
+    """Repeat the query for `timeout` seconds while the index is behind or being rebuilt."""
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        with suppress(IndexUnavailableError):
+            return query_index()
+        await asyncio.sleep(0.02)
+    return query_index()
 
 
 @dataclass(frozen=True)
@@ -75,7 +88,12 @@ class RoundLookup:
                 rejections = find_record(snapshot, rejection_key, dict[str, str]) or {}
                 return derive_outcome(update, get_record(snapshot, keys.COMMITTED, int), rejections)
         query = OutcomeQuery(member_id, update_id, get_archive(snapshot).watermark)
-        if self.peers and not await self._poll_index(query.watermark, _PEER_DELAY_SECONDS):
+        if not query.watermark:
+            return None
+        find_outcome = partial(self.index.find_outcome, member_id, update_id, query.watermark)
+        if self.peers:
+            with suppress(IndexUnavailableError):
+                return await _poll_index(find_outcome, _PEER_DELAY_SECONDS)
             indexes = set(self.peers.get_roles().storage_indexes) - {self.peers.server_index}
             for index in random.sample(sorted(indexes), len(indexes)):
                 with suppress(PeerError):
@@ -83,13 +101,11 @@ class RoundLookup:
                         index, OUTCOME_PATH, encode_json(query), None, _INDEX_WAIT_SECONDS
                     )
                     return decode_json(UpdateOutcome, response) if response else None
-        await self._wait_for_index(query.watermark)
-        return self.index.find_outcome(member_id, update_id)
+        return await _poll_index(find_outcome, _INDEX_WAIT_SECONDS)
 
     async def answer_query(self, query: OutcomeQuery) -> bytes:
         """Return the encoded outcome for a peer that is still indexing, or b"" for none."""
-        await self._wait_for_index(query.watermark, timeout=0)
-        outcome = self.index.find_outcome(query.member_id, query.update_id)
+        outcome = self.index.find_outcome(query.member_id, query.update_id, query.watermark)
         return encode_json(outcome) if outcome else b""
 
     async def get_committed_version(self) -> int:
@@ -114,8 +130,7 @@ class RoundLookup:
             return CommittedRound(record, list_evaluations(snapshot, number))
         if any(first <= number <= last for first, last in get_archive(snapshot).lost_rounds):
             raise RequestError("report_not_found", f"round {number} is lost: disks were damaged")
-        await self._wait_for_index(number)
-        return self.index.get_round(number)
+        return await _poll_index(partial(self.index.get_round, number), _INDEX_WAIT_SECONDS)
 
     async def read_round_without_index(
         self, network: ShardNetwork, number: int
@@ -172,14 +187,14 @@ class RoundLookup:
     async def _list_archived_summaries(
         self, numbers: range, member_id: str | None
     ) -> list[tuple[Summary, OwnResults | None]]:
-        await self._wait_for_index(numbers[-1])
         deadline = time.monotonic() + _SUMMARY_WAIT_SECONDS
-        while time.monotonic() < deadline:
-            rows = await asyncio.to_thread(self.index.list_summaries, numbers, member_id)
-            if rows is not None:
-                return rows
+        while True:
+            try:
+                return await asyncio.to_thread(self.index.list_summaries, numbers, member_id)
+            except IndexUnavailableError:
+                if time.monotonic() >= deadline:
+                    raise
             await asyncio.sleep(0.1)
-        raise UnavailableError(f"this server is still summarizing rounds from {numbers.start}")
 
     async def _get_recent_summary(
         self, number: int, member_id: str | None
@@ -195,16 +210,3 @@ class RoundLookup:
                 summary = await asyncio.to_thread(summarize_round, await self.get_round(number))
             self._summaries[number] = summary
         return summary, describe_own_results(evaluation) if evaluation else None
-
-    async def _wait_for_index(self, watermark: int, timeout: float = _INDEX_WAIT_SECONDS) -> None:
-        if not await self._poll_index(watermark, timeout):
-            raise UnavailableError(f"this server is still indexing rounds up to {watermark}")
-
-    async def _poll_index(self, watermark: int, timeout: float) -> bool:
-        """Return whether the index reaches `watermark` within `timeout` seconds."""
-        deadline = time.monotonic() + timeout
-        while watermark and self.index.get_watermark() < watermark:
-            if time.monotonic() >= deadline:
-                return False
-            await asyncio.sleep(0.02)
-        return True

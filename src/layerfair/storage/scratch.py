@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Container
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,7 +39,16 @@ class Scratch:
             if path.name not in object_ids:
                 path.unlink(missing_ok=True)
 
+    @property
+    def _directories(self) -> tuple[Path, ...]:
+        return (self.models.directory, self.uploads, self.tiles, self.jobs)
+
+    def create_directories(self) -> None:
+        """Create those that are missing. A cleanup may delete them while the server runs."""
+        for directory in (self.root, *self._directories):
+            directory.mkdir(0o700, exist_ok=True)
+
     def reset(self) -> None:
         shutil.rmtree(self.root, ignore_errors=True)
-        for directory in (self.models.directory, self.uploads, self.tiles, self.jobs):
-            directory.mkdir(parents=True, exist_ok=True)
+        with suppress(OSError):  # The disk probe reports a full disk, and tries again.
+            self.create_directories()

@@ -64,6 +64,7 @@ class ShardStore:
         """Discard partial writes, which a power loss may have left with holes."""
         for directory in (self._sealed, self._incoming, self._damaged):
             directory.mkdir(parents=True, exist_ok=True)
+        self._root.chmod(0o700)
         for path in self._incoming.iterdir():  # A full disk could not create the directory again.
             with suppress(OSError):
                 path.unlink()
