@@ -17,11 +17,13 @@ from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import Delta
-from layerfair.torch.checksums import MIN_LARGE_BYTES, compute_checksum
+from layerfair.torch.checksums import compute_checksum
 from layerfair.torch.recorder import GradientRecorder
 from layerfair.torch.state_dict import convert_to_array, get_tensors, match_local_names
 from layerfair.torch.step_hooks import watch_optimizers
 
+# A smaller tensor is copied in less time than a call to map it takes.
+MIN_LARGE_BYTES = 256 * 1024
 _HOST = torch.device("cpu")
 _builders: WeakKeyDictionary[nn.Module, UpdateBuilder] = WeakKeyDictionary()
 

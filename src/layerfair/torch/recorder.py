@@ -24,12 +24,7 @@ from layerfair.torch.checksums import compute_checksum
 from layerfair.torch.known_steps import CONSENT_ATTRIBUTE, classify_running_steps
 from layerfair.torch.state_dict import convert_to_array, find_tied_names, view_as_tensor
 from layerfair.torch.step_hooks import StepHooks, watch_optimizers
-from layerfair.torch.write_detector import (
-    ChecksumDetector,
-    SnapshotDetector,
-    is_worth_a_snapshot,
-    take_snapshot,
-)
+from layerfair.torch.write_detector import ChecksumDetector
 
 OVERWRITE_TEMPLATE = "{!r} was changed before the first optimizer step. " + CHECKPOINT_HINT
 # Bounds the memory for a Flower client that trains a new copy of the model on every batch.
@@ -66,14 +61,13 @@ class _TrainedTensor:
         return self._base_checksums[key] == int(record.detector.first_checksum)
 
     def is_result_of(self, record: _ParameterRecord) -> bool:
-        if record.detector.is_last_result(self.trained):
-            return True
         if (key := (record.dtype, record.device)) not in self._trained_checksums:
             values = self.trained.to(record.dtype)
             is_exact = values is self.trained or bool((values == self.trained).all())
             checksum = int(compute_checksum(values, record.device)) if is_exact else None
             self._trained_checksums[key] = checksum
-        return self._trained_checksums[key] == record.detector.get_last_checksum()
+        last_checksum = record.detector.last_checksum
+        return last_checksum is not None and self._trained_checksums[key] == int(last_checksum)
 
     def is_changed(self) -> bool:
         return not torch.equal(self.base.to(self.trained.dtype), self.trained)
@@ -100,10 +94,10 @@ class GradientRecorder:
     ) -> None:
         self._shapes, self._parameters = set(shapes), parameters
         self._parameter_ids = set(map(id, (parameters or {}).values()))
-        self._trainable = {
+        trainable = {
             p for p in (parameters or {}).values() if p.requires_grad and _is_dense_float(p)
         }
-        value_count = sum(map(math.prod, shapes)) + sum(p.numel() for p in self._trainable)
+        value_count = sum(map(math.prod, shapes)) + sum(p.numel() for p in trainable)
         self._remaining_count = _MAX_MODEL_COUNT * value_count if parameters is None else math.inf
         # Faulting in new pages for the sums would cost as much as recording ten steps.
         self._free_values = allocate_buffer(4 * value_count).view(np.float32)
@@ -124,14 +118,8 @@ class GradientRecorder:
             if is_relevant and not hooks.attach_optimizer(optimizer):
                 self._unknown_optimizer_name = type(optimizer).__name__
 
-        for parameter in filter(is_worth_a_snapshot, self._trainable):
-            take_snapshot(parameter)  # Shows SnapshotDetector whether the first batch only reads.
-        try:
-            with StepHooks(self) as hooks, watch_optimizers(attach_optimizer):
-                yield
-        finally:
-            for record in self._records.values():
-                record.detector.release_snapshot()
+        with StepHooks(self) as hooks, watch_optimizers(attach_optimizer):
+            yield
 
     def begin_step(self, optimizer: Optimizer, is_repeated: bool) -> None:
         # A CUDA graph would replay the additions after the sums have been freed.
@@ -170,13 +158,10 @@ class GradientRecorder:
         is_shared = id(parameter) in self._parameter_ids or parameter.shape in self._shapes
         if not is_shared or self._remaining_count < 0 or not _is_dense_float(parameter):
             return None
-        # A Flower client ends with Tensor.numpy, which would turn every snapshot into a copy.
-        should_use_snapshots = is_worth_a_snapshot(parameter) and (
-            self._parameters is not None or parameter.grad.is_sparse
-        )
-        detector = (SnapshotDetector if should_use_snapshots else ChecksumDetector)(parameter)
+        with torch.inference_mode(False):  # The sum is also written after the step.
+            gradient_sum = self._allocate_sum(parameter)
         self._records[id(parameter)] = record = _ParameterRecord(
-            parameter, self._allocate_sum(parameter), detector, type(optimizer)
+            parameter, gradient_sum, ChecksumDetector(parameter), type(optimizer)
         )
         return record
 

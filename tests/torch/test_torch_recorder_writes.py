@@ -1,4 +1,4 @@
-"""Large tensors cost no checksums between steps and no second copy, and hide no write."""
+"""Large tensors cost no second copy, and hide no write."""
 
 import copy
 import io
@@ -27,17 +27,18 @@ def record_epoch(model, after_step=lambda index: None):
     return reference, update.delta
 
 
-@pytest.mark.skipif(not hasattr(torch._C, "_storage_Use_Count"), reason="PyTorch is too old")
-def test_only_the_base_values_are_hashed_and_no_memory_moves(monkeypatch):
-    checksums, sizes = pytest.importorskip("layerfair.torch.checksums"), []
-    compute_hash, model = checksums.xxh3_64_intdigest, create_model()
-    monkeypatch.setattr(
-        checksums, "xxh3_64_intdigest", lambda data: sizes.append(len(data)) or compute_hash(data)
-    )
-    address = model[1].weight.data_ptr()
-    Reference.check_gradient(*record_epoch(model))
-    assert sizes.count(model[1].weight.nbytes) == 2 * 4
-    assert model[1].weight.data_ptr() == address
+def test_no_parameter_is_moved_or_made_copy_on_write():
+    """PyTorch aborts if two threads request a mutable pointer to a copy-on-write tensor."""
+    weight, states = (model := create_model())[1].weight, []
+    address = weight.data_ptr()
+
+    def save_checkpoint(_):
+        states.append(torch._C._is_cow_tensor(weight))
+        torch.save(model.state_dict(), io.BytesIO())
+
+    Reference.check_gradient(*record_epoch(model, save_checkpoint))
+    assert states == [False] * 4
+    assert weight.data_ptr() == address
 
 
 @pytest.mark.parametrize("should_fall_back", [False, True])
@@ -84,3 +85,37 @@ def test_only_an_access_that_changes_values_sends_the_change(
 def test_a_write_through_an_earlier_numpy_view_sends_the_change():
     view = (model := create_model())[1].weight.detach().numpy()
     Reference.check_change(*record_epoch(model, lambda index: index == 2 and view[9, :1].fill(0)))
+
+
+def test_a_write_through_an_earlier_dlpack_view_sends_the_change():
+    view = torch.from_dlpack(torch.to_dlpack((model := create_model())[1].weight))
+    Reference.check_change(*record_epoch(model, lambda index: index == 2 and view[9].zero_()))
+
+
+def test_a_buffer_stays_resizable(tmp_path):
+    (model := create_model()).register_buffer("minimums", torch.zeros(1))
+    adapter.save_initial_model(model, tmp_path / "model")
+    record_epoch(model)
+    assert model.minimums.resize_(1000).shape == (1000,)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float64, torch.int8])
+@pytest.mark.parametrize("device", ["cpu", *["cuda"] * torch.cuda.is_available()])
+def test_the_checksum_for_accelerators_detects_permutations(monkeypatch, dtype, device):
+    checksums = pytest.importorskip("layerfair.torch.checksums")
+    monkeypatch.setattr(checksums, "is_host_device", lambda device: False)
+    torch.manual_seed(0)
+    values = (30 * torch.randn(2048, 1024)).to(dtype)
+    values[0, :2], values[1024, 0] = torch.tensor([1, 2]), 3
+
+    def swap_values(first_index, second_index):
+        swapped = values.flatten().clone()
+        swapped[[first_index, second_index]] = swapped[[second_index, first_index]]
+        return swapped
+
+    variants = [values, values.T, values.flip(0), values.roll(1024, 0), values.roll(1), -values]
+    variants += [swap_values(0, 1), swap_values(0, 1 << 20)]
+    device = torch.device(device)
+    results = [int(checksums.compute_checksum(variant.to(device), device)) for variant in variants]
+    assert len(set(results)) == len(variants)
+    assert results[0] == int(checksums.compute_checksum(values, device))
