@@ -24,7 +24,7 @@ def table():
 def create_monitor(table, server_index):
     config = SimpleNamespace(server_index=server_index)
     node = SimpleNamespace(table=table, config=config, schema=None, reserved_bytes=0)
-    return HealthMonitor(node, SimpleNamespace(is_complete=True, missing=()), {})
+    return HealthMonitor(node, SimpleNamespace(is_complete=True, missing_shard_count=0), {})
 
 
 def list_job_servers(table):
