@@ -3,7 +3,8 @@
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from layerfair.errors import ConfigurationError
@@ -12,7 +13,9 @@ from layerfair.protocol.kit import MAX_MEMBER_COUNT, validate_member_id
 MAX_FILE_BYTES = 16 * 2**20
 
 # In order of preference, compared without case, spaces or punctuation.
-_ID_HEADERS = ("memberid", "memberids", "id", "member", "members", "membername", "name")
+_ID_HEADERS = ("memberid", "memberids", "id", "member", "membername", "name", "members")
+_TITLES = ("members", "memberids")  # Alone in a row, these can be the title above the header.
+_NUMBER = re.compile(r"\d[\d\s.,'\u2019]*")
 _LAST_ROW = "end of file"
 _SUMMARY_LABELS = ("total", "totals", "subtotal", "grandtotal")
 _DECORATION = re.compile(r"(```|~~~)\S*|[-=_*:|+ ]{3,}")  # A Markdown fence, or a horizontal rule.
@@ -44,32 +47,77 @@ def _parse_rows(text: str, delimiter: str) -> Rows:
     ]
 
 
-def _find_headers(text: str, header: str) -> Iterator[tuple[int, int, Rows]]:
-    """Yield (column count, column index, data rows) for each delimiter that reveals `header`."""
+@dataclass(frozen=True)
+class _Header:
+    line_number: int
+    cells: list[str]
+    column_index: int
+    later_rows: Rows
+
+    @property
+    def name(self) -> str:
+        return _normalize_header(self.cells[self.column_index])
+
+
+def _list_possible_headers(text: str, names: Sequence[str]) -> list[_Header]:
+    """Return the first rows that have one of `names`, each split into the most columns."""
+    headers: dict[int, _Header] = {}
     for delimiter in _DELIMITERS:
-        rows = _parse_rows(text, delimiter)
-        for row_index, (_, row) in enumerate(rows):
-            names = [_normalize_header(cell) for cell in row]
-            if header in names:
-                # Exports that span pages repeat the header.
-                data_rows = [item for item in rows[row_index + 1 :] if item[1] != row]
-                yield len(row), names.index(header), data_rows
-                break
+        rows, unseen_names = _parse_rows(text, delimiter), set(names)
+        for row_index, (line_number, row) in enumerate(rows):
+            cells = [_normalize_header(cell) for cell in row]
+            if unseen_names.isdisjoint(cells):
+                continue
+            unseen_names.difference_update(cells)
+            if line_number not in headers or len(row) > len(headers[line_number].cells):
+                column_index = next(cells.index(name) for name in names if name in cells)
+                headers[line_number] = _Header(
+                    line_number, row, column_index, rows[row_index + 1 :]
+                )
+    return [headers[line_number] for line_number in sorted(headers)]
 
 
-def _find_id_column(text: str, column: str | None) -> tuple[int, int, Rows]:
-    for header in [_normalize_header(column)] if column else _ID_HEADERS:
-        if match := max(_find_headers(text, header), key=lambda item: item[0], default=None):
-            return match
-    raise ConfigurationError(
-        f"no column has the header {column or 'member_id'!r}; add a header row, "
-        "or name the column of IDs with --id-column"
-    )
+def _is_title(title: _Header, header: _Header) -> bool:
+    """Return whether `title` is a single cell, with no data between it and `header`."""
+    if title.name not in _TITLES or sum(map(bool, title.cells)) > 1:
+        return False
+    between = [row for line_number, row in title.later_rows if line_number < header.line_number]
+    # In a table, further title lines have one cell too. In a list, they could be members.
+    is_table = len(header.cells) > 1
+    return all(is_table and not re.search(r"[,;\t|].*\w", ",".join(row)) for row in between)
+
+
+def _find_header(text: str, column: str | None) -> _Header:
+    """Choose the earliest header row, because a data cell can also read "ID" or "Member"."""
+    headers = _list_possible_headers(text, [_normalize_header(column)] if column else _ID_HEADERS)
+    if not headers:
+        raise ConfigurationError(
+            f"no column has the header {column or 'member_id'!r}; add a header row, "
+            "or name the column of IDs with --id-column"
+        )
+    if len(headers) > 1 and _is_title(*headers[:2]):
+        del headers[0]
+    return next((header for header in headers if header.name == _ID_HEADERS[0]), headers[0])
+
+
+def _check_default_column(header: _Header, member_ids: Sequence[str]) -> None:
+    """Refuse a column that --id-column has not named, if its values suggest that it is wrong."""
+    label = header.cells[header.column_index]
+    advice = "name the column of IDs with --id-column"
+    is_in_table = sum(map(bool, header.cells)) > 1
+    if header.name == "members" and is_in_table and all(map(_NUMBER.fullmatch, member_ids)):
+        raise ConfigurationError(f"the numbers in column {label!r} may be counts; {advice}")
+    for member_id in member_ids if header.name != _ID_HEADERS[0] else ():
+        if _normalize_header(member_id) in _ID_HEADERS:
+            raise ConfigurationError(f"{member_id!r} in column {label!r} may be a header; {advice}")
 
 
 def _parse_member_ids(text: str, column: str | None) -> list[str]:
     # The reader accepts an unclosed quote by joining all later rows, the added one included.
-    column_count, column_index, rows = _find_id_column(f"{text}\n{_LAST_ROW}", column)
+    header = _find_header(f"{text}\n{_LAST_ROW}", column)
+    column_count, column_index = len(header.cells), header.column_index
+    # Exports that span pages repeat the header.
+    rows = [item for item in header.later_rows if item[1] != header.cells]
     if not rows or rows.pop()[1] != [_LAST_ROW]:
         raise ConfigurationError(f"a quote after line {rows[-1][0] if rows else 1} is not closed")
     cells = [row[0] for _, row in rows]
@@ -103,11 +151,13 @@ def _parse_member_ids(text: str, column: str | None) -> list[str]:
             )
     if not 1 <= len(line_numbers) <= MAX_MEMBER_COUNT:
         raise ConfigurationError(f"found {len(line_numbers)} IDs; expected 1 to {MAX_MEMBER_COUNT}")
+    if column is None:
+        _check_default_column(header, list(line_numbers))
     return list(line_numbers)
 
 
 def read_member_list(path: Path, column: str | None = None) -> list[str]:
-    """Return the IDs under the header `column`, by default the first of `_ID_HEADERS`."""
+    """Return the IDs under the header `column`, by default one of `_ID_HEADERS`."""
     try:
         with path.open("rb") as file:
             content = file.read(MAX_FILE_BYTES + 1)
