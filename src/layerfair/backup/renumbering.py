@@ -33,6 +33,7 @@ from layerfair.rounds.transitions import list_version_records
 from layerfair.storage.layout import ObjectReference, create_reference
 
 _NUMBERED_PREFIXES = (keys.ROUNDS, keys.REJECTIONS, keys.EVALUATIONS, keys.ADMISSIONS)
+_INITIAL_EVALUATIONS = keys.build_prefix(keys.EVALUATIONS, 0)
 
 
 @dataclass(frozen=True)
@@ -98,6 +99,8 @@ def _shift_records(
     values = {}
     for entry in snapshot.list(""):
         key, prefix = entry.key, "".join(entry.key.partition("/")[:2])
+        if key.startswith(_INITIAL_EVALUATIONS):  # Version 0 has no round that archives them.
+            values[key] = entry.value
         if key in archived_keys or prefix == keys.DIGESTS:
             continue
         if prefix in _NUMBERED_PREFIXES:
@@ -127,7 +130,8 @@ def _shift_fields(prefix: str, value: bytes, version: int, offset: int) -> bytes
 def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
     """Add `offset` to every version number in `state`.
 
-    An earlier last good version stays retained under its own number.
+    An earlier last good version stays retained under its own number. Discarded ranges are
+    clipped to the skipped numbers, since an old one would land on versions that were published.
     """
     is_good = state.last_good_version == state.version
     return replace(
@@ -156,7 +160,9 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
             for member_id, stored in state.history.items()
         },
         discarded_versions=tuple(
-            (first + offset, last + offset) for first, last in state.discarded_versions
+            (max(first + offset, state.version + 1), last + offset)
+            for first, last in state.discarded_versions
+            if last + offset > state.version
         ),
     )
 
