@@ -18,7 +18,7 @@ from layerfair.admin.backup import create_backup
 from layerfair.admin.session import AdminSession
 from layerfair.backup.manifest import complete_backup, open_backup
 from layerfair.client import AuthenticationError, StaleUpdateError, Transport
-from layerfair.coordinator.backup_holds import HOLD_SECONDS, Hold, evaluate_holds
+from layerfair.coordinator.backup_holds import HOLD_SECONDS, Hold, HoldTimer
 from layerfair.metadata import Entry, Range, Snapshot
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
@@ -219,12 +219,19 @@ def test_objects_are_held_while_rounds_pass_and_a_server_fails(tmp_path):
         wait_until(lambda: not held_ids & list_stored_models())
 
 
-def test_abandoned_hold_expires():
-    holds = {"hold/old": Hold(9, HOLD_SECONDS), "hold/new": Hold(5, 2 * HOLD_SECONDS)}
-    entries = [Entry(key, encode_json(hold), 1) for key, hold in holds.items()]
-    snapshot = Snapshot(1, {Range("hold/", is_prefix=True): entries})
-    assert evaluate_holds(snapshot, 0) == (9, [])
-    assert evaluate_holds(snapshot, HOLD_SECONDS + 1) == (5, ["hold/old"])
+@pytest.mark.parametrize("expires_at", [0, 2e9, 1e12])
+def test_abandoned_hold_expires_whatever_the_clock_of_its_server_is(expires_at):
+    def evaluate_holds(renewal_revision, time):
+        entries = [
+            Entry("hold/old", encode_json(Hold(9, expires_at)), 1),
+            Entry("hold/new", encode_json(Hold(5, expires_at)), renewal_revision),
+        ]
+        return timer.evaluate_holds(Snapshot(1, {Range("hold/", is_prefix=True): entries}), time)
+
+    timer = HoldTimer()
+    assert evaluate_holds(2, 50) == (9, [])
+    assert evaluate_holds(3, 49 + HOLD_SECONDS) == (9, [])
+    assert evaluate_holds(3, 51 + HOLD_SECONDS) == (5, ["hold/old"])
 
 
 def test_interrupted_backup_resumes_and_damage_is_named(cluster, admin, tmp_path):

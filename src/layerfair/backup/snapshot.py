@@ -1,17 +1,27 @@
 """Take the snapshot for a backup, and hold its objects until they are copied."""
 
 import time
+import uuid
+from dataclasses import replace
 
-from layerfair.admin_actions.audit import Action, Change, Origin, apply_action
+from layerfair.admin_actions.audit import Action, Change, Origin, apply_action, read_request_entry
+from layerfair.admin_actions.moves import get_request_id
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest
 from layerfair.config import ServerConfig
-from layerfair.coordinator.backup_holds import ALL_REVISIONS, encode_hold
+from layerfair.coordinator.backup_holds import ALL_REVISIONS, Hold, encode_hold
 from layerfair.coordinator.fenced_term import read_checkpoint
 from layerfair.coordinator.retention import list_reachable_objects
 from layerfair.errors import UnavailableError
-from layerfair.metadata import MetadataStore, Range, Transaction
+from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.protocol.moves import Move
 from layerfair.rounds import keys
-from layerfair.rounds.records import Published, get_configured_settings, get_record, get_revisions
+from layerfair.rounds.records import (
+    Published,
+    find_record,
+    get_configured_settings,
+    get_record,
+    get_revisions,
+)
 from layerfair.storage.catalog import INTENT_PREFIX, OBJECT_PREFIX
 from layerfair.storage.large_values import OWNER_PREFIX
 from layerfair.storage.network import ShardNetwork
@@ -30,28 +40,61 @@ EXCLUDED_PREFIXES = (
 )
 
 
+def _refuse_during_replacement(snapshot: Snapshot) -> None:
+    if snapshot.get(keys.REPLACEMENT):
+        raise UnavailableError("the model is being replaced")
+
+
+async def _audit_snapshot(
+    metadata: MetadataStore, backup_id: str, hold: Hold, origin: Origin
+) -> None:
+    """Add an audit entry, unless one names this caller for this backup or move already."""
+    hold_key = keys.build_key(keys.HOLDS, backup_id)
+    snapshot = await metadata.read(hold_key, keys.MOVE)
+    held, move = find_record(snapshot, hold_key, Hold), find_record(snapshot, keys.MOVE, Move)
+    if held and (held.credential_name, held.request_id) == (hold.credential_name, hold.request_id):
+        return
+    if move and move.move_id == backup_id:  # A sealed deployment cannot add an entry.
+        entry = await read_request_entry(metadata, get_request_id(replace(move, state="copying")))
+        if entry.credential_name == hold.credential_name:
+            return
+
+    def plan_change(snapshot: Snapshot) -> Change:
+        _refuse_during_replacement(snapshot)
+        return Change(Transaction(puts={hold_key: encode_hold(hold)}), {"backup_id": backup_id})
+
+    action = Action("backup.start", None, [keys.REPLACEMENT], plan_change)
+    await apply_action(metadata, action, replace(origin, request_id=uuid.uuid4().hex))
+
+
 async def start_backup(
-    config: ServerConfig, metadata: MetadataStore, network: ShardNetwork, origin: Origin
+    config: ServerConfig,
+    metadata: MetadataStore,
+    network: ShardNetwork,
+    backup_id: str,
+    origin: Origin,
 ) -> Manifest:
     """Hold the current objects, and return their manifest.
 
-    The request ID identifies the backup. A retry takes a new snapshot.
+    A retry takes a new snapshot. It counts as one while the hold exists, if `origin` is the same.
 
     The hold precedes the snapshot. A release that has not seen the hold therefore deletes only
     objects that were unreachable before the snapshot.
     """
-    hold_key = keys.build_key(keys.HOLDS, origin.request_id)
-    audit_only = Action("backup.start", None, [], lambda _: Change(Transaction(), {}))
-    await apply_action(metadata, audit_only, origin)
-    hold_revision = await metadata.commit(Transaction(puts={hold_key: encode_hold(ALL_REVISIONS)}))
+    hold_key = keys.build_key(keys.HOLDS, backup_id)
+    credential_name = origin.credential.name if origin.credential else None
+    hold = Hold(ALL_REVISIONS, 0, credential_name, origin.request_id)
+    await _audit_snapshot(metadata, backup_id, hold, origin)
+    hold_revision = await metadata.commit(Transaction(puts={hold_key: encode_hold(hold)}))
     snapshot = await metadata.read(Range("", is_prefix=True))
     if snapshot.get(keys.REPLACEMENT):
-        await end_backup(metadata, origin.request_id)
-        raise UnavailableError("the model is being replaced")
+        await end_backup(metadata, backup_id)
+    _refuse_during_replacement(snapshot)
     revisions = get_revisions(snapshot, hold_key)
-    narrowing = Transaction(revisions, {hold_key: encode_hold(snapshot.revision)})
+    narrowed = replace(hold, last_revision=snapshot.revision)
+    narrowing = Transaction(revisions, {hold_key: encode_hold(narrowed)})
     if revisions[hold_key] != hold_revision or not await metadata.commit(narrowing):
-        raise UnavailableError(f"another attempt is starting backup {origin.request_id}")
+        raise UnavailableError(f"another attempt is starting backup {backup_id}")
 
     published = get_record(snapshot, keys.PUBLISHED, Published)
     checkpoint = await read_checkpoint(network, published)

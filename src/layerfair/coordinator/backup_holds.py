@@ -1,11 +1,12 @@
 """Holds keep objects from being released while a backup copies them.
 
 A hold expires unless it is renewed, so an abandoned backup does not fill the disks. An early
-expiry fails that backup and nothing else.
+expiry fails that backup and nothing else. Only the coordinator's monotonic clock decides, since the
+server that renews a hold may have another time.
 """
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.errors import RequestError
@@ -24,19 +25,33 @@ class Hold:
 
     last_revision: int
     expires_at: float
+    """By the clock of the server that wrote it. It only limits how often the hold is renewed."""
+    credential_name: str | None = None
+    request_id: str | None = None
+    """Like `credential_name`, of the request that took the snapshot."""
 
 
-def encode_hold(last_revision: int) -> bytes:
-    return encode_json(Hold(last_revision, time.time() + HOLD_SECONDS))
+def encode_hold(hold: Hold) -> bytes:
+    return encode_json(replace(hold, expires_at=time.time() + HOLD_SECONDS))
 
 
-def evaluate_holds(snapshot: Snapshot, now: float) -> tuple[int, list[str]]:
-    """Return the last held revision, and the keys of the expired holds."""
-    holds = {entry.key: decode_json(Hold, entry.value) for entry in snapshot.list(keys.HOLDS)}
-    live_revisions = (hold.last_revision for hold in holds.values() if hold.expires_at > now)
-    return max(live_revisions, default=0), [
-        k for k, hold in holds.items() if hold.expires_at <= now
-    ]
+@dataclass
+class HoldTimer:
+    _first_seen_times: dict[tuple[str, int], float] = field(default_factory=dict)
+    """By the key and revision of each hold."""
+
+    def evaluate_holds(self, snapshot: Snapshot, monotonic_time: float) -> tuple[int, list[str]]:
+        """Return the last held revision, and the keys of the holds that have long not changed."""
+        previous_times, self._first_seen_times = self._first_seen_times, {}
+        held_revision, expired_keys = 0, []
+        for entry in snapshot.list(keys.HOLDS):
+            seen_at = previous_times.get((entry.key, entry.revision), monotonic_time)
+            self._first_seen_times[entry.key, entry.revision] = seen_at
+            if monotonic_time - seen_at >= HOLD_SECONDS:
+                expired_keys.append(entry.key)
+            else:
+                held_revision = max(held_revision, decode_json(Hold, entry.value).last_revision)
+        return held_revision, expired_keys
 
 
 async def renew_hold(metadata: MetadataStore, backup_id: str) -> None:
@@ -46,6 +61,6 @@ async def renew_hold(metadata: MetadataStore, backup_id: str) -> None:
         raise RequestError(
             "not_found", f"backup {backup_id} has ended, or was idle for {HOLD_SECONDS:g} s"
         )
-    if hold.expires_at - time.time() < HOLD_SECONDS - RENEWAL_SECONDS:
-        puts = {key: encode_hold(hold.last_revision)}
+    if abs(time.time() + HOLD_SECONDS - hold.expires_at) > RENEWAL_SECONDS:
+        puts = {key: encode_hold(hold)}
         await metadata.commit(Transaction(get_revisions(snapshot, key), puts))

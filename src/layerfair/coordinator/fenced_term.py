@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import decode_json
 from layerfair.config import ServerConfig
+from layerfair.coordinator.backup_holds import HoldTimer
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import Checkpoint, Published
@@ -33,6 +34,7 @@ class Term:
     is_publishing: bool = False
     loss_counts: Counter[str] = field(default_factory=Counter)
     """By object ID, the attempts to publish the closed round that found the object lost."""
+    hold_timer: HoldTimer = field(default_factory=HoldTimer)
     _checkpoints: dict[ObjectReference | None, Checkpoint] = field(default_factory=dict)
 
     def fence_transaction(self, transaction: Transaction) -> Transaction:

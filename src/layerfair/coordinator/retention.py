@@ -8,7 +8,6 @@ from layerfair._support.concurrency import get_seconds_until_tick
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair._support.task_failures import NextWork
 from layerfair.archive.release_lookup import get_release_archive
-from layerfair.coordinator.backup_holds import evaluate_holds
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import MAX_TRANSACTION_OPERATIONS, RECHECK_SECONDS, Snapshot, Transaction
 from layerfair.rounds import keys
@@ -90,7 +89,7 @@ async def release_objects(term: Term) -> NextWork:
     references = list_reachable_objects(snapshot, await term.load_checkpoint(published))
     reachable = {OBJECT_PREFIX + reference.object_id for reference in references}
     reachable.update(OBJECT_PREFIX + object_id for object_id in list_owned_object_ids(snapshot))
-    held_revision, expired_holds = evaluate_holds(snapshot, time.time())
+    held_revision, expired_holds = term.hold_timer.evaluate_holds(snapshot, time.monotonic())
     unreachable = [
         entry.key
         for entry in snapshot.list(OBJECT_PREFIX)

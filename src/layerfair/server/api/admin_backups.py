@@ -25,9 +25,11 @@ def _get_backup_id(request: web.Request) -> str:
 
 @routes.put("/v1/admin/backups/{backup_id}")
 async def put_backup(request: web.Request) -> web.Response:
-    node, origin = request.app[NODE], get_origin(request, _get_backup_id(request))
+    node, backup_id = request.app[NODE], _get_backup_id(request)
+    request_id = parse_token("request_id", request.query.get("request_id", backup_id))
+    origin = get_origin(request, request_id)
     try:
-        manifest = await start_backup(node.config, node.metadata, node.network, origin)
+        manifest = await start_backup(node.config, node.metadata, node.network, backup_id, origin)
     except ObjectLostError as error:
         raise RequestError("conflict", f"the latest version cannot be copied: {error}") from None
     return web.Response(body=encode_json(manifest), content_type="application/json")
@@ -47,7 +49,9 @@ async def get_object(request: web.Request) -> web.StreamResponse:
     await renew_hold(node.metadata, backup_id)
     references = list_objects(await node.metadata.read(OBJECT_PREFIX + object_id))
     if not references:
-        raise RequestError("not_found", f"object {object_id} does not exist")
+        await renew_hold(node.metadata, backup_id)  # Without a hold it may have been deleted.
+        # A restore or move keeps the references to the lost objects that it omits.
+        raise RequestError("object_lost", f"object {object_id} does not exist")
     reference, renewed_at = references[0], time.monotonic()
     if offset > reference.size:
         raise RequestError("invalid_range", f"offset is {offset}; the size is {reference.size}")

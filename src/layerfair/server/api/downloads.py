@@ -2,13 +2,16 @@
 
 import asyncio
 import hashlib
+import uuid
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
 from aiohttp import web
 
+from layerfair.admin_actions.audit import Action, Change, apply_action
 from layerfair.errors import UnavailableError
+from layerfair.metadata import Transaction
 from layerfair.protocol.encodings import (
     BASE_DIGEST_HEADER,
     QUANTIZED_HEADER,
@@ -16,7 +19,7 @@ from layerfair.protocol.encodings import (
     encode_flags,
 )
 from layerfair.rounds.served_versions import ModelSelection, select_version
-from layerfair.server.api.access import CALLER, confirm_caller
+from layerfair.server.api.access import CALLER, confirm_caller, get_origin
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
@@ -118,6 +121,10 @@ async def send_selection(
         problem = create_problem("invalid_range", f"the range is outside the {body.size} bytes")
         problem.headers["Content-Range"] = f"bytes */{body.size}"
         return problem
+    if request[CALLER].named_credential and request.method != "HEAD":
+        change = Change(Transaction(), {"version": selection.version, "path": request.path})
+        action = Action("model.export", None, [], lambda _: change)
+        await apply_action(node.metadata, action, get_origin(request, uuid.uuid4().hex))
     return await _send_representation(request, selection, body, byte_range)
 
 

@@ -382,7 +382,7 @@ _ADMINISTRATOR_OPERATIONS = (
     Operation(
         "PUT /v1/admin/backups/{backup_id}", "startBackup", "administrator",
         "Take a snapshot of the metadata, and hold its objects",
-        {200: _as_json("BackupManifest")}, ["conflict"],
+        {200: _as_json("BackupManifest")}, ["conflict"], [_REQUEST_ID],
     ),
     Operation(
         "GET /v1/admin/backups/{backup_id}/objects/{object_id}", "getBackupObject",
