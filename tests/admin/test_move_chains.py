@@ -5,13 +5,15 @@ from contextlib import ExitStack
 
 import pytest
 from support.backups import restore_cluster
-from support.cluster import wait_until
+from support.cluster import restart_server, wait_until
 from support.commands import add_credential, run_command
 from support.moves import finish_move, list_server_options, prepare_move
 from support.raw_api import RawApi, connect_members
 
 from layerfair.admin import move
 from layerfair.client import Transport
+from layerfair.cluster.maintenance import replace_machine
+from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
@@ -105,3 +107,24 @@ def test_old_server_answers_only_administrators_about_the_move(
     target.wait_until_ready()
     assert [request_state(api) for api in (admin, member, former)] == [200, 403, 401]
     assert request_state(member, **unknown) == 401
+
+
+def test_old_server_follows_the_replacement_of_new_machines(cluster, tmp_path, stack):
+    def get_announced_urls():
+        return set(member.request("GET", "/healthz").headers["Layerfair-Servers"].split())
+
+    finish_move(target := prepare_move(stack, cluster, tmp_path / "moved", 3))
+    wait_until(lambda: "forwarding to" in cluster.servers[0].log_path.read_text())
+    member, retired = connect_members(cluster)[0], target.servers[2]
+    target.wait_until_ready()
+    retired.wipe()
+    ((port, reservation),) = reserve_free_blocks(1).items()
+    stack.enter_context(reservation)
+    config = replace_machine(Deployment(target.directory), "server-3", f"127.0.0.1:{port}")
+    retired.start()  # Its directory is now that of the new machine.
+    wait_until(lambda: config.address.url in get_announced_urls(), 180)
+    wait_until(
+        lambda: member.request("GET", "/v1/status") and retired.url not in get_announced_urls()
+    )
+    restart_server(cluster.servers[0])
+    assert config.address.url in get_announced_urls()

@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
-from typing import Any
+from dataclasses import replace
+from typing import Any, NoReturn
 
 import aiohttp
 from aiohttp import web
 from yarl import URL
 
+from layerfair._support.concurrency import get_first_result
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json, encode_json
 from layerfair.admin_actions.moves import check_outcome
@@ -35,6 +37,7 @@ logger = logging.getLogger(__name__)
 _FILE_NAME = "moved-v1.json"
 _ADMINISTRATORS_FILE_NAME = "moved-administrators-v1.json"  # Credential hashes, as of the seal.
 _RETRY_SECONDS = 0.5
+_ADDRESS_REFRESH_SECONDS = 2.0
 # The IDs of the moves that a request has followed. A new server may have an old one's address.
 _FORWARDED_HEADER = "Layerfair-Forwarded"
 _HOP_HEADERS = {"connection", "expect", "host", "keep-alive", "transfer-encoding"}
@@ -90,7 +93,7 @@ class _Forwarder:
 
         Until then they cannot authenticate anyone, so the administrators at the seal count.
         """
-        if not self._was_administrator(request) or await self._is_target_ready():
+        if not self._was_administrator(request) or await self._list_ready_servers():
             return await self.forward_request(request)
         check_outcome((await read_move_change(request)).state, self._move)
         return web.json_response(vars(self._move))
@@ -102,16 +105,32 @@ class _Forwarder:
         _, credential_hash = parse_authorization(request)
         return credential_hash in decode_stored_json(list[str], path.read_bytes(), path)
 
-    async def _is_target_ready(self) -> bool:
-        headers = {_FORWARDED_HEADER: self._move.move_id}
+    async def _list_ready_servers(self) -> set[str]:
+        """Return the URLs of the new servers that are ready, and of those that these reach."""
+        headers, urls = {_FORWARDED_HEADER: self._move.move_id}, set[str]()
 
-        async def is_ready(url: str) -> bool:
+        async def probe_server(url: str) -> None:
             with suppress(aiohttp.ClientError, TimeoutError):
                 async with self._session.get(f"{url}/readyz", headers=headers) as response:
-                    return response.status == 200
-            return False
+                    if response.status == 200:
+                        reachable_urls = response.headers.get("Layerfair-Reachable-Servers", "")
+                        urls.update([url], reachable_urls.split())
 
-        return any(await asyncio.gather(*map(is_ready, self._move.server_urls)))
+        await asyncio.gather(*map(probe_server, self._move.server_urls))
+        return urls
+
+    async def follow_replacements(self) -> NoReturn:
+        """Learn the address of each new machine while a known one still runs."""
+        while True:
+            await asyncio.sleep(_ADDRESS_REFRESH_SECONDS)
+            ready_urls = await self._list_ready_servers()
+            self._set_urls([*self._move.server_urls, *ready_urls])
+
+    def _set_urls(self, urls: Iterable[str]) -> None:
+        if (unique_urls := set(urls)) != set(self._move.server_urls):
+            self._move = replace(self._move, server_urls=tuple(sorted(unique_urls)))
+            with suppress(OSError):
+                replace_file(self._config.data_directory / _FILE_NAME, encode_json(self._move))
 
     async def add_server_urls(self, request: web.Request, response: web.StreamResponse) -> None:
         later_urls = response.headers.get(SERVERS_HEADER, "").split()
@@ -178,6 +197,8 @@ class _Forwarder:
 
     def _extend_status(self, status: dict[str, Any]) -> dict[str, Any]:
         address = self._config.address
+        # Only the status tells which machines are retired, and must get no more credentials.
+        self._set_urls(server["url"] for server in status["servers"])
         is_listed = address.url in (server["url"] for server in status["servers"])
         # Clients before 0.3 adopt a list of servers only if it includes one that they know.
         if status["member_id"] is not None and not is_listed:
@@ -214,4 +235,4 @@ async def forward_requests(config: ServerConfig, move: Move) -> None:
             max_field_size=MAX_JSON_BYTES,
         )
         logger.info("the deployment has moved; forwarding to %s", ", ".join(move.server_urls))
-        await listener
+        await get_first_result([listener, forwarder.follow_replacements()])
