@@ -109,6 +109,15 @@ def test_revocations_with_any_linked_kit_survive_a_restore_from_any_directory(cl
     assert list_holders(result) == ["alice", result.access.new_credential_name]
 
 
+def test_revocation_with_a_copied_kit_survives_a_restore(cluster, tmp_path):
+    copied_kit = shutil.copytree(cluster.admin_kit, tmp_path / "home" / "kit")
+    saved = take_backup(cluster, tmp_path / "backup")
+    run_command(copied_kit, "member", "revoke", "member-001")
+    shutil.rmtree(copied_kit)
+    result = provision(saved, cluster.directory, tmp_path / "restored")
+    assert list_holders(result) == ["admin", "member-002", "member-003"]
+
+
 def test_revocation_with_a_read_only_kit_survives_a_restore(cluster, admin, tmp_path, monkeypatch):
     saved, session = take_backup(cluster, tmp_path / "backup"), AdminSession(admin)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
@@ -215,3 +224,16 @@ def test_kits_keep_a_reverse_proxy_through_rotation_and_restore(cluster, tmp_pat
     assert proxied.ca_path.read_bytes() == certificates
     assert mixed.server_urls == (restored.servers[0].url, proxy_url)
     assert direct.server_urls == (restored.servers[0].url,)
+
+
+def test_earlier_release_reads_a_backup_of_its_servers(cluster, admin, tmp_path):
+    class EarlierSource(backup.SnapshotSource):
+        def take_snapshot(self):
+            return replace(super().take_snapshot(), format_version=2, servers=())
+
+    with pytest.MonkeyPatch.context() as context:
+        context.setattr(backup, "SnapshotSource", EarlierSource)
+        backup.create_backup(AdminSession(admin), tmp_path / "backup", lambda *_: None)
+    environment = os.environ | extract_release("0.2.0", tmp_path / "release")
+    command = [sys.executable, "-m", "layerfair.cli", "backup", "verify", tmp_path / "backup"]
+    assert b"intact" in subprocess.check_output(command, env=environment)

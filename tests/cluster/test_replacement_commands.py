@@ -4,7 +4,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from support.backups import restore_cluster
-from support.cluster import copy_deployment, start_cluster, wait_until
+from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
 from support.commands import add_credential, read_json, run_command
 
 from layerfair.cluster import maintenance
@@ -110,3 +110,17 @@ def test_restore_has_the_addresses_of_all_replacements_and_forgets_their_generat
         arguments = ("server-1", "--directory", cluster.directory, "--timeout", 120)
         error = run_command(None, "cluster", "replace", *arguments, expected_code=1)
         assert "has moved or was restored" in error
+
+
+def test_replacement_listens_where_its_new_address_is(tmp_path):
+    def replace_host(host):
+        return maintenance.replace_machine(deployment, "server-1", host)
+
+    start_cluster(tmp_path, server_count=3).close()
+    deployment = Deployment(tmp_path)
+    hosts = ("localhost", "[2001:db8::1]", "192.0.2.1")
+    assert [replace_host(host).listen_host for host in hosts] == ["127.0.0.1", "::", "0.0.0.0"]
+    path = deployment.servers_directory / "server-1" / "layerfair.toml"
+    with edit_file(path, lambda document: document.update(listen_host="192.0.2.1")):
+        assert replace_host(None).listen_host == "192.0.2.1"
+        assert replace_host("192.0.2.2").listen_host == "0.0.0.0"

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from layerfair._support.files import create_directory, sync_path
-from layerfair._support.serialization import decode_json, encode_json
+from layerfair._support.serialization import decode_json
 from layerfair.admin.access import save_access_list
 from layerfair.admin.downloads import download_file
 from layerfair.admin.session import AdminSession
@@ -22,6 +22,7 @@ from layerfair.backup.manifest import (
     Manifest,
     complete_backup,
     compute_file_digest,
+    encode_manifest,
     get_object_name,
     open_backup,
 )
@@ -218,7 +219,7 @@ def _write_backup(
         source.release_hold()
     sync_path(directory / OBJECTS_NAME)
     names = map(get_object_name, copied.manifest.objects)
-    complete_backup(directory, encode_json(copied.manifest), {n: digests[n] for n in names})
+    complete_backup(directory, encode_manifest(copied.manifest), {n: digests[n] for n in names})
     return copied
 
 

@@ -4,6 +4,7 @@ A record only grows. Restores and moves link their directory to their source's, 
 share their records, so it does not matter which of them a command or a restore uses.
 """
 
+import logging
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -16,7 +17,9 @@ from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.client.state import get_state_directory, get_user_state_directory, lock_file
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.kit import Kit, is_same_certificate, load_kit
+from layerfair.protocol.kit import ORIGIN_FILE_NAME, Kit, is_same_certificate, load_kit
+
+logger = logging.getLogger(__name__)
 
 _FILE_NAME = "record.json"
 
@@ -82,10 +85,12 @@ def _read_file(directory: Path) -> KitRecord:
         raise ConfigurationError(f"cannot read {path}: {error}") from None
 
 
-def extend_file(directory: Path, addition: KitRecord) -> None:
+def extend_file(directory: Path, addition: KitRecord) -> bool:
+    """Return whether the record in `directory` has changed."""
     with lock_records(directory):
         if (merged := (record := _read_file(directory)).merge(addition)) != record:
             replace_file(directory / _FILE_NAME, encode_json(merged))
+    return merged != record
 
 
 def encode_link(source_directory: Path, target_directory: Path) -> frozenset[str]:
@@ -97,19 +102,22 @@ def list_linked_kits(kit: Kit, includes_predecessors: bool = True) -> list[Kit]:
     """Return `kit` and the kits that its links reach, if they still exist with the same authority.
 
     A named credential's kit is linked to the administrator kit of the directory that holds it.
+    A copy of an administrator kit has the original as a predecessor.
     """
     certificate, kits = kit.ca_path.read_bytes(), [kit]
     visited = {kit.directory.resolve()}
     for current in kits:
         record = _read_file(current.directory)
         links = set(record.successors).union(record.predecessors if includes_predecessors else ())
+        if includes_predecessors and (path := current.directory / ORIGIN_FILE_NAME).exists():
+            links.add(quote(path.read_bytes()))
         if current.credential_name:
             links.add("../../admin")
         for link in sorted(links):
-            path = (current.directory / os.fsdecode(unquote_to_bytes(link))).resolve()
-            if path not in visited:
-                visited.add(path)
-                with suppress(ConfigurationError, OSError):
+            with suppress(ValueError, OSError):  # Includes ConfigurationError.
+                path = (current.directory / os.fsdecode(unquote_to_bytes(link))).resolve()
+                if path not in visited:
+                    visited.add(path)
                     linked = load_kit(path)
                     if is_same_certificate(linked.ca_path.read_bytes(), certificate):
                         kits.append(linked)
@@ -126,6 +134,12 @@ def read_record(kit: Kit) -> KitRecord:
 
 def extend_record(kit: Kit, addition: KitRecord) -> None:
     """Add `addition` durably, also to the linked kits, which may outlive this one."""
-    extend_file(get_record_directory(kit), addition)
+    if extend_file(directory := get_record_directory(kit), addition) and not is_writable(kit):
+        logger.warning(
+            "%s is not writable, so the change is recorded in %s. Only a restore by this user on "
+            "this machine reads that, so take a new backup.",
+            kit.directory,
+            directory,
+        )
     for linked in filter(is_writable, list_linked_kits(kit)[1:]):
         extend_file(linked.directory, addition)

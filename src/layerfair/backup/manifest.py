@@ -1,6 +1,7 @@
 """A backup directory: `backup.json`, `objects/`, and `SHA256SUMS`, which is written last."""
 
 import hashlib
+import json
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from layerfair._support.files import replace_file
-from layerfair._support.serialization import decode_stored_json
+from layerfair._support.serialization import decode_stored_json, encode_json
 from layerfair.config import RoundSettings, ServerAddress
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Entry, Range, Snapshot
@@ -41,6 +42,15 @@ class Manifest:
     def build_snapshot(self) -> Snapshot:
         entries = [Entry(key, value.encode(), revision) for key, value, revision in self.entries]
         return Snapshot(0, {Range("", is_prefix=True): entries})
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    """Encode `manifest` such that the release that took the snapshot can read it."""
+    if manifest.format_version >= 3:
+        return encode_json(manifest)
+    fields = json.loads(encode_json(manifest))
+    del fields["servers"]
+    return encode_json(fields)
 
 
 def get_object_name(reference: ObjectReference) -> str:

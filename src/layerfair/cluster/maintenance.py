@@ -1,5 +1,6 @@
 """Changes to a provisioned deployment directory: replacing a machine, renewing certificates."""
 
+import ipaddress
 import logging
 import os
 from collections.abc import Iterator, Sequence
@@ -70,6 +71,15 @@ def _record_serials(deployment: Deployment, config: ServerConfig) -> set[str]:
     return serials
 
 
+def _choose_listen_host(config: ServerConfig, host: str) -> str:
+    """Keep `listen_host`, unless it is the old machine's own address or of the wrong family."""
+    old_host, listen_host = config.address.host, config.listen_host
+    is_old_address = listen_host == old_host and not ipaddress.ip_address(listen_host).is_loopback
+    if host != old_host and (is_old_address or (":" in host) != (":" in old_host)):
+        return "::" if ":" in host else "0.0.0.0"
+    return listen_host
+
+
 def _render_with_addresses(config: ServerConfig, addresses: Sequence[ServerAddress]) -> bytes:
     """Edit the changed `[[servers]]` entries, keeping the operator's settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
@@ -78,6 +88,9 @@ def _render_with_addresses(config: ServerConfig, addresses: Sequence[ServerAddre
     for index, address in enumerate(addresses):
         if address != config.configured_servers[index]:
             document["servers"][index].update(address.model_dump(mode="json", include=names))
+    listen_host = _choose_listen_host(config, addresses[config.server_index].host)
+    if listen_host != config.listen_host:
+        document["listen_host"] = listen_host
     parse_settings(ConfigFile, document.unwrap(), f"cannot update {path}")
     return tomlkit.dumps(document).encode()
 

@@ -28,6 +28,7 @@ from layerfair.config import (
 from layerfair.deployment_identity import IDENTITY_FILE_NAME, build_identity
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.kit import (
+    ORIGIN_FILE_NAME,
     Kit,
     derive_directory_name,
     generate_credential,
@@ -231,6 +232,8 @@ def stage_deployment(deployment: Deployment) -> Iterator[Deployment]:
         with tempfile.TemporaryDirectory(prefix=".staging-", dir=directory) as temporary:
             staged = Deployment(Path(temporary))
             yield staged
+            origin = os.fsencode(deployment.admin_kit.resolve())
+            (staged.admin_kit / ORIGIN_FILE_NAME).write_bytes(origin)
             with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
                 list(pool.map(sync_path, staged.directory.rglob("*")))
             if staged.credentials_directory.exists():

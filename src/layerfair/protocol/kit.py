@@ -21,6 +21,7 @@ from layerfair.errors import ConfigurationError
 MAX_MEMBER_COUNT = 5_000  # The first start enrolls all members in one metadata transaction.
 FORMAT_VERSION = 1
 MAX_MEMBER_ID_LENGTH = 64
+ORIGIN_FILE_NAME = "origin"  # In an administrator kit: its first path, which a copy can follow.
 
 _PLAIN_NAME = re.compile(r"[a-z0-9][a-z0-9_-]*")
 _JOINERS = "\u200c\u200d"  # Not printable, but part of the spelling in Persian and Indic scripts.
