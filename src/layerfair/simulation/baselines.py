@@ -1,16 +1,18 @@
 """Published aggregation rules, each followed by server momentum and a fixed step size."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import daqp
 import numpy as np
+from numpy.typing import NDArray
 from scipy.linalg import LinAlgError, cholesky
 from scipy.optimize import nnls
 
 from layerfair.simulation.interfaces import Federation, FloatArray, RoundUpdates
 from layerfair.simulation.network import Float32Array, IndexArray
 from layerfair.simulation.weights import Weights, flatten_weights, unflatten_weights
+from layerfair.tensors import build_schema
 
 _TINY = 1e-30
 _FEDFV_UNPROJECTED_SHARE = 0.1
@@ -128,7 +130,10 @@ BASELINES: dict[str, Callable[[RoundUpdates, _ServerState], Float32Array]] = {
 
 
 class BaselineStrategy:
-    """Adds `step_size` times the exponential moving average of the rule's directions."""
+    """Adds `step_size` times the exponential moving average of the rule's directions.
+
+    Buffers get the mean weighted by training rows, as in FedAvg.
+    """
 
     def __init__(
         self, federation: Federation, name: str, step_size: float = 1.0, momentum: float = 0.0
@@ -138,6 +143,7 @@ class BaselineStrategy:
         self._template = federation.initial_weights
         self._parameters = flatten_weights(self._template, self._template)
         self._direction = np.zeros_like(self._parameters)
+        self._is_buffer = _select_buffer_columns(self._template)
         member_count = len(federation.member_ids)
         self._state = _ServerState(
             federation.row_counts,
@@ -147,12 +153,25 @@ class BaselineStrategy:
         )
 
     def aggregate(self, updates: RoundUpdates) -> Weights:
+        buffer_step = _average_deltas(
+            updates.deltas[:, self._is_buffer], self._state.row_counts[updates.member_indices]
+        )
+        if self._is_buffer.any():
+            updates = replace(updates, deltas=updates.deltas * ~self._is_buffer)
         self._state.last_deltas[updates.member_indices] = updates.deltas
         self._state.last_rounds[updates.member_indices] = updates.round_number
         direction = self._compute_direction(updates, self._state)
         self._direction += (1 - self._momentum) * (direction - self._direction)
         self._parameters = self._parameters + self._step_size * self._direction
+        self._parameters[self._is_buffer] += buffer_step
         return unflatten_weights(self._parameters, self._template)
+
+
+def _select_buffer_columns(template: Weights) -> NDArray[np.bool_]:
+    schema = build_schema(template, tied_names=())
+    tensors = [schema.tensor_by_name[name] for name in template]
+    flags = [schema.layers[tensor.layer_index].is_buffer for tensor in tensors]
+    return np.repeat(flags, [tensor.size for tensor in tensors])
 
 
 def _get_layer_slices(template: Weights) -> list[slice]:
