@@ -99,6 +99,8 @@ class MemberLoss:
     good_score: float | None = None
     # The version on which `first` was measured.
     first_version: int = 0
+    # The sum of its `LossComparison.compute_gains` that have excused a higher mean loss.
+    credited_gain: float = 0.0
 
 
 @dataclass(frozen=True)

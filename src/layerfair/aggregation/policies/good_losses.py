@@ -58,16 +58,23 @@ class LossComparison:
         is_measured = len(gains) >= compute_quorum(len(self.losses))
         return compute_winsorized_mean(np.array(gains), self.outlier_limit) if is_measured else 0.0
 
-    def have_worst_off_gained(self, max_ratio: float) -> bool:
-        """Return whether a few members, such as one that just joined, gained what the others lost.
+    def compute_gains(self, max_ratio: float) -> list[float]:
+        """Return each loss's fall in units of the largest loss that counts, or 0 if it failed.
 
-        A loss counts up to `max_ratio` times the median, or twice the median first loss.
+        That is `max_ratio` times the median, or twice the median first loss. A member can gain one
+        unit in total until the mean loss falls, so a loss that falls for ever excuses little.
         """
-        latest, good = self._pairs
         first_losses = np.array([self.scale.to_positive(loss.first) for loss in self.losses])
-        max_loss = max(max_ratio * get_lower_median(good), 2 * get_lower_median(first_losses))
-        gains = (good - latest) * np.minimum(1, max_loss / good)
-        return bool(np.maximum(gains, -max_loss).sum() >= 0)
+        median = get_lower_median(self._pairs[1])
+        max_loss = max(max_ratio * median, 2 * get_lower_median(first_losses))
+
+        def compute_gain(loss: MemberLoss) -> float:
+            if loss.has_failed or loss.good_loss is None:
+                return 0.0
+            latest, good = map(self.scale.to_positive, (loss.latest, loss.good_loss))
+            return min(max((good - latest) / max(good, max_loss), -1), 1 - loss.credited_gain)
+
+        return [compute_gain(loss) for loss in self.losses]
 
     def update_references(self, state: AggregatorState) -> dict[str, MemberLoss]:
         """Make the latest version's losses the good ones. The rises estimate absent members'.

@@ -73,7 +73,8 @@ def check_latest_version(
     allowance = tolerance * min(1, age / _MAX_GOOD_VERSION_AGE)
     is_lower = max(rise, latest.compute_mean_rise()) <= allowance
     if is_acceptable and is_lower and (score_gain >= 0 or is_good_version_old):
-        return _accept_version(recorded, latest), None
+        losses = {key: replace(loss, credited_gain=0.0) for key, loss in recorded.losses.items()}
+        return _accept_version(replace(recorded, losses=losses), latest), None
     if median_rise <= tolerance:
         # While most losses are unchanged, a jump shows that this member's data has changed.
         for member_id, loss in members.items():
@@ -88,8 +89,10 @@ def check_latest_version(
     is_overshoot = state.is_step_long and is_sudden and not state.has_loss_doubled
     is_deferred = inputs.has_paired_evaluations and not is_overshoot
     should_restore, is_good = False, True
-    if (is_worse or is_deferred) and recent.have_worst_off_gained(settings.max_priority_ratio):
-        pass
+    gains, credits = recent.compute_gains(settings.max_priority_ratio), {}
+    if (is_worse or is_deferred) and sum(gains) >= 0:
+        # A few members, such as one that just joined, have gained what the others lost.
+        credits = dict(zip(members, gains, strict=True))
     elif score_gain > 0:
         should_restore = is_sudden and not (is_deferred or state.restore_count)
     elif is_deferred:
@@ -114,6 +117,11 @@ def check_latest_version(
             f"had a higher loss than on version {state.last_good_version}",
         )
     if is_acceptable and is_good and latest.compute_median_rise() < math.inf:
+        for member_id, gain in credits.items():
+            loss = recorded.losses[member_id]
+            recorded.losses[member_id] = replace(
+                loss, credited_gain=max(0, loss.credited_gain + gain)
+            )
         return _accept_version(recorded, recent), None
     return replace(
         recorded,
