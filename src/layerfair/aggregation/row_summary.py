@@ -48,6 +48,7 @@ def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
             scale.to_positive(loss.lowest),
             scale.to_positive(loss.highest),
             scale.to_positive(loss.previous),
+            first_version=loss.first_version,
         )
         for member_id, loss in sorted(state.losses.items())
     }

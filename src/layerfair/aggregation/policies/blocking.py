@@ -78,9 +78,12 @@ def _detect_protected_rows(rows: RowSummary) -> BoolArray:
     """
     latest, first = np.array([(loss.latest, loss.first) for loss in rows.losses]).T
     median, median_first = np.median(latest[rows.is_update]), np.median(first[rows.is_update])
-    is_compatible = latest + median < (2 - SIGNIFICANT_CHANGE) * median_first
+    # A late member's first loss may already include the harm, so it is no reference.
+    versions = np.array([loss.first_version for loss in rows.losses])
+    start = np.where(versions <= np.median(versions[rows.is_update]), first, median_first)
+    is_compatible = latest + median < start + (1 - SIGNIFICANT_CHANGE) * median_first
     # A member that is clearly worse off than at the start has no gains to preserve.
-    is_compatible &= latest < (1 + SIGNIFICANT_CHANGE) * median_first
+    is_compatible &= latest < (1 + SIGNIFICANT_CHANGE) * start
     # A stationary model balances weighted updates, so no honest one negates the plain mean.
     plain = compare_with_others(rows.cosines, rows.norms * rows.is_update)
     unit = compare_with_others(rows.cosines, rows.is_update)

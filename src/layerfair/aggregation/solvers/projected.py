@@ -37,6 +37,10 @@ def solve_projected(problem: LayerProblem, live_direction: Direction | None) -> 
         momentum = problem.settings.momentum
         # Momentum can point so far outside the feasible cone that its projection is zero.
         targets.insert(0, momentum * previous_direction + (1 - momentum) * fair_mean)
+    is_relaxed = problem.is_live & ~problem.is_constraint
+    if fair_mean[is_relaxed].any():
+        # A relaxed member's weight can turn the whole target against the others.
+        targets.append(fair_mean * ~is_relaxed)
     for index, target in enumerate(targets):
         if direction := _project_target(problem, target, live_direction):
             return replace(direction, is_fallback=True) if index else direction
