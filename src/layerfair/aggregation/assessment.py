@@ -24,7 +24,12 @@ from layerfair.aggregation.policies.norms import (
     record_norms,
 )
 from layerfair.aggregation.policies.outliers import detect_outliers
-from layerfair.aggregation.policies.priorities import compute_loss_ratios, compute_priorities
+from layerfair.aggregation.policies.priorities import (
+    compute_loss_ratios,
+    compute_priorities,
+    limit_influences,
+)
+from layerfair.aggregation.ranks import MEMBERS_PER_OUTLIER, compute_outlier_limit
 from layerfair.aggregation.records import Assessment, FloatArray, LayerShape, RoundPlan
 from layerfair.aggregation.row_summary import RowSummary, summarize_rows
 
@@ -70,6 +75,10 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     coverage = compute_coverage(rows, is_live, priorities, decay_weights)
     absent_history = record_progress(plan, rows, norms)
     priorities *= compute_staleness_weights(plan, rows, is_live, absent_history)
+    if max(len(state.losses), len(update_norms)) >= MEMBERS_PER_OUTLIER:
+        # Absent members' old losses can have set the first limit, and their weights have faded.
+        count = compute_outlier_limit(int(is_live.sum()))
+        priorities = limit_influences(priorities, norms, plain_influences, count)
 
     mean = norms * priorities * is_live / priorities[is_live].sum()
     # A member that joins a converged model needs steps as long as the others' once were.

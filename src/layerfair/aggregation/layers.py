@@ -249,6 +249,10 @@ def _limit_history(
     live_error = estimate_squared_length_error(live, problem.size)
     min_live_length = math.sqrt(max(0.0, live_length**2 - live_error))
     max_distance = math.sqrt(distance**2 + estimate_squared_length_error(full - live, problem.size))
+    if problem.settings.strategy == "projected" and problem.clipped_norms @ problem.is_direction:
+        # The momentum already holds earlier history, so only the new live part earns a share.
+        mean_length = compute_length(problem.cosines, problem.compute_fair_mean(use_history=False))
+        min_live_length = min(min_live_length, (1 - problem.settings.momentum) * mean_length)
     allowed_distance = min_live_length * max_share / (1 - max_share)
     fraction = allowed_distance / max_distance if max_distance > allowed_distance else 1.0
     coefficients = live + fraction * (full - live)

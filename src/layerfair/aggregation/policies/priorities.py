@@ -52,16 +52,26 @@ def compute_priorities(
     """Return priorities from 1, for a loss up to the median, to `max_priority_ratio`.
 
     A low loss may only mean easy labels, so it never lowers a priority. Sample counts are
-    unverifiable, so they are not used. A member's influence is its priority times its norm. The 5%
-    with the most get at most `_MAX_INFLUENCE_RATIO` times that of the next member, or else their
-    `plain_influences`: what a plain mean would give them. A member that joins late needs that.
+    unverifiable, so they are not used. The 5% with the most influence are limited.
     """
     logarithms = settings.priority_exponent * np.log(np.maximum(loss_ratios, 1))
     priorities = np.exp(np.minimum(logarithms, np.log(settings.max_priority_ratio)))
     priorities *= loss_ratios > 0
+    count = int(np.count_nonzero(priorities * norms)) // MEMBERS_PER_OUTLIER
+    return limit_influences(priorities, norms, plain_influences, count)
+
+
+def limit_influences(
+    priorities: FloatArray, norms: FloatArray, plain_influences: FloatArray, count: int
+) -> FloatArray:
+    """Return `priorities` with the `count` largest influences, priority times norm, limited.
+
+    They get at most `_MAX_INFLUENCE_RATIO` times that of the next member, or else their
+    `plain_influences`: what a plain mean would give them. A member that joins late needs that.
+    """
     influences = priorities * norms
-    if count := int(np.count_nonzero(influences)):
-        limit = _MAX_INFLUENCE_RATIO * get_ranked_value(influences, count // MEMBERS_PER_OUTLIER)
-        limits = np.maximum(limit, plain_influences)
-        priorities *= limits / np.maximum(influences, limits)
-    return np.asarray(priorities)
+    if not influences.any():
+        return priorities
+    limit = _MAX_INFLUENCE_RATIO * get_ranked_value(influences[influences > 0], count)
+    limits = np.maximum(limit, plain_influences)
+    return np.asarray(priorities * (limits / np.maximum(influences, limits)))

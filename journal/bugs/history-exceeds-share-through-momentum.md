@@ -1,0 +1,15 @@
+# Through the momentum, history caused more than 40% of the step
+
+- **Found by:** a model tester of aggregation.
+- **How it showed:** Seven of ten members left. After 120 rounds, the step was 71.8 degrees from the only live update,
+  where a share of 40% allows 41.8.
+- **Cause:** The solve without history included the previous direction, with its part from history. Each round could add
+  40% to what the momentum had kept.
+- **Fix:** History is limited relative to the round's new live part, (1 - momentum) times the mean. The momentum sums
+  both parts with the same weights, so the accumulated share stays within the limit while the live updates keep their
+  direction. If they cancel each other over the rounds, only each round's contribution is bounded. `history_share` still
+  reports what this round's stored updates changed.
+- **Failed attempts:** On `wrong-labels`, measuring the share without momentum cost the worst 10% 5.5 ± 1.3 points, and
+  carrying the previous share forward 3.6 ± 0.8.
+- **Cost:** On a prototype, the worst 10% of `wabash` changed by -0.29 ± 0.10, and other tasks within noise.
+- **Test:** `tests/aggregation/test_absent_members.py`.
