@@ -82,3 +82,17 @@ def test_large_change_is_applied_once_a_second_member_confirms_it():
     result = run_round(aggregator, [1], 9e12)
     assert result.weights[NAME][0] == pytest.approx(9e12)
     assert not result.outlier_member_ids
+
+
+@pytest.mark.parametrize("name", ["n.scale", "n.indexes", "constant.running_mean"])
+def test_one_member_cannot_change_a_constant_buffer_beside_buffers_that_all_change(name):
+    weights = {key: np.ones(4, np.float32) for key in (NAME, "n.scale", "constant.running_mean")}
+    weights |= {"n.indexes": np.arange(4), "n.num_batches_tracked": np.array(0)}
+    delta = {key: np.zeros(array.shape) for key, array in weights.items()}
+    delta |= {NAME: np.full(4, 10.0), "n.num_batches_tracked": np.array(100)}
+    deltas = [delta | {name: np.full(4, 90.0)}, *[delta] * 39]
+    updates = [MemberUpdate(f"m{index}", item, 0.5, 100) for index, item in enumerate(deltas)]
+    result = FairAggregator(weights, buffers=["n.scale"]).aggregate(updates)
+    np.testing.assert_array_equal(result.weights[name], weights[name])
+    assert result.weights[NAME] == pytest.approx([11] * 4)
+    assert result.weights["n.num_batches_tracked"] == 100

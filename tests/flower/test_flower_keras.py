@@ -77,7 +77,7 @@ def test_a_keras_model_declares_its_statistics_and_frozen_layers(tmp_path, is_wa
     adapter.save_initial_model(KerasClient(is_warm, norm_options).model, tmp_path / "model")
     schema = import_model(tmp_path / "model", tmp_path / "imported")
     sizes = {layer.name: layer.size for layer in schema.layers if layer.is_buffer}
-    assert sizes == {"(float buffers)": 16, "(frozen tensors)": 84}
+    assert sizes == {"(statistics of layer1)": 16, "(frozen tensors)": 84}
     assert sum(tensor.is_variance for tensor in schema.tensors) == 1
 
 

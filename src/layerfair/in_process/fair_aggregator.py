@@ -49,7 +49,7 @@ from layerfair.protocol.policy import (
     DEFAULT_RETAINED_VERSIONS,
 )
 from layerfair.tensors import Weights, apply_step, build_schema
-from layerfair.tensors.deltas import check_delta_values
+from layerfair.tensors.deltas import check_delta_values, check_tied_changes
 from layerfair.tensors.dither import compute_dither
 
 _RETAINED_BYTES = 2**29
@@ -211,10 +211,15 @@ class FairAggregator:
 
         def read_delta(index: int) -> RowData:
             row: Vector = deltas[index]
+
+            def get_values(name: str) -> Vector:
+                tensor = self.schema.tensor_by_name[name]
+                return row[tensor.start : tensor.stop]
+
             if not is_valid[index]:
                 for tensor in self.schema.tensors:
-                    values = row[tensor.start : tensor.stop]
-                    check_delta_values(tensor.name, values, tensor.is_frozen)
+                    check_delta_values(tensor.name, get_values(tensor.name), tensor.is_frozen)
+            check_tied_changes(self.schema, lambda *names: np.array_equal(*map(get_values, names)))
             return self.encodings.round_update(self.schema, row)
 
         return self._run_round(updates, read_delta, evaluations, RoundInputs(), None)

@@ -14,7 +14,7 @@ from layerfair.aggregation.records import FloatArray
 from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.threads import MapFunction
 from layerfair.tensors import ModelSchema, check_delta_layout, check_delta_values
-from layerfair.tensors.deltas import convert_to_array
+from layerfair.tensors.deltas import check_tied_changes, convert_to_array
 from layerfair.tensors.quantization import BLOCK_SIZE
 from layerfair.tensors.sketches import get_signs, sketch_rows
 from layerfair.tensors.tiles import Piece, get_tiling
@@ -46,6 +46,7 @@ class DeltaView:
             values = values.astype(np.promote_types(values.dtype, np.float32), "C", copy=False)
             check_delta_values(tensor.name, values, tensor.is_frozen)
             self.arrays[tensor.name] = values.astype(np.float32, copy=False).ravel()
+        check_tied_changes(schema, lambda a, b: np.array_equal(self.arrays[a], self.arrays[b]))
 
     def flatten(self, out: Vector | None = None) -> Vector:
         return np.concatenate(list(self.arrays.values()), out=out)

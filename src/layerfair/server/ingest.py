@@ -99,8 +99,8 @@ class UpdateStream:
                         )
                     del content
         await spool.receive_until(spool.total_size)
-        if self.file.frozen_tensors:
-            await asyncio.to_thread(self.file.check_frozen_tensors)
+        if self.file.has_constrained_tensors:
+            await asyncio.to_thread(self.file.check_constrained_tensors)
         return finish_content_hash(content_hash)
 
     def _acquire_slot(self, tiles: range) -> AbstractAsyncContextManager[None]:

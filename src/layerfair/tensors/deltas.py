@@ -1,6 +1,6 @@
 """Compute, validate and apply the difference between two sets of weights."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import ml_dtypes
@@ -61,6 +61,16 @@ def check_delta_values(name: str, values: NDArray[Any], is_frozen: bool = False)
             raise DivergedUpdateError(
                 f"tensor {name!r} changes by {extreme:g}; every change must be finite "
                 f"and at most {MAX_DELTA_MAGNITUDE:g} in magnitude"
+            )
+
+
+def check_tied_changes(schema: ModelSchema, are_equal: Callable[[str, str], bool]) -> None:
+    """Raise InvalidUpdateError unless `are_equal` holds for the names of each tied pair."""
+    for first, second in schema.tied_pairs:
+        if not are_equal(first, second):
+            raise InvalidUpdateError(
+                f"tensors {first!r} and {second!r} are tied in this model, but the update changes "
+                "them differently; make them one parameter in the member's model"
             )
 
 

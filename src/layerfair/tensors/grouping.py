@@ -1,5 +1,6 @@
 """Derive a schema from initial weights: its layers, buffers and frozen tensors."""
 
+import json
 import re
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
@@ -11,10 +12,16 @@ import xxhash
 from numpy.typing import NDArray
 
 from layerfair.errors import InvalidModelError
-from layerfair.tensors.schema import CODE_BY_DTYPE, FLOAT_CODES, Layer, ModelSchema, TensorSpec
+from layerfair.tensors.schema import (
+    CODE_BY_DTYPE,
+    FLOAT_CODES,
+    TIED_METADATA_KEY,
+    Layer,
+    ModelSchema,
+    TensorSpec,
+)
 
-STATISTICS_LAYER = "(float buffers)"
-COUNTERS_LAYER = "(integer buffers)"
+COUNTERS_LAYER = "(batch counters)"
 FROZEN_LAYER = "(frozen tensors)"
 _STATISTIC_PATTERN = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$")
 _VARIANCE_PATTERN = re.compile(r"(^|[._/])(var|variance)(:\d+)?$")
@@ -30,34 +37,40 @@ def build_schema(
     """Group tensors by module, except those matched by a glob pattern in `layers` or `buffers`.
 
     Each group in `tied_names` shares a layer, so that equal tensors stay equal. By default,
-    tensors with identical, non-constant contents are taken to be tied.
+    tensors with identical, non-constant contents share one, but updates may separate them.
+
+    Buffers are bounded by layer, so each has its own, except that a module's statistics share one,
+    and all batch counters another.
 
     Tensors matched by a pattern in `frozen` never change. Neither do buffers that hold an
     infinity, and additive masks, whose values are 0 and -inf.
     """
     _check_weights(weights)
     names = sorted(weights)
-    layer_by_tensor = {name: re.sub(r"(?<=.)[./][^./]*$", "", name) for name in names}
+    layer_by_tensor = {name: _get_module_name(name) for name in names}
     for layer_name, patterns in (layers or {}).items():
         layer_by_tensor |= dict.fromkeys(match_names(names, patterns), layer_name)
-    buffer_names = match_names(names, buffers) | _find_statistic_names(weights)
+    statistic_names = _find_statistic_names(weights)
+    buffer_names = match_names(names, buffers) | statistic_names
     frozen_names = _find_frozen_names(weights, frozen, buffer_names, tied_names or ())
     for name in names:
         if name in frozen_names:
             buffer_names.add(name)
             layer_by_tensor[name] = FROZEN_LAYER
-        elif CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
+        elif name in statistic_names:
+            layer_by_tensor[name] = f"(statistics of {_get_module_name(name)})"
+        elif name in buffer_names or CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
             buffer_names.add(name)
-            layer_by_tensor[name] = COUNTERS_LAYER
-        elif name in buffer_names:
-            layer_by_tensor[name] = STATISTICS_LAYER
+            is_counter = name.endswith("num_batches_tracked")
+            layer_by_tensor[name] = COUNTERS_LAYER if is_counter else f"(buffer {name})"
 
     trainable = {name: weights[name] for name in names if name not in buffer_names}
     for group in _find_tied_names(trainable) if tied_names is None else tied_names:
-        merged = {layer_by_tensor[name] for name in group if name in trainable}
-        for name in trainable:
-            if layer_by_tensor[name] in merged:
-                layer_by_tensor[name] = min(merged)
+        for candidates in (trainable.keys(), buffer_names - frozen_names):
+            merged = {layer_by_tensor[name] for name in group if name in candidates}
+            for name in candidates:
+                if layer_by_tensor[name] in merged:
+                    layer_by_tensor[name] = min(merged)
 
     names_by_layer = defaultdict(list)
     for name in names:
@@ -85,7 +98,27 @@ def build_schema(
                 is_frozen=name in frozen_names,
             )
         )
-    return ModelSchema(tuple(tensors), tuple(model_layers))
+    groups = _select_equal_groups(weights, tied_names or (), frozen_names)
+    metadata = {TIED_METADATA_KEY: json.dumps(groups)} if groups else {}
+    return ModelSchema(tuple(tensors), tuple(model_layers), header_metadata=metadata)
+
+
+def _get_module_name(tensor_name: str) -> str:
+    return re.sub(r"(?<=.)[./][^./]*$", "", tensor_name)
+
+
+def _select_equal_groups(
+    weights: Mapping[str, NDArray[Any]], tied_names: Sequence[Sequence[str]], frozen_names: set[str]
+) -> list[list[str]]:
+    """Return the tied groups whose tensors are equal, and not transposed views of one another."""
+    groups = (sorted(weights.keys() & set(group) - frozen_names) for group in tied_names)
+    return sorted(
+        group
+        for group in groups
+        if len(group) > 1
+        and all(np.array_equal(weights[group[0]], weights[name]) for name in group[1:])
+        and ((first := weights[group[0]]).ndim < 2 or not np.array_equal(first, first.T))
+    )
 
 
 def _check_weights(weights: Mapping[str, NDArray[Any]]) -> None:

@@ -21,13 +21,13 @@ from layerfair.tensors.header import (
     parse_header,
 )
 from layerfair.tensors.schema import CODE_BY_DTYPE, ModelSchema, Weights
+from layerfair.tensors.schema import TIED_METADATA_KEY as TIED_METADATA_KEY
 from layerfair.tensors.schema_file import get_schema_path, read_schema_file, write_schema_file
 from layerfair.tensors.sharded_checkpoint import find_shard_index, read_shard_index
 
 T = TypeVar("T")
 
 # Optional safetensors metadata of an initial model, each value JSON.
-TIED_METADATA_KEY = "layerfair.tied"
 BUFFERS_METADATA_KEY = "layerfair.buffers"
 LAYERS_METADATA_KEY = "layerfair.layers"
 # Published versions keep this key, which is how members learn the frozen tensors.
@@ -41,7 +41,7 @@ def describe_schema(schema: ModelSchema) -> dict[str, str]:
     """Return the safetensors metadata with which `import_weights` derives `schema` again."""
     layers = {layer.name: layer.tensor_names for layer in schema.layers if not layer.is_buffer}
     buffers = [tensor for tensor in schema.tensors if schema.layers[tensor.layer_index].is_buffer]
-    return {
+    return schema.header_metadata | {
         LAYERS_METADATA_KEY: json.dumps(layers),
         BUFFERS_METADATA_KEY: json.dumps([t.name for t in buffers if not t.is_frozen]),
         FROZEN_METADATA_KEY: json.dumps([t.name for t in buffers if t.is_frozen]),
@@ -188,7 +188,8 @@ def import_weights(
         described = {} if is_implied else describe_schema(schema)
     if described:
         header_keys = (LAYERS_METADATA_KEY, BUFFERS_METADATA_KEY)
-        schema = replace(schema, header_metadata={k: described.get(k, "[]") for k in header_keys})
+        listed = {key: described.get(key, "[]") for key in header_keys}
+        schema = replace(schema, header_metadata=schema.header_metadata | listed)
     write_model(weights, destination_path, get_model_header(schema).metadata)
     return schema
 

@@ -6,6 +6,7 @@ file streams in coordinate order.
 """
 
 import bisect
+import json
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -38,6 +39,8 @@ DTYPE_BY_CODE: dict[str, np.dtype[Any]] = {
 }
 CODE_BY_DTYPE = {dtype: code for code, dtype in DTYPE_BY_CODE.items()}
 FLOAT_CODES = frozenset({"F64", "F32", "BF16", "F16"})
+# Safetensors metadata: a JSON list of groups of tensor names.
+TIED_METADATA_KEY = "layerfair.tied"
 
 
 @dataclass(frozen=True)
@@ -80,7 +83,8 @@ class ModelSchema:
     layers: tuple[Layer, ...]
     format_version: Literal[1] = 1
     header_metadata: dict[str, str] = field(default_factory=dict, compare=False)
-    """In every version's header. It lists the layers and buffers if the tensors imply others."""
+    """In every version's header. It lists the tied tensors, and the layers and buffers if the
+    tensors imply others."""
 
     @property
     def coordinate_count(self) -> int:
@@ -89,6 +93,12 @@ class ModelSchema:
     @cached_property
     def tensor_by_name(self) -> dict[str, TensorSpec]:
         return {tensor.name: tensor for tensor in self.tensors}
+
+    @cached_property
+    def tied_pairs(self) -> list[tuple[str, str]]:
+        """Names of tensors that were declared tied, so that every update must change them alike."""
+        groups = json.loads(self.header_metadata.get(TIED_METADATA_KEY, "[]"))
+        return [(first, name) for first, *others in groups for name in others]
 
     def is_quantized(self, tensor: TensorSpec, min_size: int = MIN_QUANTIZED_SIZE) -> bool:
         """Return whether compact encodings round `tensor`. Buffers and small ones stay exact."""

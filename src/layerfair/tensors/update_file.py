@@ -2,6 +2,7 @@
 
 import json
 import os
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import lru_cache
 from typing import Any
@@ -12,7 +13,12 @@ from numpy.typing import NDArray
 from layerfair.errors import InvalidUpdateError
 from layerfair.protocol.encodings import ALIASES_METADATA_KEY, ENCODING_METADATA_KEY
 from layerfair.protocol.update_direction import DIRECTION_METADATA_KEY, parse_update_direction
-from layerfair.tensors.deltas import check_delta_layout, check_delta_values, copy_delta_values
+from layerfair.tensors.deltas import (
+    check_delta_layout,
+    check_delta_values,
+    check_tied_changes,
+    copy_delta_values,
+)
 from layerfair.tensors.header import Header, TensorLocation
 from layerfair.tensors.quantization import (
     BIT_COUNTS,
@@ -25,7 +31,7 @@ from layerfair.tensors.quantization import (
 from layerfair.tensors.schema import ModelSchema
 from layerfair.tensors.tiles import Piece, Tiling, get_tiling
 
-_CHECK_BYTES = 4 << 20
+_CHECK_VALUE_COUNT = 1 << 19
 _HEADER_BYTES_PER_TENSOR = 512
 _METADATA_BYTES = 64 * 1024
 _MAX_ITEM_BYTES = 8
@@ -97,10 +103,10 @@ class UpdateFile:
         )
         self._tiling = get_tiling(schema)
         self.tile_size = self._tiling.tile_sizes[self.encoding]
-        self._descriptor = descriptor
+        self._schema, self._descriptor = schema, descriptor
         self._locations = _resolve_aliases(header)
         tensors = [t for t in schema.tensors if not t.is_frozen or t.name in self._locations]
-        self.frozen_tensors = [tensor for tensor in tensors if tensor.is_frozen]
+        self._frozen_tensors = [tensor for tensor in tensors if tensor.is_frozen]
         quantized_shapes = {
             tensor.name: get_quantized_shape(tensor.size, self.encoding)
             for tensor in tensors
@@ -139,14 +145,28 @@ class UpdateFile:
             parts.append(part.data)
         return tiles.data, parts
 
-    def check_frozen_tensors(self) -> None:
-        """Raise InvalidUpdateError if the complete file changes a frozen tensor."""
-        for tensor in self.frozen_tensors:
-            location = self._locations[tensor.name]
-            for start in range(location.start, location.stop, _CHECK_BYTES):
-                content = np.empty(min(_CHECK_BYTES, location.stop - start), np.uint8)
-                values = self._read_into(content, start).view(location.dtype)
+    @property
+    def has_constrained_tensors(self) -> bool:
+        return bool(self._frozen_tensors or self._schema.tied_pairs)
+
+    def check_constrained_tensors(self) -> None:
+        """Raise InvalidUpdateError if the complete file changes a frozen tensor or breaks a tie."""
+        for tensor in self._frozen_tensors:
+            for values in self._iterate_values(self._locations[tensor.name]):
                 check_delta_values(tensor.name, values, is_frozen=True)
+        check_tied_changes(self._schema, self._are_equal)
+
+    def _are_equal(self, *names: str) -> bool:
+        first, second = (self._locations[name] for name in names)
+        return first == second or all(
+            map(np.array_equal, self._iterate_values(first), self._iterate_values(second))
+        )
+
+    def _iterate_values(self, location: TensorLocation) -> Iterator[NDArray[Any]]:
+        size = _CHECK_VALUE_COUNT * location.dtype.itemsize
+        for start in range(location.start, location.stop, size):
+            content = np.empty(min(size, location.stop - start), np.uint8)
+            yield self._read_into(content, start).view(location.dtype)
 
     def _list_pieces(self, tile_indexes: range) -> tuple[Piece, ...]:
         return _merge_pieces(self._tiling, self.encoding, tile_indexes)
