@@ -24,6 +24,12 @@ def apply_quick_settings(max_examples):
 
 def check_round(runner, record, deltas, members):
     assert np.isfinite(record.direction).all()
+    if reason := record.plan.restore_reason:
+        # The round reverts a lone first step and rejects every update, so none is live.
+        assert "one member took alone" in reason
+        assert len(record.plan.rejections) == len(members)
+        assert not record.direction.any()
+        return
     for report in record.outcome.layers:
         columns = runner.get_columns(report)
         is_constraint = [f"{member:04}" not in report.relaxed_member_ids for member in members]
@@ -56,15 +62,15 @@ def run_checked_rounds(runner, kind, live_count, member_count, round_count, gene
 
 @each_strategy
 @each_kind
-@apply_quick_settings(15)
-@given(
-    seed=seeds,
-    live_count=st.sampled_from([1, 2, 3, 5, 12, 40]),
-    sizes=st.lists(st.sampled_from([1, 2, 7, 60, 700, 16384]), min_size=1, max_size=3),
-)
-def test_direction_conflicts_with_no_live_update(strategy, kind, seed, live_count, sizes):
-    runner = RoundRunner(sizes, strategy=strategy)
-    run_checked_rounds(runner, kind, live_count, 2 * live_count, 3, np.random.default_rng(seed))
+def test_direction_conflicts_with_no_live_update(strategy, kind):
+    # Hypothesis would draw other examples whenever a constant in an imported module changes.
+    draws, examples = np.random.default_rng(0), [(127, 1, [2])]
+    for live_count in [1, 2, 3, 5, 12, 40] * 3:
+        sizes = draws.choice([1, 2, 7, 60, 700, 16384], draws.integers(1, 4)).tolist()
+        examples.append((draws.integers(2**32), live_count, sizes))
+    for seed, live_count, sizes in examples:
+        runner, generator = RoundRunner(sizes, strategy=strategy), np.random.default_rng(seed)
+        run_checked_rounds(runner, kind, live_count, 2 * live_count, 3, generator)
 
 
 @each_strategy
@@ -87,6 +93,16 @@ def test_sign_compressed_updates_keep_the_cosine_bound(strategy):
         record = runner.run_round(deltas)
         check_round(runner, record, deltas, range(4))
         assert record.direction.any()
+
+
+@pytest.mark.parametrize(
+    "scale",
+    [1e-17, pytest.param(1e-19, marks=pytest.mark.xfail(strict=True, reason="squares underflow"))],
+)
+def test_tiny_update_is_a_constraint(scale):
+    deltas = 1 + 0.5 * np.random.default_rng(0).standard_normal((3, 64))
+    deltas[0] *= -scale
+    assert compute_cosines(deltas, RoundRunner([64]).run_round(deltas).direction).min() >= -1e-6
 
 
 def test_exactly_opposed_pair_does_not_block_the_other_members():

@@ -1,0 +1,12 @@
+# An update with values under 1e-18 in a layer is no constraint there (open)
+
+- **Found by:** a model tester of aggregation.
+- **How it showed:** The step had a cosine of -0.85 with a gradient of about 1e-19, and the report named nobody.
+- **Cause:** Squares of such values underflow in the float32 Gram kernels, so a mean square under 1e-36 counts as zero.
+- **Fix:** None.
+- **Failed attempts:** Not implemented, after reading the kernels: float64 Gram entries alone do not suffice. A
+  constraint's coefficient is up to the direction's length divided by the row's norm, and the weighted sums take float32
+  coefficients. With values up to 1e15, the floor is what keeps them finite. A fix needs a scale per row and layer in
+  every kernel, sketch and pass.
+- **Cost:** None.
+- **Test:** `test_tiny_update_is_a_constraint` in `tests/aggregation/test_invariants.py`, an expected failure.
