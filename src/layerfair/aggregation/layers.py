@@ -1,7 +1,7 @@
 """Per-layer solutions: merging of small layers, the bound on history, and buffer averages."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -50,19 +50,30 @@ class _Group:
         return self.solution.report.status if self.solution.report else None
 
 
-def partition_layers(layers: Sequence[LayerShape], row_count: int) -> list[range]:
+def partition_layers(
+    layers: Sequence[LayerShape], row_count: int, frozen_indexes: Collection[int] = ()
+) -> list[range]:
     """Split `layers` into contiguous ranges that can be solved independently.
 
     A layer with fewer parameters than rows may have to merge. It shares the range of the previous
-    larger trainable layer, or of the first one.
+    larger trainable layer, or of the first one. No layer can merge with those of `frozen_indexes`,
+    in which every live update is zero.
     """
     large_indices = [
         index
         for index, layer in enumerate(layers)
-        if not layer.is_buffer and layer.size >= row_count
+        if not layer.is_buffer and layer.size >= row_count and index not in frozen_indexes
     ]
     boundaries = [0, *large_indices[1:], len(layers)]
     return [range(start, stop) for start, stop in pairwise(boundaries) if stop > start]
+
+
+def list_frozen_indexes(
+    plan: RoundPlan, assessment: Assessment, grams: PartitionGrams
+) -> list[int]:
+    """Return the layers of `grams` in which every live update is zero."""
+    is_live = _select_live_rows(plan, assessment)
+    return [index for index in grams.layers if not grams.compute_norms([index])[is_live].any()]
 
 
 def solve_layers(

@@ -30,10 +30,16 @@ def list_layer_shapes(schema: ModelSchema) -> list[LayerShape]:
 
 
 def assign_layers(
-    schema: ModelSchema, row_count: int, server_count: int, server_indexes: Sequence[int]
+    schema: ModelSchema,
+    row_count: int,
+    server_count: int,
+    server_indexes: Sequence[int],
+    frozen_indexes: Sequence[int] = (),
 ) -> tuple[int, ...]:
     """Return each layer's server. Partitions for more rows are unions of those for fewer."""
-    partitions = partition_layers(list_layer_shapes(schema), round_row_count(row_count))
+    partitions = partition_layers(
+        list_layer_shapes(schema), round_row_count(row_count), frozen_indexes
+    )
     return tuple(
         _select_owner(index, len(partitions), server_count, server_indexes)
         for index, partition in enumerate(partitions)

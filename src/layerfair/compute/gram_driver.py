@@ -55,6 +55,8 @@ class GramMemory:
     schema: ModelSchema
     session: messages.GramSession | None = None
     """None if what the servers hold is unknown."""
+    frozen_indexes: tuple[int, ...] = ()
+    """The layers that no live update changed, in the last round whose result depended on that."""
     _layer_sets: list[_LayerSet] = field(default_factory=list)
     _server_indexes: tuple[int, ...] = ()
     """The servers of the latest job. Any other may lack `session`."""
@@ -64,13 +66,16 @@ class GramMemory:
     ) -> messages.GramSession:
         """Compute only the entries that the servers lack. Rows are immutable objects."""
         server_count = job.control.table.server_count
-        owners = assign_layers(self.schema, max_row_count, server_count, job.server_indexes)
+        owners = assign_layers(
+            self.schema, max_row_count, server_count, job.server_indexes, self.frozen_indexes
+        )
+        layout = (owners, sketch_widths, self.frozen_indexes)
         session, self.session = self.session, None
         if not set(job.server_indexes).issubset(self._server_indexes):
             session = None
         self._server_indexes = job.server_indexes
-        if not session or (session.layer_owners, session.sketch_widths) != (owners, sketch_widths):
-            session = messages.GramSession(uuid.uuid4().hex, owners, sketch_widths)
+        if not session or session != messages.GramSession(session.session_id, *layout):
+            session = messages.GramSession(uuid.uuid4().hex, *layout)
             await self._resume_session(job, session)
         for layer_set in self._layer_sets:
             await _extend_rows(job, session, layer_set, row_ids)

@@ -164,7 +164,8 @@ class GramService:
     async def solve_layers(self, request: messages.SolveRequest) -> bytes:
         state = self._get_state(request.session)
         state.partials, state.solve_request = {}, request
-        partitions = partition_layers(self._layers, _count_rows(state.totals))
+        row_count, frozen_indexes = _count_rows(state.totals), request.session.frozen_indexes
+        partitions = partition_layers(self._layers, row_count, frozen_indexes)
         return await self._run_solves(
             state, [(indexes, None) for indexes in partitions if indexes.start in state.totals]
         )

@@ -34,6 +34,8 @@ class GramSession:
     session_id: str
     layer_owners: tuple[int, ...]
     sketch_widths: tuple[int, ...]
+    frozen_indexes: tuple[int, ...] = ()
+    """The argument of `partition_layers`."""
 
 
 @dataclass(frozen=True)

@@ -6,9 +6,18 @@ import time
 from collections.abc import Mapping, Sequence
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.aggregation import Assessment, RoundOutcome, RoundPlan, assess_round, finish_round
+from layerfair.aggregation import (
+    Assessment,
+    LayerSolution,
+    RoundOutcome,
+    RoundPlan,
+    assess_round,
+    finish_round,
+    partition_layers,
+)
 from layerfair.aggregation.passes.verification import RoundPasses
 from layerfair.compute import messages
+from layerfair.compute.assignment import list_layer_shapes
 from layerfair.compute.gram_driver import GramMemory, Job
 from layerfair.compute.tasks import merge_results
 from layerfair.tensors.sketches import plan_sketch_widths, remove_sketches
@@ -28,12 +37,35 @@ async def solve_round(
         passes = RoundPasses(plan.settings.max_history_share)
         payloads = await _run_passes(job, session, inputs, passes)
         if not passes.unsolved_indexes:
+            if _update_frozen_indexes(grams, passes.solutions, len(row_ids)):
+                continue
             outcome = finish_round(plan, assessment, passes.solutions)
             return outcome, messages.StepDescription(payloads, outcome.steps, outcome.state.version)
         names = [grams.schema.layers[index].name for index in sorted(passes.unsolved_indexes)]
         logger.warning("the sketches of %s gave no direction; using exact Gram matrices", names)
         failure_count += 1
         widths = remove_sketches(widths, passes.unsolved_indexes, failure_count)
+
+
+def _update_frozen_indexes(
+    grams: GramMemory, solutions: Sequence[LayerSolution], row_count: int
+) -> bool:
+    """Return whether the round must be solved again, because small layers had other neighbours.
+
+    Layers are assigned to servers before it is known which of them are frozen.
+    """
+    layers = list_layer_shapes(grams.schema)
+    reports = {index: item.report for index, item in enumerate(solutions) if item.report}
+    frozen = tuple(index for index, report in reports.items() if report.status == "frozen")
+    needs_neighbour = any(
+        layers[index].size < row_count and (report.status == "blocked" or report.layer_names[1:])
+        for index, report in reports.items()
+    )
+    used = partition_layers(layers, row_count, grams.frozen_indexes)
+    if not needs_neighbour or used == partition_layers(layers, row_count, frozen):
+        return False
+    grams.frozen_indexes = frozen
+    return True
 
 
 async def _assess_round(

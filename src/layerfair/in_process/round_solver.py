@@ -8,6 +8,7 @@ import numpy as np
 from layerfair import aggregation
 from layerfair.aggregation import Assessment, LayerShape, PartitionGrams, RoundOutcome, RoundPlan
 from layerfair.aggregation.grams import rescale_gram
+from layerfair.aggregation.layers import list_frozen_indexes
 from layerfair.aggregation.passes.planning import plan_steps, replan_step
 from layerfair.aggregation.passes.verification import RoundPasses
 from layerfair.in_process.encodings import Encodings
@@ -53,8 +54,9 @@ def _run_passes(
 
     passes = RoundPasses(plan.settings.max_history_share)
     direction = np.zeros(schema.coordinate_count, np.float32)
+    frozen_indexes = list_frozen_indexes(plan, assessment, select_grams(range(len(shapes))))
     # A solve is many short NumPy calls, which threads made up to 15x slower.
-    for indexes in aggregation.partition_layers(shapes, len(plan.rows)):
+    for indexes in aggregation.partition_layers(shapes, len(plan.rows), frozen_indexes):
         passes.add_steps(plan_steps(plan, assessment, select_grams(indexes), bit_counts))
     while passes.pending and not passes.unsolved_indexes:
         products = matrix.run_pass(passes.pending, direction, encodings.round_direction)
