@@ -127,9 +127,10 @@ def test_positional_batch_norm_statistics_are_buffers(counter):
     arrays = [np.ones((4, 4), np.float32), *vectors, *counter, np.ones((4, 2), np.float32)]
     names = conversion.generate_tensor_names(arrays)
     layers = FairAggregator(dict(zip(names, arrays, strict=True))).schema.layers
-    assert [(layer.size, layer.is_buffer) for layer in layers[:3]] == [
+    assert [(layer.size, layer.is_buffer) for layer in layers] == [
         (28, False),
         (8, False),
+        *[(1, True)] * len(counter),
         (8, True),
     ]
 

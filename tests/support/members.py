@@ -24,10 +24,13 @@ def perturb_weights(model, seed=0):
     } | {name: model.published_weights[name] for name in model.frozen_names}
 
 
-def publish_next_version(client):
+def publish_next_version(client, tied_names=()):
     """Submit an update, and return the version that includes it once it is evaluated."""
     model = client.fetch_model()
-    receipt = client.submit_update(model, perturb_weights(model), EVALUATION)
+    weights = perturb_weights(model)
+    for name in tied_names:
+        weights[name] = weights[tied_names[0]]
+    receipt = client.submit_update(model, weights, EVALUATION)
     model = client.fetch_model(after_version=receipt.round_number - 1, timeout=60)
     client.submit_evaluation(model, EVALUATION)
     return model

@@ -10,7 +10,7 @@ from layerfair import Client, FairAggregator, MemberUpdate
 from layerfair.aggregation import UpdateSummary
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
-from layerfair.errors import InvalidUpdateError
+from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.tensors.model_file import TIED_METADATA_KEY, import_model, write_model
 
 TIED_NAMES = [["a.weight", "b.weight"], ["a.running_mean", "b.running_mean"]]
@@ -83,3 +83,15 @@ def test_server_refuses_an_update_that_separates_tied_tensors(tmp_path):
                 for first, second in TIED_NAMES:
                     assert weights[first].tobytes() == weights[second].tobytes()
                     assert (weights[first] != model.weights[first]).any()
+
+
+@pytest.mark.parametrize(
+    ("name", "is_transposed", "message"),
+    [("b.weight", True, "not in the same order"), ("b.running_mean", False, "are buffers")],
+)
+def test_tie_that_steps_would_separate_is_refused_at_import(name, is_transposed, message, tmp_path):
+    matrix = create_weights()["a.weight"]
+    weights = {"a.weight": matrix, name: matrix.T if is_transposed else matrix}
+    write_model(weights, tmp_path / "saved", {TIED_METADATA_KEY: json.dumps([list(weights)])})
+    with pytest.raises(InvalidModelError, match=message):
+        import_model(tmp_path / "saved", tmp_path / "imported")

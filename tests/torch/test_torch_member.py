@@ -169,13 +169,13 @@ def test_the_loop_survives_an_outage(cluster):
 
 
 def test_a_stale_update_is_reported_and_the_loop_continues(cluster, caplog):
-    versions = []
+    versions, tied_names = [], ("encoder.weight", "decoder.weight")
     kit_directory = cluster.member_kits["a"]
     with Client(cluster.member_kits["b"]) as other_client:
         for version in adapter.iterate_rounds(kit_directory, Network(), evaluate, round_count=1):
             versions.append(version)
             for _ in range(3 if version == 0 else 0):
-                publish_next_version(other_client)
+                publish_next_version(other_client, tied_names)
     assert versions == [0, 3]
     assert "version 0 was refused" in caplog.text
 

@@ -4,6 +4,7 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import replace
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -98,27 +99,43 @@ def build_schema(
                 is_frozen=name in frozen_names,
             )
         )
-    groups = _select_equal_groups(weights, tied_names or (), frozen_names)
+    schema = ModelSchema(tuple(tensors), tuple(model_layers))
+    groups = [
+        group
+        for group in list_tied_groups(schema, tied_names or ())
+        # A symmetric matrix may be tied to its transpose.
+        if not find_tie_conflict(schema, weights, group) and not _is_symmetric(weights[group[0]])
+    ]
     metadata = {TIED_METADATA_KEY: json.dumps(groups)} if groups else {}
-    return ModelSchema(tuple(tensors), tuple(model_layers), header_metadata=metadata)
+    return replace(schema, header_metadata=metadata)
+
+
+def list_tied_groups(schema: ModelSchema, tied_names: Sequence[Sequence[str]]) -> list[list[str]]:
+    """Return the sorted groups of `tied_names`, without frozen tensors and unknown names."""
+    names = {tensor.name for tensor in schema.tensors if not tensor.is_frozen}
+    groups = (sorted(names.intersection(group)) for group in tied_names)
+    return sorted(group for group in groups if len(group) > 1)
 
 
 def _get_module_name(tensor_name: str) -> str:
     return re.sub(r"(?<=.)[./][^./]*$", "", tensor_name)
 
 
-def _select_equal_groups(
-    weights: Mapping[str, NDArray[Any]], tied_names: Sequence[Sequence[str]], frozen_names: set[str]
-) -> list[list[str]]:
-    """Return the tied groups whose tensors are equal, and not transposed views of one another."""
-    groups = (sorted(weights.keys() & set(group) - frozen_names) for group in tied_names)
-    return sorted(
-        group
-        for group in groups
-        if len(group) > 1
-        and all(np.array_equal(weights[group[0]], weights[name]) for name in group[1:])
-        and ((first := weights[group[0]]).ndim < 2 or not np.array_equal(first, first.T))
-    )
+def find_tie_conflict(
+    schema: ModelSchema, weights: Mapping[str, NDArray[Any]], names: Sequence[str]
+) -> str | None:
+    """Return why rounded updates and steps would separate the tied `names`, if they would."""
+    layers = [schema.layers[schema.tensor_by_name[name].layer_index] for name in names]
+    if len({layer.is_buffer for layer in layers}) > 1:
+        return "only some of them are buffers"
+    first, *others = (np.ravel(weights[name]) for name in names)
+    if not all(np.array_equal(first, other) for other in others):
+        return "their values are not in the same order"
+    return None
+
+
+def _is_symmetric(array: NDArray[Any]) -> bool:
+    return array.ndim > 1 and np.array_equal(array, array.T)
 
 
 def _check_weights(weights: Mapping[str, NDArray[Any]]) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.errors import InvalidModelError
-from layerfair.tensors.grouping import build_schema
+from layerfair.tensors.grouping import build_schema, find_tie_conflict, list_tied_groups
 from layerfair.tensors.header import (
     LENGTH_PREFIX_BYTES,
     Header,
@@ -181,6 +181,13 @@ def import_weights(
 ) -> ModelSchema:
     """Like `import_model`, for the tensors and metadata of a file. Raises ValueError."""
     schema = _derive_schema(weights, metadata, layers, buffers, frozen)
+    tied_names = _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]])
+    for names in list_tied_groups(schema, tied_names or ()):
+        if conflict := find_tie_conflict(schema, weights, names):
+            raise InvalidModelError(
+                f"tensors {names} share memory but would not stay identical, because {conflict}; "
+                "register one of them, and derive the others from it in the forward pass"
+            )
     if is_exported(metadata):  # Keeping its header keeps its digest.
         described = metadata if LAYERS_METADATA_KEY in metadata else {}
     else:
