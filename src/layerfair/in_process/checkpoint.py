@@ -30,6 +30,9 @@ class CheckpointHeader:
     # Formats 1 and 2 have no releases.
     releases: ReleaseRecord | None = None
     format_version: Literal[1, 2, 3] = 3
+    # In the caller's order. Earlier files have none.
+    tensor_names: tuple[str, ...] = ()
+    pinned_versions: tuple[int, ...] = ()
 
 
 def write_checkpoint(path: Path, header: CheckpointHeader, arrays: Weights) -> None:

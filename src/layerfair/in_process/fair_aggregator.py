@@ -84,10 +84,10 @@ class FairAggregator:
 
     `layers` maps a layer name to glob patterns of tensor names. `buffers` and `frozen` list
     patterns of statistics and of constant tensors; see `build_schema`. The last
-    `retained_version_count` versions can be restored (default: 144, or as many as fit in 512 MiB).
-    `releases` has a candidate every `release_interval` rounds, and the model to deploy. Memory
-    holds one float32 copy of each member's last update, and three for releases. An instance is not
-    thread-safe.
+    `retained_version_count` versions can be restored (default: 144, or as many as fit in 512 MiB),
+    and so can `pinned_versions`. `releases` has a candidate every `release_interval` rounds, and
+    the model to deploy. Memory holds one float32 copy of each member's last update, and three for
+    releases. An instance is not thread-safe.
     """
 
     def __init__(
@@ -106,6 +106,7 @@ class FairAggregator:
         initial_version: int = 0,
         max_staleness: int = DEFAULT_MAX_STALENESS,
         retained_version_count: int | None = None,
+        pinned_versions: Iterable[int] = (),
         release_interval: int = DEFAULT_RELEASE_INTERVAL,
         thread_count: int | None = None,
         # False keeps references to the deltas as history, which saves their size in memory and
@@ -128,6 +129,7 @@ class FairAggregator:
             thread_count = count_usable_cpus() if is_large else 1
         self._max_staleness = validate_count("max_staleness", max_staleness, 0)
         self._retained_count = validate_count("retained_version_count", retained_version_count, 1)
+        self._pinned_versions = {validate_count("pinned_versions", v, 0) for v in pinned_versions}
         self._thread_count = validate_count("thread_count", thread_count, 1)
         self.encodings = encodings
         initial_version = validate_count("initial_version", initial_version, 0)
@@ -177,7 +179,7 @@ class FairAggregator:
             raise ValueError(
                 f"restore_version={restore_version!r} is not retained; versions "
                 f"{max(0, self.version - self._retained_count + 1)} to {self.version} are "
-                "(see retained_version_count)"
+                "(see retained_version_count and pinned_versions)"
             )
         if isinstance(removed_member_ids, str):
             removed_member_ids = [removed_member_ids]
@@ -219,7 +221,9 @@ class FairAggregator:
             if not is_valid[index]:
                 for tensor in self.schema.tensors:
                     check_delta_values(tensor.name, get_values(tensor.name), tensor.is_frozen)
-            check_tied_changes(self.schema, lambda *names: np.array_equal(*map(get_values, names)))
+            check_tied_changes(
+                self.schema, lambda a, b: np.array_equal(get_values(a), get_values(b))
+            )
             return self.encodings.round_update(self.schema, row)
 
         return self._run_round(updates, read_delta, evaluations, RoundInputs(), None)
@@ -242,6 +246,8 @@ class FairAggregator:
             tuple(self._versions),
             encodings=self.encodings,
             releases=self.releases.record,
+            tensor_names=tuple(self._versions[self.version]),
+            pinned_versions=tuple(sorted(self._pinned_versions)),
         )
         write_checkpoint(Path(path), header, arrays | self.releases.export_arrays())
 
@@ -249,10 +255,9 @@ class FairAggregator:
     def load(cls, path: str | os.PathLike[str], *, thread_count: int | None = None) -> Self:
         """Return an aggregator that continues exactly where the one passed to `save` was."""
         header, arrays = read_checkpoint(Path(path))
+        names = header.tensor_names or tuple(header.schema.tensor_by_name)
         versions = {
-            version: {
-                t.name: arrays[f"versions/{version}/{t.name}"].copy() for t in header.schema.tensors
-            }
+            version: {name: arrays[f"versions/{version}/{name}"].copy() for name in names}
             for version in header.retained_versions
         }
         aggregator = cls(
@@ -263,6 +268,7 @@ class FairAggregator:
             initial_version=header.state.version,
             max_staleness=header.max_staleness,
             retained_version_count=header.retained_version_count,
+            pinned_versions=header.pinned_versions,
             thread_count=thread_count,
         )
         aggregator.schema, aggregator.state = header.schema, header.state
@@ -314,7 +320,7 @@ class FairAggregator:
             version: retained
             for version, retained in self._versions.items()
             if version > self.version - self._retained_count
-            or version == self.state.last_good_version
+            or version in (self.state.last_good_version, *self._pinned_versions)
         }
         self._versions[self.version] = weights
         if inputs.restore_version is not None:

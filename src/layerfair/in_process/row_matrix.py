@@ -15,6 +15,7 @@ from layerfair.errors import InvalidUpdateError
 from layerfair.in_process.threads import MapFunction
 from layerfair.tensors import ModelSchema, check_delta_layout, check_delta_values
 from layerfair.tensors.deltas import check_tied_changes, convert_to_array
+from layerfair.tensors.gradients import Delta
 from layerfair.tensors.quantization import BLOCK_SIZE
 from layerfair.tensors.sketches import get_signs, sketch_rows
 from layerfair.tensors.tiles import Piece, get_tiling
@@ -37,7 +38,13 @@ class DeltaView:
             raise InvalidUpdateError(
                 f"delta must map tensor names to arrays, received {type(delta).__name__}"
             )
-        arrays = {name: convert_to_array(name, value) for name, value in delta.items()}
+        local_names = delta.local_names if isinstance(delta, Delta) else ()
+        arrays = {
+            tensor.name: np.zeros(tensor.shape, np.float32)
+            for tensor in schema.tensors
+            if tensor.name not in delta and (tensor.is_frozen or tensor.name in local_names)
+        }
+        arrays |= {name: convert_to_array(name, value) for name, value in delta.items()}
         check_delta_layout(schema, {name: array.shape for name, array in arrays.items()})
         self.arrays: dict[str, Vector] = {}
         for tensor in schema.tensors:
