@@ -38,7 +38,7 @@ class AuditEntry:
     request_id: str
     address: str | None
     credential_name: str | None = None
-    """None for a restore, and before format version 3, which had only one administrator."""
+    """None for a restore or a change in the servers' files, and before format version 3."""
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
+from layerfair.admin_actions.server_changes import audit_agreed_settings, record_machine
 from layerfair.config import CONFIG_FILE_NAME, ServerConfig
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_identity import (
@@ -20,7 +21,7 @@ from layerfair.deployment_identity import (
     read_stored_identities,
 )
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.metadata import RECHECK_SECONDS, Snapshot, Transaction
+from layerfair.metadata import RECHECK_SECONDS, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_revision
 from layerfair.rounds.schemas import read_schema
@@ -136,7 +137,7 @@ class IdentityMonitor:
         self.stored_identity: DeploymentIdentity | None = None
         """None until the coordinator has migrated the metadata to this release."""
         self._settings_difference: str | None = None
-        self._certificate_key: str | None = None
+        self._recorded_serial: str | None = None
         self._checked_revision: int | None = None
         self._discard_count = node.table.metadata_condition.discard_count
 
@@ -156,10 +157,12 @@ class IdentityMonitor:
         """Let a restore revoke the certificate, which an older deployment directory lacks."""
         # The file may be being replaced, or the deployment sealed. The next check tries again.
         with suppress(OSError, ValueError, UnavailableError):
-            key = f"{keys.CERTIFICATES}{read_serial(self._node.config.identity_path):x}"
-            if key != self._certificate_key:
-                await self._node.metadata.commit(Transaction(puts={key: b""}))
-                self._certificate_key = key
+            config, metadata = self._node.config, self._node.metadata
+            serial = f"{read_serial(config.identity_path):x}"
+            if serial != self._recorded_serial and await record_machine(
+                metadata, config.address, serial
+            ):
+                self._recorded_serial = serial
 
     async def _check_next_change(self) -> None:
         config, metadata = self._node.config, self._node.metadata
@@ -167,6 +170,8 @@ class IdentityMonitor:
         identity = _check_metadata(config, snapshot)
         server_names = [server.name for server in config.servers]
         if record := plan_file_record(snapshot, server_names, config.address.name, config.rounds):
+            if identity and identity.is_current:  # An earlier release may not read the entry.
+                record = await audit_agreed_settings(metadata, record)
             await metadata.commit(record)
             return
         difference = describe_differing_files(snapshot).get(config.address.name)
