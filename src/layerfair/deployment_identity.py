@@ -13,8 +13,9 @@ from typing import Final, Literal
 
 from pydantic import ValidationError
 
-from layerfair._support.checksummed_json import read_json_file
-from layerfair._support.serialization import decode_json, decode_stored_json
+from layerfair._support.checksummed_json import add_checksum, read_json_file
+from layerfair._support.files import replace_file
+from layerfair._support.serialization import decode_json, decode_stored_json, encode_json
 from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
@@ -151,6 +152,12 @@ def _read_identity_copy(config: ServerConfig) -> bytes | None:
         if file.is_verified or decode_json(DeploymentIdentity, file.content).predates_ids:
             return file.content
     return None
+
+
+def mark_data_directory(config: ServerConfig) -> None:
+    """Store the ID at once, since the metadata has no identity while a backup or move is loaded."""
+    content = add_checksum(encode_json(build_server_identity(config)))
+    replace_file(config.data_directory / IDENTITY_FILE_NAME, content)
 
 
 def read_stored_identities(config: ServerConfig) -> dict[Path, bytes]:

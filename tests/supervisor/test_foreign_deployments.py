@@ -65,6 +65,15 @@ def test_new_server_refuses_the_data_of_an_earlier_release(tmp_path, release, se
         assert_data_is_refused(server)
 
 
+async def test_data_directory_is_bound_before_it_holds_a_version(start_metadata_cluster, tmp_path):
+    """An abandoned move leaves such a directory."""
+    (old,) = (await start_metadata_cluster(1)).servers
+    old.kill()
+    with closing(start_cluster(tmp_path / "new")) as cluster:
+        shutil.copytree(old.data_directory, cluster.servers[0].data_directory)
+        assert_data_is_refused(cluster.servers[0])
+
+
 async def test_predecessor_with_a_valid_certificate_is_no_peer(
     start_metadata_cluster, tmp_path_factory
 ):

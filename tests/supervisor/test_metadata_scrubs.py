@@ -7,8 +7,10 @@ from support.cluster import start_cluster, wait_until
 from support.etcd_versions import parametrize_etcd
 from support.injection import wait_until_healthy
 from support.metadata_cluster import (
+    connect,
     read_member_id,
     read_value,
+    retry_until,
     start_servers,
     wait_for_log,
     wait_until_recorded,
@@ -16,9 +18,19 @@ from support.metadata_cluster import (
 )
 from support.raw_api import RawApi, connect_members
 
+from layerfair.cluster.local import stop_servers
 from layerfair.config import Limits
+from layerfair.metadata import Transaction
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.etcd_process import get_etcd_directory
+
+RUN_WITH_SHORT_SCRUB_INTERVAL = """
+import runpy, sys
+from layerfair.supervisor import scrub
+scrub.SCRUB_INTERVAL_SECONDS = 1.0
+sys.argv.pop(0)
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
 
 
 def get_database_path(server):
@@ -109,11 +121,43 @@ async def test_damaged_log_is_replaced_once_the_others_have_a_quorum(
     assert not any("rejoining" in server.log_path.read_text() for server in (b, c))
 
 
-@pytest.mark.parametrize("pattern", ["record.json", "etcd-version-v1", "etcd/member/wal/*.wal"])
+@pytest.mark.parametrize("damaged_count", [1, 2])
+async def test_corrupt_value_never_replaces_the_intact_one(start_metadata_cluster, damaged_count):
+    """With two damaged servers, one has received the other's database as a snapshot."""
+    cluster = await start_metadata_cluster(3)
+    intact, *others = cluster.servers
+    damaged, absent = others[:damaged_count], others[damaged_count:]
+    transaction = Transaction(puts={"score": b"original value"}, checksummed_keys={"score"})
+    async with connect(intact) as store:
+        await retry_until(lambda: store.commit(transaction))
+    for server in cluster.servers:
+        await read_value(server)
+    stop_servers(cluster.servers)
+    for server in damaged:
+        overwrite_text(get_database_path(server), b"original value", b"modified value")
+        # A server that has the same damage as its peer notices it only in a later comparison.
+        server.command[1:2] = ["-c", RUN_WITH_SHORT_SCRUB_INTERVAL]
+    for server in (intact, *damaged):
+        server.start()
+    for server in damaged:
+        await wait_for_log(server, "the etcd database is corrupt")
+    if absent:
+        await write_value(intact, b"2")  # This needs the vote of the damaged server.
+        await start_servers(absent)
+    for server in damaged:
+        await wait_for_log(server, "promoted to voter")
+    for server in cluster.servers:
+        assert await read_value(server, "score") == b"original value"
+    assert "rejoining" not in intact.log_path.read_text()
+
+
+@pytest.mark.parametrize(
+    "pattern", ["*/record.json", "*/etcd-version-v1", "*/etcd/member/wal/*.wal", "revoked.crl"]
+)
 async def test_server_with_an_unreadable_file_recovers(start_metadata_cluster, pattern):
     a, _, c = (await start_metadata_cluster(3)).servers
     c.kill()
-    (path,) = c.config.metadata_directory.glob(pattern)
+    (path,) = c.data_directory.glob(pattern)
     path.unlink()
     path.symlink_to("/proc/self/mem")  # A read at offset 0 fails with EIO.
     await write_value(a, b"2")

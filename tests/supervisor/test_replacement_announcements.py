@@ -1,6 +1,9 @@
 """A machine is retired only by its own replacement, and only when the others can spare it."""
 
 import asyncio
+import ssl
+from contextlib import closing
+from http.client import HTTPException, HTTPSConnection
 
 import pytest
 from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
@@ -108,3 +111,29 @@ async def test_empty_disk_learns_the_addresses_of_replaced_peers(
     await write_value(new, b"2")
     a.start()
     assert await read_value(a) == b"2"
+
+
+async def test_open_etcd_connection_of_a_replaced_machine_is_ended(
+    start_metadata_cluster, create_replacement
+):
+    cluster = await start_metadata_cluster(3)
+    a, _, old = cluster.servers
+    old.kill()
+    context = ssl.create_default_context(cafile=old.config.ca_path)
+    context.load_cert_chain(old.config.identity_path)
+    address = a.config.address
+    connection = HTTPSConnection(address.host, address.etcd_client_port, context=context)
+
+    def is_key_readable():
+        try:
+            connection.request("POST", "/v3/kv/range", b'{"key":"AA==","serializable":true}')
+            return b"revision" in connection.getresponse().read()
+        except (OSError, HTTPException):
+            return False
+
+    with closing(connection):
+        assert is_key_readable()
+        new = create_replacement(cluster, "server-3")
+        use_metadata_server(new)
+        await start_servers([new])
+        wait_until(lambda: not is_key_readable())

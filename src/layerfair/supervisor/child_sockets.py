@@ -1,6 +1,7 @@
-"""Discard the unsent bytes in the sockets of a child process."""
+"""End the connections of a child process, and discard their unsent bytes."""
 
 import ctypes
+import errno
 import os
 import sys
 from contextlib import ExitStack, suppress
@@ -11,11 +12,11 @@ _SYS_PIDFD_GETFD = 438  # Linux 5.6 and later. Python has no wrapper.
 _UNSPECIFIED_ADDRESS = bytes(16)  # Connecting a TCP socket to AF_UNSPEC resets it; see connect(2).
 
 
-def reset_accepted_connections(child: psutil.Process, port: int) -> None:
-    """Reset the connections that `child` accepted on `port`, where the platform permits that."""
+def reset_accepted_connections(child: psutil.Process, port: int) -> bool:
+    """Reset the connections that `child` accepted on `port`. False if the platform forbids that."""
     if sys.platform != "linux" or not hasattr(os, "pidfd_open"):
-        return
-    libc = ctypes.CDLL(None)
+        return False
+    libc = ctypes.CDLL(None, use_errno=True)
     with suppress(OSError, psutil.Error), ExitStack() as stack:
         stack.callback(os.close, process_descriptor := os.pidfd_open(child.pid))
         for connection in child.net_connections("tcp"):
@@ -24,3 +25,7 @@ def reset_accepted_connections(child: psutil.Process, port: int) -> None:
                 if descriptor >= 0:
                     libc.connect(descriptor, _UNSPECIFIED_ADDRESS, len(_UNSPECIFIED_ADDRESS))
                     os.close(descriptor)
+                elif ctypes.get_errno() != errno.EBADF:  # Else it was closed meanwhile.
+                    return False
+        return True
+    return False

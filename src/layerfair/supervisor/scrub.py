@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from layerfair._support.quorum import get_majority_count
-from layerfair.config import ServerConfig
+from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
@@ -18,6 +18,7 @@ from layerfair.supervisor.file_scrub import find_damaged_file
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import DatabaseState, Peers
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS
+from layerfair.tls.revocation import extend_revocation_list
 
 SCRUB_INTERVAL_SECONDS = 60.0
 RECHECK_SECONDS = 2.0
@@ -84,6 +85,9 @@ class Scrubber:
         await asyncio.sleep(min(interval, MAX_FIRST_FILE_SCRUB_SECONDS))
         while True:
             try:
+                # etcd refuses every connection while this file is damaged.
+                serials = list_revoked_serials(self._peers.servers)
+                extend_revocation_list(self._config.revocation_list_path, serials)
                 if damage := await find_damaged_file(self._config, get_log_index()):
                     self._set_problem("files", damage)
                     return damage

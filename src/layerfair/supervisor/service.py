@@ -9,15 +9,17 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
+import psutil
 from pydantic import ValidationError
 
-from layerfair._support.concurrency import get_first_result, sleep_until_tick
+from layerfair._support.concurrency import gather_or_cancel, get_first_result, sleep_until_tick
 from layerfair._support.sockets import listen_on_port
-from layerfair.config import ServerConfig
+from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import disk, etcd_cluster
+from layerfair.supervisor.child_sockets import reset_accepted_connections
 from layerfair.supervisor.comparison import Outcome
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
@@ -38,7 +40,7 @@ from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.replacement import announce_machine
 from layerfair.supervisor.scrub import CORRUPTION, Scrubber
-from layerfair.supervisor.standalone import prepare_database
+from layerfair.supervisor.standalone import prepare_database, watch_database
 from layerfair.supervisor.stores import open_local_etcd
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 from layerfair.tls.certificates import warn_before_expiry
@@ -48,6 +50,7 @@ IDLE_RECORD_INTERVAL_SECONDS = 10.0
 """Without a write or an election, an older copy of the disk lacks only the entries of reads."""
 EXIT_POLL_INTERVAL_SECONDS = 0.25
 PEER_POLL_INTERVAL_SECONDS = 5.0
+RESTART_SPACING_SECONDS = 5.0
 STABLE_RUN_SECONDS = 60.0
 MAX_DAMAGE_REPORTS = 3
 # Doubles after each expiry, so that a large database on a slow link eventually has enough time.
@@ -164,6 +167,7 @@ class _Supervisor:
             asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(QuotaMaintainer(store, self._config.etcd_quota_bytes).run()),
             asyncio.create_task(self._poll_peers()),
+            asyncio.create_task(self._disconnect_revoked_machines(process)),
         ]
         try:
             while process.poll() is None:
@@ -183,6 +187,24 @@ class _Supervisor:
             await sleep_until_tick(PEER_POLL_INTERVAL_SECONDS)
             with suppress(OSError):  # A full disk cannot store a new address.
                 await self._peers.fetch_reports()
+
+    async def _disconnect_revoked_machines(self, process: subprocess.Popen[bytes]) -> None:
+        """etcd checks revocations only in a handshake. Returns if it must be restarted."""
+        config, serials = self._config, list_revoked_serials(self._peers.servers)
+        ports = (config.address.etcd_client_port, get_peer_listen_port(config))
+        with suppress(psutil.NoSuchProcess):
+            child = psutil.Process(process.pid)
+            while True:
+                while serials == list_revoked_serials(self._peers.servers):
+                    await sleep_until_tick(RECORD_INTERVAL_SECONDS)
+                serials = list_revoked_serials(self._peers.servers)
+                if not all(
+                    await gather_or_cancel(
+                        asyncio.to_thread(reset_accepted_connections, child, port) for port in ports
+                    )
+                ):
+                    logger.warning("etcd will be restarted, to disconnect a replaced machine")
+                    return await asyncio.sleep(config.server_index * RESTART_SPACING_SECONDS)
 
     async def _scrub_database(self, scrubber: Scrubber) -> None:
         """Return once the database is known to be damaged, and etcd should be stopped."""
@@ -309,7 +331,8 @@ async def supervise_metadata(
     """
     if len(config.servers) == 1:
         prepare_database(config)
-        await warn_before_expiry(config.identity_path)  # Never returns: SQLite needs no process.
+        # Neither returns. SQLite needs no process.
+        await get_first_result([watch_database(config), warn_before_expiry(config.identity_path)])
     _check_etcd_ports(config)
     peers = Peers(config)
     expiry_task = asyncio.create_task(warn_before_expiry(config.identity_path))

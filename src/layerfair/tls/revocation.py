@@ -1,7 +1,7 @@
 """The certificate revocation list that etcd reads at each handshake."""
 
+import errno
 from collections.abc import Set
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -9,18 +9,25 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair._support.files import replace_file
 from layerfair.tls.certificates import AUTHORITY_VALIDITY_DAYS
 
 
 def extend_revocation_list(path: Path, serials: Set[int]) -> None:
-    """Add `serials` to the list at `path`. It is written only if it is missing or changes.
+    """Add `serials` to the list at `path`. It is written only if it is unreadable or changes.
 
     etcd trusts this local file and does not verify its signature. Servers do not hold the
     authority's key, so a temporary key signs it.
     """
-    with suppress(FileNotFoundError, ValueError, x509.InvalidVersion):
+    try:
         listed = {entry.serial_number for entry in x509.load_der_x509_crl(path.read_bytes())}
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, *DAMAGE_ERRORS):
+            raise
+    except (ValueError, x509.InvalidVersion):
+        pass
+    else:
         if serials <= listed:
             return
         serials = serials | listed
