@@ -12,6 +12,7 @@ from support.raw_api import connect_members
 
 from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.serialization import decode_json
+from layerfair.metadata.checksums import verify_entry
 from layerfair.rounds.records import Member
 
 
@@ -99,7 +100,8 @@ def test_newer_metadata_is_refused(single_server, key, fields, expected_text):
         query = "SELECT value FROM entries WHERE key = ?"
         (original,) = database.execute(query, [key.encode()]).fetchone()
         update = "UPDATE entries SET value = ? WHERE key = ?"
-        database.execute(update, [json.dumps(json.loads(original) | fields).encode(), key.encode()])
+        document = json.loads(verify_entry(key.encode(), original)[1]) | fields
+        database.execute(update, [json.dumps(document).encode(), key.encode()])
         try:
             assert_refused(single_server, expected_text)
         finally:

@@ -88,10 +88,12 @@ async def serve_report(
             message = _PeerMessage.model_validate_json(await request.read() or b"{}")
         except (ValidationError, ConnectionError):
             return web.Response(status=400)
-        if peers.is_foreign(message):
-            return web.Response(status=421, text="this server belongs to another deployment")
         connection = request.get_extra_info("ssl_object")  # None if it was closed meanwhile.
-        if connection is None or is_peer_revoked(config, connection):
+        is_revoked = connection is None or is_peer_revoked(config, connection)
+        if peers.is_foreign(message):
+            text = "this server belongs to another deployment"
+            return web.Response(status=403 if is_revoked else 421, text=text)
+        if is_revoked:
             # The addresses tell a replaced machine to stop.
             refusal = get_report().model_copy(update={"record": None, "is_etcd_running": False})
             return web.json_response(text=refusal.model_dump_json(), status=403)
