@@ -164,3 +164,13 @@ def test_invalid_paired_evaluations_are_refused():
     aggregator.aggregate([MemberUpdate("a", {"w": np.ones(2)}, 1.0, 10)])
     with pytest.raises(ValueError, match="only one has 'a'"):
         aggregator.releases.submit_evaluations({"a": valid})
+
+
+def test_update_of_a_discarded_version_is_rejected_after_many_restores():
+    aggregator = FairAggregator({"w": np.zeros(1)}, max_staleness=50)
+    for _ in range(2):
+        aggregator.aggregate([MemberUpdate("a", {"w": np.ones(1)}, 0.5, 100)])
+    for version in (1, *range(3, 15)):
+        aggregator.aggregate([], restore_version=version)
+    result = aggregator.aggregate([MemberUpdate("b", {"w": np.ones(1)}, 0.5, 100, base_version=2)])
+    assert "was discarded" in result.rejections["b"]

@@ -26,9 +26,13 @@ def test_best_model_after_a_shift_is_the_release_for_the_new_data(driver, cluste
 
 def test_best_model_is_a_recent_version_once_releases_have_stalled(driver, cluster):
     driver.complete_round(accuracy=0.99)
-    driver.decide_candidate(0.97)
-    models = [driver.complete_round(0.85 if index == 15 else 0.8) for index in range(20)]
-    assert export_best(cluster) == models[15].digest
+    release = driver.decide_candidate(0.82)
+    for _ in range(20):
+        driver.complete_round(0.8)
+    assert driver.get_status()["is_stalled"]
+    assert export_best(cluster) == release["digest"]
+    models = [driver.complete_round(0.85 if index == 1 else 0.8) for index in range(3)]
+    assert export_best(cluster) == models[1].digest
     status = driver.get_status()
     assert (status["is_stalled"], status["last_candidate"]["outcome"]) == (True, "undecided")
     missing_ids = driver.admin.get_json("/v1/candidates/latest")["missing_member_ids"]

@@ -1,4 +1,5 @@
 import itertools
+from dataclasses import replace
 
 import pytest
 
@@ -86,3 +87,10 @@ def test_no_state_allows_a_transition_out_of_order():
             "wait": not (is_closed and is_committed),
         }
         assert is_allowed[decide_action(state, open_seconds, published_seconds).action], state
+
+
+def test_versions_before_a_replacement_share_one_timeout():
+    state = create_state(is_committed=False, is_closed=True, evaluation_count=0)
+    published = replace(state.published, published_at=104)
+    state = replace(state, published=published, replacement_version=8, replacement_requested_at=100)
+    assert [decide_action(state, 0, age).action for age in (0.5, 1)] == ["wait", "commit"]

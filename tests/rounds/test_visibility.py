@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.committed_rounds import create_round
 
+from layerfair.rounds.records import LastKnownScores
 from layerfair.rounds.reports import build_report
 from layerfair.rounds.visibility import anonymize_report, anonymize_summary
 from layerfair.server.api.report_csv import format_csv
@@ -106,9 +107,32 @@ def test_no_figure_depends_on_other_members_unrounded_accuracies(member_count):
 
 def test_accuracies_that_need_no_rounding_keep_their_exact_statistics():
     report = build_report(create_round([7 / 9, 0.837, 0.9], 3), {})
-    for form in (
-        anonymize_report(report, "m0"),
-        anonymize_summary(report, {"accuracy": 7 / 9}, ()),
-    ):
-        for name in ("fairness_score", "fairness_angle", "mean_accuracy", "headline"):
-            assert form[name] == report[name]
+    for name in ("fairness_score", "fairness_angle", "mean_accuracy", "headline"):
+        assert anonymize_report(report, "m0")[name] == report[name]
+    # A summary lacks the individual accuracies, so it is always rounded.
+    assert anonymize_summary(report, {"accuracy": 7 / 9}, ())["mean_accuracy"] == 0.838
+
+
+def test_accuracies_whose_sums_look_rounded_are_still_rounded():
+    report = build_report(create_round([0.9, 57 / 80, 1761 / 2000, 333 / 400, 363 / 400], 5), {})
+    for form in (anonymize_report(report, "m0"), anonymize_summary(report, {"accuracy": 0.9}, ())):
+        assert (form["worst_decile_accuracy"], form["mean_accuracy"]) == (0.712, 0.847)
+
+
+def test_named_score_of_one_member_is_omitted_whatever_its_name():
+    committed = create_round([0.9, 0.8, 0.7], 3)
+    *others, last = committed.evaluations
+    last = replace(last, metrics={"balanced_accuracy": 0.61237, "accuracy": 0.5})
+    report = build_report(replace(committed, evaluations=(*others, last)), {})
+    assert anonymize_report(report, "m0")["metrics"] == {}
+
+
+@pytest.mark.parametrize(("absent_count", "is_disclosed"), [(0, True), (1, False), (11, True)])
+def test_difference_of_groups_does_not_give_absent_members_recall(absent_count, is_disclosed):
+    committed = create_round_with_recalls([0.9] * 12, 12)
+    absent = {f"a{i}": LastKnownScores(4, 0.8, 9, 0.6, 0.3, 0.4) for i in range(absent_count)}
+    commitment = replace(committed.record.commitment, last_known=absent)
+    committed = replace(committed, record=replace(committed.record, commitment=commitment))
+    recall = anonymize_report(build_report(committed, {}), "m0")["scores"]["recall"]
+    assert recall["all_members"]["member_count"] == 12 + absent_count
+    assert (recall["evaluated"] is not None) == is_disclosed

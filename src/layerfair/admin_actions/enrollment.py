@@ -12,7 +12,14 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
 from layerfair.rounds.members import list_member_records
-from layerfair.rounds.records import Member, find_record
+from layerfair.rounds.records import (
+    Member,
+    OpenRound,
+    Update,
+    find_record,
+    get_record,
+    get_revisions,
+)
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
 _RANGES = (keys.build_range(keys.MEMBERS), keys.build_range(keys.CREDENTIALS, keys_only=True))
@@ -83,7 +90,8 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
 def revoke_member(member_id: str) -> Action:
     """Mark the member as revoked, and delete its credential.
 
-    The next round to close rejects the member's pending update and drops its history.
+    The next publication drops the member's history, and its pending updates are rejected, also if
+    the ID is enrolled again. Admissions compare the credential, and publications `REVOCATIONS`.
     """
 
     def plan_change(snapshot: Snapshot) -> Change | None:
@@ -91,10 +99,25 @@ def revoke_member(member_id: str) -> Action:
         if member.revoked_at is not None:
             return None
         revoked = replace(member, revoked_at=time.time())
+        revoked_ids = find_record(snapshot, keys.REVOCATIONS, list[str]) or []
+        puts = {
+            keys.build_key(keys.MEMBERS, member_id): encode_json(revoked),
+            keys.REVOCATIONS: encode_json(sorted({*revoked_ids, member_id})),
+        }
+        # Only the open round and the one before it can be unpublished.
+        number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+        admission_keys = [
+            keys.build_key(keys.ADMISSIONS, n, member_id) for n in (number - 1, number)
+        ]
+        for key in admission_keys:
+            if update := find_record(snapshot, key, Update):
+                puts[key] = encode_json(replace(update, is_revoked=True))
         transaction = Transaction(
-            puts={keys.build_key(keys.MEMBERS, member_id): encode_json(revoked)},
+            get_revisions(snapshot, keys.OPEN_ROUND, keys.REVOCATIONS, *admission_keys),
+            puts,
             deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
         )
         return Change(transaction, {"member_ids": [member_id]})
 
-    return Action("member.revoke", member_id, _RANGES, plan_change)
+    ranges = (*_RANGES, keys.OPEN_ROUND, keys.REVOCATIONS, keys.build_range(keys.ADMISSIONS))
+    return Action("member.revoke", member_id, ranges, plan_change)

@@ -1,6 +1,7 @@
 """The administrator's request to publish another model, with its own schema."""
 
 import json
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import OpenRound, Replacement, get_record, get_revisions
+from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange
 from layerfair.storage.catalog import Intent
 from layerfair.storage.layout import StoredModel
 from layerfair.tensors import ModelSchema
@@ -21,6 +23,10 @@ from layerfair.tensors.model_file import (
     is_exported,
     map_weights,
 )
+
+
+class VersionExpiredError(Exception):
+    """The version to pin is no longer retained. The caller can retry with another."""
 
 
 @dataclass(frozen=True)
@@ -80,9 +86,13 @@ def request_replacement(
             raise UnavailableError("the open round is closing for a rollback")
         if not snapshot.get(intent.keys[0]):
             raise UnavailableError("storing the model took too long and was aborted")
-        version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number
+        if best_version is not None and not snapshot.get(
+            keys.build_key(keys.VERSIONS, best_version)
+        ):
+            raise VersionExpiredError(best_version)
+        version, now = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number, time.time()
         puts = {
-            keys.REPLACEMENT: encode_json(Replacement(version, model)),
+            keys.REPLACEMENT: encode_json(Replacement(version, model, now)),
             keys.build_key(keys.SCHEMAS, version): encode_json(schema),
         }
         revisions = get_revisions(snapshot, *compared_keys)
@@ -96,7 +106,10 @@ def request_replacement(
             "frozen_tensor_count": sum(tensor.is_frozen for tensor in schema.tensors),
             "trainable_layer_count": sum(not layer.is_buffer for layer in schema.layers),
         }
-        return Change(intent.extend(Transaction(revisions, puts)), details)
+        change = ReleaseChange(snapshot, now)
+        change.close_candidate("withdrawn", "an administrator replaced the model")
+        transaction = Transaction(revisions, puts).merge(change.build_transaction())
+        return Change(intent.extend(transaction), details)
 
-    ranges = [*compared_keys, *intent.keys, *(pin.ranges if pin else ())]
+    ranges = [*compared_keys, *CHANGE_RANGES, *intent.keys, *(pin.ranges if pin else ())]
     return Action("model.replace", arguments, ranges, plan_change)

@@ -8,7 +8,8 @@ from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.records import StoredEvaluation, get_record, get_revisions
+from layerfair.rounds.last_known import LastKnown
+from layerfair.rounds.records import Published, StoredEvaluation, get_record, get_revisions
 from layerfair.rounds.releases.records import CandidateResults, Release
 from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange
 
@@ -17,8 +18,10 @@ def _describe_release(release: Release) -> dict[str, object]:
     return {"number": release.number, "version": release.version, "digest": release.model.digest}
 
 
-def release_version(version: int, evaluations: Sequence[StoredEvaluation]) -> Action:
-    """Release `version`, with a report of its `evaluations`.
+def release_version(
+    version: int, evaluations: Sequence[StoredEvaluation], last_known: LastKnown
+) -> Action:
+    """Release `version`, with a report of its `evaluations` and the others' `last_known` scores.
 
     Retention deletes the key that this compares, so a released model is never collected.
     """
@@ -26,7 +29,7 @@ def release_version(version: int, evaluations: Sequence[StoredEvaluation]) -> Ac
 
     def plan_change(snapshot: Snapshot) -> Change:
         change, reason = (
-            ReleaseChange(snapshot, time.time()),
+            ReleaseChange(snapshot, time.time(), last_known),
             f"an administrator released version {version}",
         )
         retained = get_retained_version(snapshot, version)
@@ -42,14 +45,16 @@ def release_candidate(number: int) -> Action:
 
     def plan_change(snapshot: Snapshot) -> Change:
         change = ReleaseChange(snapshot, time.time())
-        candidate = change.releases.recommended_candidate
+        published = get_record(snapshot, keys.PUBLISHED, Published)
+        candidate = change.releases.find_recommended_candidate(published)
         if candidate is None or candidate.number != number:
             raise RequestError(
                 "conflict",
                 f"candidate {number} does not await approval; "
                 + (f"candidate {candidate.number} does" if candidate else "none does"),
             )
-        pairs = get_record(snapshot, results_key, CandidateResults).pairs
+        results = get_record(snapshot, results_key, CandidateResults)
+        pairs, change.last_known = results.pairs, results.last_known
         reason = f"an administrator approved candidate {number}"
         evaluations = [pair.candidate for pair in pairs]
         release = change.add_release(candidate, evaluations, "administrator", reason)

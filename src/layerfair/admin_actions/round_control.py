@@ -1,7 +1,6 @@
 """The administrator's actions on the settings, model versions and rounds."""
 
 import time
-from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -18,7 +17,6 @@ from layerfair.rounds.records import (
     Published,
     Replacement,
     RetainedVersion,
-    StoredEvaluation,
     find_record,
     get_configured_settings,
     get_overrides,
@@ -29,7 +27,6 @@ from layerfair.rounds.records import (
 from layerfair.rounds.releases.transitions import (
     CHANGE_RANGES,
     ReleaseChange,
-    discard_later_versions,
 )
 
 
@@ -107,6 +104,13 @@ def reject_round(number: int) -> Action:
             raise RequestError(
                 "conflict", f"round {number} {cause}; only a closed round can be rejected"
             )
+        replacement = find_record(snapshot, keys.REPLACEMENT, Replacement)
+        if replacement and replacement.version == number:
+            raise RequestError(
+                "conflict",
+                f"round {number} replaces the model, which already rejects its updates and "
+                "cannot be cancelled",
+            )
         if snapshot.get(rejections_key):
             return None
         member_ids = [keys.parse_last_part(entry.key) for entry in snapshot.list(admissions.key)]
@@ -117,7 +121,9 @@ def reject_round(number: int) -> Action:
         puts = {rejections_key: encode_json(reasons)}
         return Change(Transaction(get_revisions(snapshot, *compared_keys), puts), details)
 
-    return Action("round.reject", number, [*compared_keys, admissions], plan_change)
+    return Action(
+        "round.reject", number, [*compared_keys, keys.REPLACEMENT, admissions], plan_change
+    )
 
 
 def refuse_during_replacement(snapshot: Snapshot) -> None:
@@ -129,10 +135,10 @@ def refuse_during_replacement(snapshot: Snapshot) -> None:
         )
 
 
-def request_rollback(version: int, evaluations: Sequence[StoredEvaluation] = ()) -> Action:
+def request_rollback(version: int) -> Action:
     """Make the open round close at once and republish the weights of `version`.
 
-    An automatic release of later versions is replaced by `version`, with its `evaluations`.
+    The release changes only with the publication, because `reject_round` can still cancel it.
     This compares the version's key, and retention compares the rollback key, so whichever of the
     two comes second is planned again.
     """
@@ -141,12 +147,16 @@ def request_rollback(version: int, evaluations: Sequence[StoredEvaluation] = ())
         keys.ROLLBACK,
         keys.REPLACEMENT,
         keys.OPEN_ROUND,
-        *keys.SETTINGS_KEYS,
     )
 
     def plan_change(snapshot: Snapshot) -> Change | None:
-        retained = get_retained_version(snapshot, version)
+        get_retained_version(snapshot, version)
         refuse_during_replacement(snapshot)
+        if (pending_version := find_record(snapshot, keys.ROLLBACK, int)) is not None:
+            raise RequestError(
+                "conflict",
+                f"a rollback to version {pending_version} is pending; wait until it is published",
+            )
         open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
         if version < open_round.schema_version:
             raise RequestError(
@@ -157,9 +167,8 @@ def request_rollback(version: int, evaluations: Sequence[StoredEvaluation] = ())
             )
         details = {"version": version, "new_version": open_round.number}
         change = ReleaseChange(snapshot, time.time())
-        is_automatic = get_settings(snapshot).release_approval == "automatic"
-        if release := discard_later_versions(change, retained, evaluations, is_automatic):
-            details["new_release"] = release.number
+        change.close_candidate("withdrawn", "an administrator rolled training back")
+        change.cancel_restore()
         request = Transaction(
             get_revisions(snapshot, *compared_keys), {keys.ROLLBACK: encode_json(version)}
         )

@@ -7,10 +7,11 @@ from typing import Literal
 
 from layerfair._support.serialization import decode_json
 from layerfair.archive.frames import split_frames
+from layerfair.archive.lookup import RoundLookup
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.rounds import keys
-from layerfair.rounds.records import Archive, find_record
+from layerfair.rounds.records import Archive, find_record, get_archive
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults, get_releases
 from layerfair.rounds.releases.reports import CandidateReporter, ReleaseReporter
 from layerfair.storage.network import ShardNetwork
@@ -39,12 +40,21 @@ def list_numbers(snapshot: Snapshot, prefix: str) -> list[int]:
 
 
 @dataclass
+class _CachedReporter:
+    reporter: Reporter
+    results: ReleaseResults | None = None
+    source_state: object = None
+    """The state of the evaluations of `results.source_version` that `reporter` includes."""
+
+
+@dataclass
 class ReleaseLookup:
-    """Caches the latest reports, which never change."""
+    """Caches the latest reports. Only those of released versions change, with their evaluations."""
 
     metadata: MetadataStore
     network: ShardNetwork
-    _reporters: dict[ReportKind, dict[int, Reporter]] = field(default_factory=dict)
+    rounds: RoundLookup
+    _reporters: dict[ReportKind, dict[int, _CachedReporter]] = field(default_factory=dict)
 
     async def list_recent(self, kind: ReportKind) -> list[Reporter]:
         prefix = keys.RELEASE_RESULTS if kind == "releases" else keys.CANDIDATE_RESULTS
@@ -54,15 +64,33 @@ class ReleaseLookup:
 
     async def get_reporter(self, kind: ReportKind, number: int) -> Reporter:
         cache = self._reporters.setdefault(kind, {})
-        if (reporter := cache.get(number)) is None:
-            reporter = cache[number] = (
-                ReleaseReporter(await self._read_release(number))
-                if kind == "releases"
-                else CandidateReporter(await self._read_candidate(number))
-            )
+        if (cached := cache.get(number)) is None:
+            if kind == "releases":
+                results = await self._read_release(number)
+                cached = _CachedReporter(ReleaseReporter(results), results)
+            else:
+                cached = _CachedReporter(CandidateReporter(await self._read_candidate(number)))
+            cache[number] = cached
             if len(cache) > RECENT_REPORT_COUNT:
                 del cache[min(cache)]
-        return reporter
+        if cached.results and (version := cached.results.source_version) is not None:
+            evaluations = keys.build_range(keys.EVALUATIONS, version, count_only=True)
+            snapshot = await self.metadata.read(evaluations, keys.ARCHIVE)
+            state = snapshot.count(evaluations.key), version <= get_archive(snapshot).watermark
+            if state != cached.source_state:
+                reporter = ReleaseReporter(await self._add_evaluations(cached.results, version))
+                cached.reporter, cached.source_state = reporter, state
+        return cached.reporter
+
+    async def _add_evaluations(self, results: ReleaseResults, version: int) -> ReleaseResults:
+        if version == 0:
+            return results.add_evaluations(await self.rounds.list_evaluations(self.network, 0), {})
+        if (source := await self.rounds.read_round_without_index(self.network, version)) is None:
+            return results
+        commitment = source.record.commitment
+        return results.add_evaluations(
+            source.evaluations, commitment.last_known if commitment else {}
+        )
 
     async def _read_release(self, number: int) -> ReleaseResults:
         key = keys.build_key(keys.RELEASE_RESULTS, number)

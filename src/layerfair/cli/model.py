@@ -56,17 +56,23 @@ def list_versions(
 
 
 def _find_best_release(session: "AdminSession") -> dict[str, Any] | None:
-    """Return the current release, unless automatic releases have stalled."""
+    """Return the current release, unless releases have stalled and a version is better."""
     status = session.get("/v1/status")
     release: dict[str, Any] | None = status["releases"]["current"]
-    if (
-        release
-        and status["releases"]["is_stalled"]
-        and status["settings"]["release_approval"] == "automatic"
-    ):
-        typer.echo(f"Releases have stalled since release {release['number']}.")
+    is_automatic = status["settings"]["release_approval"] == "automatic"
+    if not (release and status["releases"]["is_stalled"] and is_automatic):
+        return release
+    typer.echo(f"Releases have stalled since release {release['number']}.")
+    versions = session.get("/v1/admin/versions")["versions"]
+    if (best := next((entry for entry in versions if entry["is_best"]), None)) is None:
+        return release
+    if release["version"] < (status["replacement_version"] or 0) <= best["version"]:
         return None
-    return release
+    from layerfair.rounds.ranking import has_better_scores
+
+    report = session.get(f"/v1/reports/{best['version']}")
+    is_better = has_better_scores(report, session.get(f"/v1/releases/{release['number']}"))
+    return None if is_better else release
 
 
 def _find_version(session: "AdminSession", version: int | None, is_best: bool) -> dict[str, Any]:
@@ -94,7 +100,8 @@ def export_model(
         bool,
         typer.Option(
             "--best",
-            help="Export the current release. With none, or stalled ones, the best recent version.",
+            help="Export the current release. With none, or a stalled and worse one, the best "
+            "recent version.",
         ),
     ] = False,
     output_path: Annotated[
@@ -221,6 +228,15 @@ def replace_model(
     )
 
 
+def _is_release_change_pending(status: dict[str, Any], version: int) -> bool:
+    """Return whether the publication of the rollback to `version` will replace the release."""
+    release = status["releases"]["current"]
+    is_automatic = status["settings"]["release_approval"] == "automatic"
+    return bool(
+        status["pending_rollback"] and is_automatic and release and release["version"] > version
+    )
+
+
 @app.command("rollback")
 def roll_back_model(
     version: Version, kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS
@@ -228,11 +244,17 @@ def roll_back_model(
     """Publish an earlier version's weights as a new version, rejecting the open round's updates."""
     with connect(kit, timeout) as session:
         session.apply("POST", "/v1/admin/rollback", {"version": version})
-        release = session.get("/v1/status")["releases"]["current"]
-    typer.echo(
-        f"The open round closes now, and will publish the weights of version {version} as a new "
-        "version. `layerfair status` shows its progress."
-    )
+        typer.echo(
+            f"The open round closes now, and will publish the weights of version {version} as a "
+            "new version. `layerfair status` shows its progress."
+        )
+        deadline = time.monotonic() + timeout
+        while _is_release_change_pending(status := session.get("/v1/status"), version):
+            if time.monotonic() > deadline:
+                typer.echo(f"Version {version} becomes the release once that is published.")
+                return
+            time.sleep(_POLL_SECONDS)
+    release = status["releases"]["current"]
     if release and release["version"] > version:
         typer.echo(
             f"Members still deploy release {release['number']} (version {release['version']}). "

@@ -139,7 +139,12 @@ def _list_metric_cells(name: str, metric: Metric) -> list[str]:
 def _get_headline_value(member: MemberResult) -> float | None:
     """Return the member's balanced accuracy or accuracy, if necessary the last known one."""
     if member.get("state") == "evaluated":
-        return member.get("balanced_accuracy", member["accuracy"])
+        value = member.get("balanced_accuracy", member["accuracy"])
+        return _get_last_known_value(member) if value is None else value
+    return _get_last_known_value(member)
+
+
+def _get_last_known_value(member: MemberResult) -> float | None:
     return member.get("last_known_balanced_accuracy", member.get("last_known_accuracy"))
 
 
@@ -150,12 +155,14 @@ def _describe_state(member: MemberResult, is_behind: bool) -> str:
 
 def _describe_last_known(member: MemberResult, is_balanced: bool) -> str:
     parts = []
-    if "last_known_version" in member:
+    if member.keys() & {"last_known_accuracy", "last_known_balanced_accuracy"}:
         label = "accuracy " * (is_balanced and "last_known_balanced_accuracy" not in member)
-        value = format_percentage(_get_headline_value(member))
+        value = format_percentage(_get_last_known_value(member))
         parts.append(f"{label}{value} at version {member['last_known_version']}")
     if "last_evaluated_version" in member:
         parts.append(f"last evaluated version {member['last_evaluated_version']}")
+    if "has_last_evaluation_failed" in member:
+        parts.append("its last evaluation failed")
     return "; ".join(parts)
 
 

@@ -57,7 +57,8 @@ async def archive_rounds(term: Term) -> NextWork:
     ):
         return None
     round_keys = [keys.build_key(p, n) for p in (keys.ROUNDS, keys.REJECTIONS) for n in numbers]
-    evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions]
+    # No segment holds the evaluations of version 0, so they stay.
+    evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions if version]
     snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
     await confirm_snapshot(term.network, snapshot)
     content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)

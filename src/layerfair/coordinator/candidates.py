@@ -52,8 +52,10 @@ async def plan_version_candidate(
         return Transaction()
     version, schedule = choice
     version_key = keys.build_key(keys.VERSIONS, version)
-    snapshot = await term.metadata.read(keys.RELEASES, version_key)
-    if get_releases(snapshot) != state.releases:
+    # Both requests rewrite the key of `Releases`, which the transaction compares.
+    request_keys = (keys.ROLLBACK, keys.REPLACEMENT)
+    snapshot = await term.metadata.read(keys.RELEASES, version_key, *request_keys)
+    if get_releases(snapshot) != state.releases or any(map(snapshot.get, request_keys)):
         return Transaction()
     source = find_record(snapshot, version_key, RetainedVersion) or published
     if release and not has_release:

@@ -13,10 +13,12 @@ from layerfair.aggregation import (
 )
 from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
+from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     Checkpoint,
+    Member,
     Published,
     RoundRecord,
     Update,
@@ -31,6 +33,7 @@ from layerfair.storage.layout import ObjectReference
 
 # One report of a loss may come from a read that raced a repair.
 _LOSS_CONFIRMATION_COUNT = 3
+_REVOCATION_RANGES = (keys.REVOCATIONS, keys.build_range(keys.MEMBERS))
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
 
 
@@ -42,6 +45,7 @@ class ClosedRound:
     removal_reasons: dict[str, str]
     """By member ID, why the round omits that member's rows."""
     rejections_revision: int
+    revocations_revision: int
 
 
 async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
@@ -50,7 +54,9 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
     admissions = keys.build_range(keys.ADMISSIONS, number)
     rejections_key = keys.build_key(keys.REJECTIONS, number)
     evaluations = keys.build_range(keys.EVALUATIONS, previous.version)
-    snapshot = await term.metadata.read(round_key, admissions, rejections_key, evaluations)
+    snapshot = await term.metadata.read(
+        round_key, admissions, rejections_key, evaluations, *_REVOCATION_RANGES
+    )
     record = get_record(snapshot, round_key, RoundRecord)
     # A round can close before any member has evaluated its predecessor's version.
     summaries = summarize_evaluations(snapshot, previous.version)
@@ -70,9 +76,32 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         record = replace(record, restore_release=None)
     if previous.direction and _is_lost(term, previous.direction):
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
+    record = _apply_revocations(snapshot, record, checkpoint, updates)
     record = _remove_members(record, removal_reasons.keys())
-    revision = get_revision(snapshot, rejections_key)
-    return ClosedRound(record, updates, checkpoint, removal_reasons, revision)
+    revisions = (get_revision(snapshot, key) for key in (rejections_key, keys.REVOCATIONS))
+    return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions)
+
+
+def _apply_revocations(
+    snapshot: Snapshot, record: RoundRecord, checkpoint: Checkpoint, updates: Sequence[Update]
+) -> RoundRecord:
+    """Remove the members revoked since the last round, also after the close or re-enrolled."""
+    members = list_records(snapshot, keys.MEMBERS, Member)
+    removed_ids = {
+        *record.removed_member_ids,
+        *(member.member_id for member in members if member.revoked_at is not None),
+        *(update.member_id for update in updates if update.is_revoked),
+    }
+    record = replace(record, removed_member_ids=tuple(sorted(removed_ids)))
+    enrolled_ids = set(find_record(snapshot, keys.REVOCATIONS, list[str]) or ()) - removed_ids
+    if not enrolled_ids:
+        return record
+    evaluations = {key: e for key, e in record.evaluations.items() if key not in enrolled_ids}
+    record = replace(record, evaluations=evaluations)
+    # An applied update of the new credential replaces the member's history.
+    applied = plan_closed_round(record, checkpoint, updates).updates
+    removed_ids |= enrolled_ids - {update.member_id for update in applied}
+    return replace(record, removed_member_ids=tuple(sorted(removed_ids)))
 
 
 def _remove_members(record: RoundRecord, member_ids: Set[str]) -> RoundRecord:

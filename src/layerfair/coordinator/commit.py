@@ -2,11 +2,11 @@
 
 import time
 
+from layerfair.archive.last_known_lookup import read_earlier_scores
 from layerfair.archive.lookup import RoundLookup
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
-from layerfair.rounds import keys, transitions
-from layerfair.rounds.records import RoundRecord, get_record
+from layerfair.rounds import transitions
 from layerfair.rounds.schedule import RoundState
 
 
@@ -14,9 +14,6 @@ async def commit_published_round(
     term: Term, lookup: RoundLookup, state: RoundState, state_snapshot: Snapshot
 ) -> None:
     details = await term.metadata.read(*transitions.list_commit_ranges(state))
-    round_key = keys.build_key(keys.ROUNDS, state.published.version)
-    publication, restored = get_record(details, round_key, RoundRecord).publication, None
-    if publication and publication.restored_version:
-        restored = await lookup.read_round_without_index(term.network, publication.restored_version)
+    earlier = await read_earlier_scores(lookup, term.network, details, state.published)
     now = time.time()
-    await term.commit(transitions.commit_round(state, state_snapshot, details, now, restored))
+    await term.commit(transitions.commit_round(state, state_snapshot, details, now, earlier))

@@ -6,6 +6,8 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.task_failures import NextWork
+from layerfair.archive.last_known_lookup import read_last_known
+from layerfair.archive.lookup import RoundLookup
 from layerfair.coordinator.candidates import wait_for_release_change
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
@@ -26,6 +28,7 @@ _REPORTED_MEMBERS = keys.build_range(keys.LATEST_EVALUATIONS, count_only=True)
 class CandidateDecider:
     term: Term
     reader: RoundStateReader
+    lookup: RoundLookup
     _checked_version: int | None = None
 
     async def decide_candidate(self) -> NextWork:
@@ -47,9 +50,9 @@ class CandidateDecider:
 
     async def _try_decision(self, state: RoundState, state_snapshot: Snapshot) -> bool:
         """Return False if a concurrent change prevented the decision."""
-        latest_evaluations = keys.build_range(keys.LATEST_EVALUATIONS)
-        details = await self.term.metadata.read(*CHANGE_RANGES, latest_evaluations)
-        change = ReleaseChange(details, time.time())
+        last_known = await read_last_known(self.lookup, self.term.network)
+        details = await self.term.metadata.read(*CHANGE_RANGES)
+        change = ReleaseChange(details, time.time(), last_known)
         if (transaction := await asyncio.to_thread(plan_decision, state, change)) is None:
             return True
         revisions = get_revisions(state_snapshot, keys.RELEASES, *keys.SETTINGS_KEYS)

@@ -5,6 +5,7 @@ from functools import partial
 from layerfair._support.concurrency import gather_or_cancel, repeat_forever
 from layerfair._support.task_failures import Step, TaskFailures
 from layerfair.archive.index import ArchiveIndex
+from layerfair.archive.lookup import RoundLookup
 from layerfair.coordinator.archive_repair import ArchiveRepair
 from layerfair.coordinator.archiving import archive_rounds
 from layerfair.coordinator.candidates import follow_version
@@ -28,6 +29,7 @@ async def run_maintenance(
     term: Term, index: ArchiveIndex, average: VersionAverage, failures: TaskFailures
 ) -> None:
     reader, collector = RoundStateReader(term.metadata), IntentCollector(term)
+    decider = CandidateDecider(term, reader, RoundLookup(term.metadata, index))
     tasks: dict[str, tuple[Step, float]] = {
         "retention": (partial(expire_versions, term), _MIN_INTERVAL_SECONDS),
         "releasing storage": (partial(release_objects, term), _MIN_INTERVAL_SECONDS),
@@ -36,7 +38,7 @@ async def run_maintenance(
         "repairing the archive": (ArchiveRepair(term, index).repair_if_due, _MIN_INTERVAL_SECONDS),
         "archiving releases": (partial(archive_release_reports, term), _MIN_INTERVAL_SECONDS),
         "building candidates": (partial(follow_version, average, reader), _RETRY_SECONDS),
-        "deciding candidates": (CandidateDecider(term, reader).decide_candidate, _RETRY_SECONDS),
+        "deciding candidates": (decider.decide_candidate, _RETRY_SECONDS),
     }
     await gather_or_cancel(
         repeat_forever(failures.track_task(name, step), interval)

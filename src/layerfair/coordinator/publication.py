@@ -21,7 +21,8 @@ from layerfair.coordinator.closed_round import (
     read_closed_round,
 )
 from layerfair.coordinator.fenced_term import Term
-from layerfair.metadata import Snapshot
+from layerfair.coordinator.restore_effects import plan_restore_effects
+from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import merge_ranges
@@ -79,7 +80,15 @@ async def publish_closed_round(
         published = replace(published, checkpoint=checkpoint_reference, direction=objects.direction)
         transaction = publish_round(
             state_snapshot, closed.record, publication, published, closed.rejections_revision
-        ).merge(await plan_version_candidate(term, state, published, checkpoint.state))
+        )
+        for part in (
+            Transaction(
+                {keys.REVOCATIONS: closed.revocations_revision}, deletes=[keys.REVOCATIONS]
+            ),
+            await plan_version_candidate(term, state, published, checkpoint.state),
+            await plan_restore_effects(term, state, closed.record, computed.plan),
+        ):
+            transaction = transaction.merge(part)
         if await intent.commit(term.metadata, term.fence_transaction(transaction)):
             term.cache_checkpoint(checkpoint_reference, checkpoint)
             logger.info(

@@ -69,6 +69,7 @@ class MemberResults(TypedDict):
 
     visibility: Visibility
     members: dict[str, MemberResult]
+    last_known_members: dict[str, MemberResult]
     other_accuracies: list[Fraction]
     missing_member_ids: list[str]
 

@@ -148,6 +148,7 @@ class MemberResult(TypedDict, total=False):
     metrics: dict[str, float]
     uses_local_tensors: bool
     last_evaluated_version: Count
+    has_last_evaluation_failed: bool
     last_known_version: Count
     last_known_accuracy: Fraction | None
     last_known_balanced_accuracy: Fraction | None

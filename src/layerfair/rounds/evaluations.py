@@ -30,14 +30,16 @@ class BoundEvaluation:
             keys.build_key(keys.DIGESTS, self.version),
             keys.build_key(keys.EVALUATIONS, self.version, self.member_id),
             keys.build_key(keys.LATEST_EVALUATIONS, self.member_id),
+            keys.build_key(keys.LATEST_FAILURES, self.member_id),
             keys.PUBLISHED,
         ]
 
 
 def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
     """Return the writes, none if the member has evaluated before. `snapshot` has `list_keys`."""
-    digest_key, evaluation_key, latest_key, _ = bound.list_keys()
-    latest_version = get_record(snapshot, keys.PUBLISHED, Published).version
+    digest_key, evaluation_key, scores_key, failure_key, _ = bound.list_keys()
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    latest_version = published.version
     if bound.version > latest_version:
         raise InvalidUpdateError(
             f"version {bound.version} has not been published; the latest is {latest_version}"
@@ -55,8 +57,13 @@ def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
         return Transaction()
     stored = reduce_evaluation(bound.member_id, bound.version, bound.evaluation)
     puts = {evaluation_key: encode_json(stored)}
+    latest_key = failure_key if stored.state == "failed" else scores_key
     latest = find_record(snapshot, latest_key, StoredEvaluation)
-    if stored.state == "evaluated" and (latest is None or latest.version < bound.version):
+    if stored.sample_count and (
+        latest is None
+        or latest.version < bound.version
+        or (published.is_discarded(latest.version) and not published.is_discarded(bound.version))
+    ):
         puts[latest_key] = puts[evaluation_key]
     return Transaction(get_revisions(snapshot, digest_key, evaluation_key, latest_key), puts)
 

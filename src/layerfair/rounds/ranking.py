@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from layerfair.protocol.releases import ScoreSummary
 from layerfair.protocol.report import Summary
 
 # Older scores may have been measured on other data.
@@ -25,7 +26,7 @@ class _Rating(NamedTuple):
     known_count: int
 
 
-def _rate_version(summary: Summary) -> _Rating | None:
+def _rate_version(summary: Summary | ScoreSummary) -> _Rating | None:
     """Rate by the headline, or without accuracies by the loss. Return None without either."""
     if (headline := summary["headline"]) and headline["evaluated"]:
         scores, count = headline["all_members"], headline["evaluated"]["member_count"]
@@ -42,6 +43,14 @@ def _rate_version(summary: Summary) -> _Rating | None:
             "loss", -losses["highest_decile"], -losses["mean"], count, losses["member_count"]
         )
     return None
+
+
+def has_better_scores(version: Summary, release: ScoreSummary) -> bool:
+    """Return whether `version` serves the worst 10% better than `release`, in the same metric."""
+    ours, theirs = _rate_version(version), _rate_version(release)
+    if ours is None or theirs is None or ours.metric != theirs.metric:
+        return False
+    return (ours.worst_decile, ours.mean) > (theirs.worst_decile, theirs.mean)
 
 
 def _drop_discarded(summaries: Sequence[Summary]) -> list[Summary]:

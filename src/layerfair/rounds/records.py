@@ -54,6 +54,7 @@ class Replacement:
 
     version: int
     model: StoredModel
+    requested_at: float | None = None
 
 
 @dataclass(frozen=True)
@@ -95,6 +96,12 @@ class Published:
     blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3
 
+    def is_discarded(self, version: int) -> bool:
+        """Return whether a restore or a model replacement has discarded `version`."""
+        return version < self.schema_version or any(
+            first <= version <= last for first, last in self.discarded_versions
+        )
+
 
 @dataclass(frozen=True)
 class RetainedVersion:
@@ -132,6 +139,8 @@ class Update(UpdateInput):
     superseded_by: str | None = None
     update_count: int = 1
     """In an admission: how many of the member's updates the round has admitted, with this one."""
+    is_revoked: bool = False
+    """In an admission: whether the member was revoked after sending this update."""
 
 
 @dataclass(frozen=True)
@@ -180,6 +189,12 @@ class LastKnownScores(NamedTuple):
     metrics: dict[str, float] | None = None
     loss: float | None = None
     balanced_sample_count: int | None = None
+    failed_version: int | None = None
+    """Set if the member's latest evaluation failed. The other scores are then earlier ones."""
+
+    @property
+    def has_scores(self) -> bool:
+        return self.loss is not None or self.accuracy is not None
 
 
 @dataclass(frozen=True)
@@ -215,7 +230,7 @@ class Commitment:
     committed_at: float
     evaluation_count: int
     last_known: dict[str, LastKnownScores | None]
-    """For each enrolled member that had no scores of this version."""
+    """For each enrolled member that had no scores of this version, or fewer than before."""
     lineage_version: int = 0
     """The latest version, up to this one, that restored earlier weights or replaced the model."""
     last_evaluated_versions: dict[str, int] = field(default_factory=dict)
@@ -223,6 +238,10 @@ class Commitment:
     revoked_member_count: int | None = None
     """The revoked members that the report omits. None before format version 3."""
     is_rollback_pending: bool = False
+    revoked_member_ids: tuple[str, ...] = ()
+    """The members of `revoked_member_count`, since format version 4."""
+    has_merged_scores: bool = False
+    """False before format version 4: `all_members` ignores failures and omitted scores."""
 
 
 @dataclass(frozen=True)

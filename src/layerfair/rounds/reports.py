@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
-from typing import Literal
+from typing import Literal, cast
 
 from layerfair.aggregation import (
     EvaluationSummary,
@@ -67,7 +67,7 @@ def _select_revision(committed: CommittedRound, number: int | None) -> _Revision
             f"round {record.number} has revisions 1 to {last_number}, not {number}",
         )
     evaluations = committed.evaluations[: commitment.evaluation_count + number - 1]
-    table = build_score_table(evaluations, commitment.last_known)
+    table = build_score_table(evaluations, commitment.last_known, commitment.has_merged_scores)
     by_member = {evaluation.member_id: evaluation for evaluation in evaluations}
     return _Revision(number, record, publication, commitment, by_member, table)
 
@@ -83,7 +83,9 @@ def _build_summary(revision: _Revision) -> Summary:
     member_count = len(revision.evaluations.keys() | revision.commitment.last_known.keys())
     accuracies = table.list_values(attrgetter("accuracy"), includes_absent=False)
     fairness = summarize_accuracies(accuracies) if accuracies else None
-    scores = table.summarize_scores()
+    scores, revoked_count = table.summarize_scores(), revision.commitment.revoked_member_count
+    if revoked_count:  # A member that is enrolled again may have evaluated since the commit.
+        revoked_count -= len(revision.evaluations.keys() & revision.commitment.revoked_member_ids)
 
     def get_evaluated(
         name: ScoreName, statistic: Literal["mean", "worst_decile", "largest_members"]
@@ -100,7 +102,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "rejected_update_count": len(publication.rejections),
         "outlier_count": len(publication.outlier_member_ids),
         "member_count": member_count,
-        "revoked_member_count": revision.commitment.revoked_member_count,
+        "revoked_member_count": revoked_count,
         "evaluation_count": len(evaluations),
         "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
         "local_tensor_evaluation_count": sum(entry.uses_local_tensors for entry in evaluations),
@@ -154,6 +156,8 @@ def build_report(
     record, publication, summary = selected.record, selected.publication, _build_summary(selected)
     rejections, last_known = publication.rejections, selected.commitment.last_known
     headline = summary["headline"]
+    if not selected.commitment.has_merged_scores:
+        last_known = {k: v for k, v in last_known.items() if k not in selected.table.evaluations}
     members = {
         member_id: describe_member(selected.evaluations.get(member_id), last_known.get(member_id))
         for member_id in sorted(selected.evaluations.keys() | last_known.keys())
@@ -255,8 +259,26 @@ def describe_member(
         if evaluation.uses_local_tensors:
             result["uses_local_tensors"] = True
         if evaluation.state == "evaluated":
-            return result | _describe_scores(evaluation)
-    return result | _describe_last_known(last_known) if last_known else result
+            return result | _describe_scores(evaluation) | _describe_omitted(evaluation, last_known)
+    if last_known and last_known.has_scores:
+        result |= _describe_last_known(last_known)
+    if last_known and last_known.failed_version is not None:
+        result["has_last_evaluation_failed"] = True
+    return result
+
+
+def _describe_omitted(evaluation: StoredEvaluation, known: LastKnownScores | None) -> MemberResult:
+    """Return the last known values of the scores that `evaluation` lacks."""
+    known = known or LastKnownScores(evaluation.version, None)
+    fields = {
+        f"last_known_{name}": value
+        for name in SCORE_NAMES
+        if getattr(evaluation, name) is None and (value := getattr(known, name)) is not None
+    }
+    measured = evaluation.metrics or {}
+    if metrics := {k: v for k, v in (known.metrics or {}).items() if k not in measured}:
+        fields["last_known_metrics"] = metrics
+    return cast(MemberResult, {"last_known_version": known.version, **fields} if fields else {})
 
 
 def _describe_scores(evaluation: StoredEvaluation) -> MemberResult:

@@ -29,6 +29,7 @@ class RoundState:
     """The unpublished round that replaces the model."""
     releases: Releases = field(default_factory=Releases)
     is_sealed: bool = False
+    replacement_requested_at: float | None = None
 
     @property
     def has_closed_round(self) -> bool:
@@ -47,6 +48,11 @@ class RoundState:
             self.has_closed_round and self.open_round.restoring_version is not None
         )
 
+    @property
+    def has_pending_request(self) -> bool:
+        """Whether a rollback or a model replacement is about to discard versions."""
+        return self.has_pending_rollback or self.replacement_version is not None
+
 
 @dataclass(frozen=True)
 class Decision:
@@ -62,6 +68,9 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
     evaluation_wait = None
     if state.committed_version < version:
         remaining = settings.evaluation_timeout - published_seconds
+        if requested_at := state.replacement_requested_at:
+            # The versions before a replacement share one timeout.
+            remaining -= max(0.0, state.published.published_at - requested_at)
         if state.has_pending_rollback:  # Members may be unable to evaluate a broken version.
             return Decision("commit", f"round {version} is being committed before a rollback")
         if state.replacement_version and not state.evaluation_count:

@@ -10,10 +10,12 @@ from layerfair.rounds.records import (
     Published,
     Replacement,
     RoundRecord,
+    Update,
     find_record,
     get_record,
     get_revision,
     get_settings,
+    list_records,
 )
 from layerfair.rounds.releases.records import get_releases
 from layerfair.rounds.schedule import RoundState
@@ -35,7 +37,8 @@ class RoundStateReader:
     _prefetched: tuple[Range, ...] = ()
     _revoked_ids: tuple[int, frozenset[str]] = (0, frozenset())
     """With the revision of the audit count, which every revocation writes."""
-    _revoked_update_count: tuple[object, int] = (None, 0)
+    _revoked_admissions: tuple[object, int, tuple[str, ...]] = (None, 0, ())
+    """The number of those of revoked members, and the keys of those of re-enrolled members."""
 
     async def read_state(self, *other_ranges: Range | str) -> tuple[RoundState, Snapshot]:
         """Return the state, and the snapshot whose revisions a transition from it must compare."""
@@ -73,24 +76,31 @@ class RoundStateReader:
             releases=get_releases(snapshot),
             rollback_version=find_record(snapshot, keys.ROLLBACK, int),
             replacement_version=replacement.version if replacement else None,
+            replacement_requested_at=replacement.requested_at if replacement else None,
             is_sealed=snapshot.get(keys.SEAL) is not None,
         )
         return state, snapshot
 
     async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
-        """A revoked member can send no update, so only the arguments change the result."""
+        """Only a re-enrolled member can change the result while the arguments stay the same."""
         cached_revision, revoked_ids = self._revoked_ids
         if cached_revision != audit_revision:
             revoked_ids = await read_revoked_ids(self.metadata)
             self._revoked_ids = audit_revision, revoked_ids
-        if not revoked_ids:
-            return 0
-        cached_inputs, count = self._revoked_update_count
+        cached_inputs, count, replaceable_keys = self._revoked_admissions
         if cached_inputs != (inputs := (round_number, audit_revision)):
-            admissions = keys.build_range(keys.ADMISSIONS, round_number, keys_only=True)
-            entries = (await self.metadata.read(admissions)).list(admissions.key)
-            count = sum(keys.parse_last_part(entry.key) in revoked_ids for entry in entries)
-            self._revoked_update_count = inputs, count
+            admissions = keys.build_range(keys.ADMISSIONS, round_number)
+            updates = list_records(await self.metadata.read(admissions), admissions.key, Update)
+            count = sum(update.member_id in revoked_ids for update in updates)
+            replaceable_keys = tuple(
+                keys.build_key(keys.ADMISSIONS, round_number, update.member_id)
+                for update in updates
+                if update.is_revoked and update.member_id not in revoked_ids
+            )
+            self._revoked_admissions = inputs, count, replaceable_keys
+        if replaceable_keys:
+            snapshot = await self.metadata.read(*replaceable_keys)
+            count += sum(u.is_revoked for u in list_records(snapshot, keys.ADMISSIONS, Update))
         return count
 
 

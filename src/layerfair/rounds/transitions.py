@@ -5,7 +5,7 @@ therefore fails its comparison and changes nothing.
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
@@ -13,11 +13,17 @@ from layerfair.aggregation.records import EvaluationSummary, ReleaseReference
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
+from layerfair.rounds.last_known import (
+    LastKnown,
+    collect_last_known,
+    find_lineage_version,
+    list_latest_evaluations,
+    list_score_ranges,
+    select_needed_scores,
+)
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.records import (
     Commitment,
-    CommittedRound,
-    LastKnownScores,
     Member,
     OpenRound,
     Publication,
@@ -153,34 +159,7 @@ def list_version_records(published: Published) -> dict[str, bytes]:
 
 
 def list_commit_ranges(state: RoundState) -> list[Range]:
-    version = state.published.version
-    rounds = [Range(build_key(keys.ROUNDS, number)) for number in (version - 1, version)]
-    return [*rounds, build_range(keys.LATEST_EVALUATIONS), *list_close_ranges(state)]
-
-
-def _index_scores(evaluations: Iterable[StoredEvaluation]) -> dict[str, LastKnownScores]:
-    return {
-        entry.member_id: LastKnownScores(
-            *(getattr(entry, name) for name in LastKnownScores._fields)
-        )
-        for entry in evaluations
-        if entry.state == "evaluated"
-    }
-
-
-def _inherit_scores(
-    record: RoundRecord, previous: RoundRecord | None, restored: CommittedRound | None
-) -> tuple[int, Mapping[str, LastKnownScores | None]]:
-    """Return the round's `lineage_version`, and the scores that replace evaluations before it."""
-    publication = record.publication
-    if restored and restored.record.commitment:
-        last_known = restored.record.commitment.last_known
-        return record.number, last_known | _index_scores(restored.evaluations)
-    if publication and (publication.is_replacement or publication.restored_version is not None):
-        return record.number, {}
-    if previous and previous.commitment:
-        return previous.commitment.lineage_version, previous.commitment.last_known
-    return 0, {}
+    return [*list_score_ranges(state.published.version), build_range(keys.MEMBERS)]
 
 
 def _find_last_evaluated_versions(
@@ -200,43 +179,42 @@ def commit_round(
     state_snapshot: Snapshot,
     details: Snapshot,
     now: float,
-    restored: CommittedRound | None = None,
+    earlier_scores: LastKnown | None = None,
 ) -> Transaction:
     """Commit the published round, with the inputs of its report's first revision (P5).
 
-    `details` is a snapshot of `list_commit_ranges`, and `restored` the round whose weights this one
-    restores. Scores of discarded versions or of a replaced model are not last known scores.
+    `details` is a snapshot of `list_commit_ranges`, which suffices to derive `earlier_scores`
+    unless the round restores weights.
     """
     version = state.published.version
     round_key = build_key(keys.ROUNDS, version)
     record = get_record(details, round_key, RoundRecord)
     previous = find_record(details, build_key(keys.ROUNDS, version - 1), RoundRecord)
-    lineage_version, inherited = _inherit_scores(record, previous, restored)
-    latest_evaluations = list_records(details, keys.LATEST_EVALUATIONS, StoredEvaluation)
-    latest = _index_scores(
-        entry for entry in latest_evaluations if entry.version >= lineage_version
-    )
+    if earlier_scores is None:
+        earlier_scores = collect_last_known(details, state.published)
     members = list_records(details, keys.MEMBERS, Member)
     evaluations = list_evaluations(details, version)
-    scored_ids = {entry.member_id for entry in evaluations if entry.state == "evaluated"}
-    last_known = {
-        member.member_id: latest.get(member.member_id) or inherited.get(member.member_id)
-        for member in members
-        if member.revoked_at is None and member.member_id not in scored_ids
-    }
-    versions = _find_last_evaluated_versions(record, previous, (*latest_evaluations, *evaluations))
-    revoked_ids = {member.member_id for member in members if member.revoked_at is not None}
+    enrolled_ids = [member.member_id for member in members if member.revoked_at is None]
+    last_known = select_needed_scores(earlier_scores, enrolled_ids, evaluations)
+    recent_evaluations = (*list_latest_evaluations(details), *evaluations)
+    versions = _find_last_evaluated_versions(record, previous, recent_evaluations)
+    revoked_ids = {member.member_id for member in members}.difference(
+        enrolled_ids, (entry.member_id for entry in evaluations)
+    )
     commitment = Commitment(
         now,
         len(evaluations),
         last_known,
-        lineage_version,
+        find_lineage_version(details, version),
         last_evaluated_versions={
             member_id: versions[member_id]
             for member_id, scores in last_known.items()
-            if member_id in versions and (scores is None or versions[member_id] > scores.version)
+            if member_id in versions
+            and not (scores and scores.has_scores and versions[member_id] <= scores.version)
         },
-        revoked_member_count=len(revoked_ids - {entry.member_id for entry in evaluations}),
+        revoked_member_count=len(revoked_ids),
+        revoked_member_ids=tuple(sorted(revoked_ids)),
+        has_merged_scores=True,
         is_rollback_pending=state.has_pending_rollback,
     )
     return Transaction(

@@ -5,7 +5,6 @@ type check until it is handled here, and is never disclosed by default. Scores a
 the denominator of an exact fraction is a member's number of rows, or of positive rows.
 """
 
-import math
 import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
@@ -16,6 +15,8 @@ from layerfair.protocol.report import SCORE_NAMES, Report, ScoreName, Summary
 
 # The worst 10% of at most this many members are a single member.
 _MAX_SMALL_GROUP_SIZE = 10
+# P5 publishes these.
+PUBLIC_SCORE_NAMES = ("accuracy", "balanced_accuracy")
 _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
 # Together with the accuracy, these give a member's share of positive rows.
 _CLASS_SCORE_NAME = re.compile("recall|precision", re.IGNORECASE)
@@ -32,19 +33,6 @@ def _round_statistic(name: str, value: float, is_fraction: bool) -> float:
     if name == "gap_points":
         return round(value, 1)
     return round_fraction(value) if is_fraction else float(f"{value:.4g}")
-
-
-def _count_exact_accuracies(summary: Summary, own_accuracy: float) -> int:
-    """Return the size of the evaluated group if its statistics need no rounding, and otherwise 0.
-
-    That is so if the other accuracies are all multiples of 0.001, which shows in their sum and
-    their sum of squares.
-    """
-    count, mean = _count_accuracies(summary), summary["mean_accuracy"] or 0
-    square_mean = mean**2 + (summary["accuracy_standard_deviation"] or 0) ** 2
-    sums = (1e3 * (count * mean - own_accuracy), 1e6 * (count * square_mean - own_accuracy**2))
-    are_integers = all(abs(math.remainder(value, 1)) < 1e-8 * count for value in sums)
-    return count if are_integers else 0
 
 
 def _count_accuracies(summary: Summary) -> int:
@@ -67,14 +55,20 @@ def _round_groups(
     return rounded
 
 
-def _omit_small_groups(scores: dict[str, Any], own_names: Collection[str]) -> dict[str, Any]:
-    """Omit the groups whose statistics would disclose one other member's score.
+def get_small_group_size(name: str) -> int:
+    """Return the size of the largest group whose statistics of the score `name` are omitted."""
+    return _MAX_SMALL_GROUP_SIZE if _CLASS_SCORE_NAME.search(name) else 2
 
-    Accuracies stay, since P5 publishes them.
-    """
-    for name in scores.keys() - {"accuracy", "balanced_accuracy"}:
-        min_count = 2 if name in own_names else 1
-        max_count = _MAX_SMALL_GROUP_SIZE if _CLASS_SCORE_NAME.search(name) else 2
+
+def _omit_small_groups(
+    scores: dict[str, Any], own_names: Collection[str], public_names: Collection[str] = ()
+) -> dict[str, Any]:
+    """Omit the groups whose statistics, or their difference, would disclose a member's score."""
+    for name in scores.keys() - public_names:
+        min_count, max_count = 2 if name in own_names else 1, get_small_group_size(name)
+        known, evaluated = scores[name]["all_members"], scores[name]["evaluated"]
+        if evaluated and 0 < known["member_count"] - evaluated["member_count"] <= max_count:
+            scores[name]["evaluated"] = None
         for group, statistics in scores[name].items():
             if statistics and min_count <= statistics["member_count"] <= max_count:
                 scores[name][group] = None
@@ -104,7 +98,7 @@ def _anonymize_groups(
     metrics = {name: _round_groups(metric, None) for name, metric in summary["metrics"].items()}
     fields: dict[str, Any] = {
         "loss_summary": None,
-        "scores": _omit_small_groups(scores, own_scores),
+        "scores": _omit_small_groups(scores, own_scores, PUBLIC_SCORE_NAMES),
         "metrics": _omit_small_groups(metrics, own_metric_names),
     }
     if headline := summary["headline"]:
@@ -129,10 +123,15 @@ def anonymize_scores(
 
 
 def anonymize_summary(
-    summary: Summary, own_scores: Mapping[ScoreName, float], own_metric_names: Collection[str]
+    summary: Summary,
+    own_scores: Mapping[ScoreName, float],
+    own_metric_names: Collection[str],
+    exact_count: int = 0,
 ) -> Summary:
-    """Return the `Summary` fields, rounded, without losses and names unique to another member."""
-    exact_count = _count_exact_accuracies(summary, own_scores.get("accuracy", 0))
+    """Return the `Summary` fields, rounded, without losses and names unique to another member.
+
+    `exact_count` is the size of the evaluated group, if the others' accuracies need no rounding.
+    """
     fields: dict[str, Any] = {
         name: value for name, value in summary.items() if name in Summary.__annotations__
     }
@@ -164,8 +163,9 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         for key, result in members.items()
         if key != member_id and result["accuracy"] is not None
     ]
-    summary = anonymize_summary(report, own_scores, own.get("metrics", {}))
     rounded = sorted(map(round_fraction, other_accuracies))
+    exact_count = _count_accuracies(report) if rounded == sorted(other_accuracies) else 0
+    summary = anonymize_summary(report, own_scores, own.get("metrics", {}), exact_count)
     # The exact scores of two revisions would determine the exact accuracy of a late member.
     if _count_accuracies(report):
         own_accuracies = [] if own["accuracy"] is None else [own["accuracy"]]

@@ -48,6 +48,7 @@ def open_node(
 ) -> Node:
     network = open_shard_network(config, table)
     metadata = SealableStore(open_metadata_store(config, table.metadata_condition), network)
+    lookup = RoundLookup(metadata, ArchiveIndex(config.data_directory), network.peers)
     return Node(
         config=config,
         schema=schema,
@@ -55,8 +56,8 @@ def open_node(
         table=table,
         metadata=metadata,
         network=network,
-        lookup=RoundLookup(metadata, ArchiveIndex(config.data_directory), network.peers),
-        releases=ReleaseLookup(metadata, network),
+        lookup=lookup,
+        releases=ReleaseLookup(metadata, network, lookup),
         scratch=Scratch(config.data_directory),
         reserved_bytes=get_reserved_bytes(config, schema),
     )

@@ -69,7 +69,7 @@ def _iterate_reported_values(report: Document) -> Iterator[tuple[str, int, Docum
         for member_id, entry in entries.items():
             yield member_id, version, get_reported_values(entry)
     for member_id, entry in report["members"].items():
-        if entry.get("last_known_version") is not None:
+        if "last_known_accuracy" in entry:
             yield member_id, entry["last_known_version"], {"accuracy": entry["last_known_accuracy"]}
 
 

@@ -1,16 +1,23 @@
 """P5 for releases and candidates: a report holds evaluations of exactly its weights."""
 
-import json
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
 from layerfair.verification.check_evaluations import get_reported_values
-from layerfair.verification.check_reports import compute_fairness_score, compute_worst_decile
-from layerfair.verification.check_visibility import list_wrongly_rounded_fields
+from layerfair.verification.check_reports import (
+    compute_fairness_score,
+    compute_worst_decile,
+    list_known_accuracies,
+)
+from layerfair.verification.check_visibility import list_named_ids, list_wrongly_rounded_fields
 from layerfair.verification.history import RELEASE_KINDS, Document, Event, History, Violation
-from layerfair.verification.release_timeline import is_undone_by_restore, list_whole_reports
+from layerfair.verification.release_timeline import (
+    is_undone_by_restore,
+    is_version_release,
+    list_whole_reports,
+)
 
 _SHARED_FIELDS = ("digest", "version", "evaluation_count", "reason")
 
@@ -83,17 +90,31 @@ def _has_right_scores(report: Document) -> bool:
     accuracies = [entry["accuracy"] for entry in entries if entry["accuracy"] is not None]
     if report["evaluation_count"] != len(entries):
         return False
-    if not (accuracies and report["headline"]):
-        return not (accuracies or report["headline"] or report.get("origin") == "comparison")
-    headline = report["headline"]["all_members"]
-    return all(
-        math.isclose(actual, compute_score(accuracies))
-        for actual, compute_score in (
-            (report["fairness_score"], compute_fairness_score),
-            (headline["mean"], statistics.fmean),
-            (headline["worst_decile"], compute_worst_decile),
+    if not any(entry["state"] == "evaluated" for entry in entries):
+        return not (report["headline"] or report.get("origin") == "comparison")
+    if not accuracies:
+        return report["fairness_score"] is None
+    known = report.get("last_known_members", {})
+    known_accuracies = list_known_accuracies(
+        known.get(key, {}) | report["members"].get(key, {}) for key in {*known, *report["members"]}
+    )
+    return bool(report["headline"]) and all(
+        math.isclose(actual, expected)
+        for actual, expected in (
+            (report["fairness_score"], compute_fairness_score(accuracies)),
+            (report["headline"]["all_members"]["mean"], statistics.fmean(known_accuracies)),
+            (
+                report["headline"]["all_members"]["worst_decile"],
+                compute_worst_decile(known_accuracies),
+            ),
         )
     )
+
+
+def _identify_report(report: Document) -> tuple[object, ...]:
+    """Return what two forms of one state of a report have in common."""
+    identity = report["number"], report.get("decided_at")
+    return (*identity, report["evaluation_count"]) if is_version_release(report) else identity
 
 
 def check_release_visibility(history: History) -> Iterator[Violation]:
@@ -102,20 +123,18 @@ def check_release_visibility(history: History) -> Iterator[Violation]:
     views = [(e, e.response["releases"]) for e in history.select_events("status", 200)]
     for kind in RELEASE_KINDS:
         reports = {
-            (e.response["number"], e.response.get("decided_at")): e.response
-            for e in list_whole_reports(history, kind)
+            _identify_report(e.response): e.response for e in list_whole_reports(history, kind)
         }
         for event in history.select_events(f"anonymous_{kind}_report", 200):
             views.append((event, view := event.response))
-            report = reports.get((view["number"], view.get("decided_at")))
+            report = reports.get(_identify_report(view))
             if report and (changed := _list_changed_fields(view, report, event.member_id)):
                 yield Violation(
                     "P5.anonymous_release_report",
                     f"{changed} differ from the whole report in the {event.describe()}",
                 )
     for event, view in views:
-        text, other_ids = json.dumps(view), member_ids - {event.member_id}
-        named_ids = sorted(key for key in other_ids if json.dumps(key) in text)
+        named_ids = list_named_ids(view, member_ids - {event.member_id})
         if named_ids and event.member_id in member_ids:
             yield Violation("privacy.release", f"{named_ids} are named in the {event.describe()}")
 

@@ -6,11 +6,14 @@ from collections.abc import Iterator
 from layerfair.verification.history import RELEASE_KINDS, Document, Event, History, Violation
 from layerfair.verification.release_timeline import (
     is_undone_by_restore,
+    is_version_release,
     iterate_current_releases,
     iterate_digests,
     list_whole_reports,
 )
 from layerfair.verification.timeline import Watermark, iterate_published_versions
+
+_FROZEN_FIELDS = ("digest", "version", "origin", "reason", "released_at", "candidate_number")
 
 
 def check_release_order(history: History) -> Iterator[Violation]:
@@ -47,8 +50,19 @@ def check_release_digests(history: History) -> Iterator[Violation]:
                 )
 
 
+def _differ_only_by_late_evaluations(first: Document, second: Document) -> bool:
+    """Return whether one report of a released version has the other's evaluations, and more."""
+    shorter, longer = sorted((first["members"], second["members"]), key=len)
+    return (
+        is_version_release(first)
+        and all(first[name] == second[name] for name in _FROZEN_FIELDS)
+        and all(longer.get(member_id) == entry for member_id, entry in shorter.items())
+        and len(shorter) < len(longer)
+    )
+
+
 def check_release_permanence(history: History) -> Iterator[Violation]:
-    """A release keeps its report, and no report changes. Those of old candidates expire."""
+    """A release keeps its report, which only late evaluations change. Old candidates' expire."""
     received_times: dict[int, float] = {}
     for event, number, _ in iterate_digests(history, "release"):
         if not is_undone_by_restore(history, event):
@@ -57,14 +71,20 @@ def check_release_permanence(history: History) -> Iterator[Violation]:
         if received_times.get(event.request["number"], event.start) < event.start:
             yield Violation("P3.release_lost", f"{event.request}: {event.describe()}")
     for kind in RELEASE_KINDS:
-        first_events: dict[int, Event] = {}
+        earlier_events: dict[int, list[Event]] = defaultdict(list)
         for event in list_whole_reports(history, kind):
-            first = first_events.setdefault(number := event.response["number"], event)
-            # A restore withdraws the candidate that was open in the backup.
-            if first is not event and not (
-                kind == "candidate" and is_undone_by_restore(history, first)
+            events = earlier_events[number := event.response["number"]]
+            if any(
+                not _differ_only_by_late_evaluations(earlier.response, event.response)
+                # A restore withdraws the candidate that was open in the backup.
+                and not (kind == "candidate" and is_undone_by_restore(history, events[0]))
+                and not (
+                    is_version_release(event.response) and is_undone_by_restore(history, earlier)
+                )
+                for earlier in events
             ):
                 yield Violation("P3.release_report_changed", f"{kind} {number}: {event.describe()}")
+            events.append(event)
 
 
 def check_release_sources(history: History) -> Iterator[Violation]:

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from layerfair.verification.history import Document, History, Violation
 from layerfair.verification.timeline import (
@@ -131,10 +131,21 @@ def _compute_statistics(report: Document) -> Document:
         "worst_decile_accuracy": compute_worst_decile(accuracies),
     }
     if (report.get("headline") or {}).get("metric") == "accuracy":
-        last_known = [entry.get("last_known_accuracy") for entry in members]
-        known = accuracies + [accuracy for accuracy in last_known if accuracy is not None]
-        scores["worst_decile"] = compute_worst_decile(known)
+        scores["worst_decile"] = compute_worst_decile(list_known_accuracies(members))
     return counts | scores
+
+
+def list_known_accuracies(entries: Iterable[Document]) -> list[float]:
+    """Return the values of `all_members`: measured, 0 after a failure, or else last known."""
+
+    def get_accuracy(entry: Document) -> float | None:
+        state, accuracy = entry.get("state"), entry["accuracy"]
+        if state == "failed" or (state != "evaluated" and entry.get("has_last_evaluation_failed")):
+            return 0.0
+        known: float | None = entry.get("last_known_accuracy") if accuracy is None else accuracy
+        return known
+
+    return [accuracy for accuracy in map(get_accuracy, entries) if accuracy is not None]
 
 
 def compute_fairness_score(accuracies: list[float]) -> float:

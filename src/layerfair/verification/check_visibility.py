@@ -1,15 +1,40 @@
 """An anonymous report agrees with the whole one, and holds nothing that names another member."""
 
-import json
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from typing import Any
 
 from layerfair.verification.check_reports import list_distinct_reports
 from layerfair.verification.history import Document, History, Violation
 
 _SHARED_FIELDS = ("digest", "update_count")
+# Their values are names from the model or from layerfair, which may equal a member's ID.
+_NON_MEMBER_FIELDS = {
+    *("layer_names", "tensor_names", "status", "state", "metric", "strategy", "visibility"),
+    *("encoding", "step_encoding", "update_direction", "update_id", "release_approval"),
+    *("origin", "outcome"),
+}
+_ACCURACY_FIELDS = ("mean_accuracy", "worst_decile_accuracy", "accuracy_standard_deviation")
+_MAX_SMALL_GROUP_SIZE = 10
 _MAX_ROUNDING_ERROR = 0.0010001
+
+
+def _iterate_texts(value: Any, field: str = "") -> Iterator[str]:
+    """Yield the strings of `value` that could be a member's ID."""
+    if isinstance(value, dict):
+        for name, item in value.items():
+            if (field.endswith("members") and isinstance(item, dict)) or field == "evaluations":
+                yield name
+            yield from _iterate_texts(item, name)
+    elif isinstance(value, list):
+        for item in value:
+            yield from _iterate_texts(item, field)
+    elif isinstance(value, str) and field not in _NON_MEMBER_FIELDS:
+        yield value
+
+
+def list_named_ids(view: Document, member_ids: Set[str]) -> list[str]:
+    return sorted(member_ids & set(_iterate_texts(view)))
 
 
 def check_anonymous_reports(history: History) -> Iterator[Violation]:
@@ -18,8 +43,7 @@ def check_anonymous_reports(history: History) -> Iterator[Violation]:
         view = event.response
         if (report := reports.get((view["round_number"], view["revision"]))) is None:
             continue
-        text, other_ids = json.dumps(view), report["members"].keys() - {event.member_id}
-        if named_ids := sorted(key for key in other_ids if json.dumps(key) in text):
+        if named_ids := list_named_ids(view, report["members"].keys() - {event.member_id}):
             yield Violation("privacy.report", f"{named_ids} are named in the {event.describe()}")
         expected = _list_expected_fields(report, event.member_id)
         changed = [name for name, value in expected.items() if view[name] != value]
@@ -51,6 +75,38 @@ def _is_rounded_from(actual: Any, exact: Any, scale: float = 1) -> bool:
     return bool(actual == exact)
 
 
+def _is_rounded(value: float | None) -> bool:
+    return value is None or value == round(value, 3)
+
+
+def _list_disclosing_fields(view: Document, member_id: str, exact_others: list[float]) -> list[str]:
+    """Return the fields that have an unrounded accuracy, a loss, or a small group's score."""
+    accuracy, evaluator_count = view["scores"].get("accuracy") or {}, len(exact_others) + 1
+    figures = [
+        group[name]
+        for groups in (accuracy, view["headline"] or {})
+        for group in filter(None, map(groups.get, ("all_members", "evaluated")))
+        for name in ("mean", "worst_decile", "largest_members")
+        # Statistics of accuracies that need no rounding are exact.
+        if not all(map(_is_rounded, exact_others)) or group["member_count"] > evaluator_count
+    ]
+    if not all(map(_is_rounded, exact_others)):
+        figures += map(view.get, _ACCURACY_FIELDS)
+    own = view["members"].get(member_id) or {}
+    class_scores = {name: view["scores"].get(name) or {} for name in ("recall", "precision")}
+    is_disclosing = {
+        "other_accuracies": not all(map(_is_rounded, view["other_accuracies"])),
+        "statistics": not all(map(_is_rounded, figures)),
+        "loss_summary": view["loss_summary"] is not None,
+        "small groups": any(
+            (own.get(name) is not None) < group["member_count"] <= _MAX_SMALL_GROUP_SIZE
+            for name, groups in class_scores.items()
+            for group in filter(None, groups.values())
+        ),
+    }
+    return [name for name, value in is_disclosing.items() if value]
+
+
 def list_wrongly_rounded_fields(view: Document, report: Document, member_id: str) -> list[str]:
     others = [entry["accuracy"] for key, entry in report["members"].items() if key != member_id]
     exact_others = sorted(accuracy for accuracy in others if accuracy is not None)
@@ -60,6 +116,7 @@ def list_wrongly_rounded_fields(view: Document, report: Document, member_id: str
         "other_accuracies": (view["other_accuracies"], exact_others),
     }
     names = [name for name, pair in pairs.items() if not _is_rounded_from(*pair)]
+    names += _list_disclosing_fields(view, member_id, exact_others)
     # Reports of releases have no revisions, whose differences would disclose an exact accuracy.
     if "revision" not in report:
         score = report["fairness_score"]

@@ -12,8 +12,21 @@ def list_whole_reports(history: History, kind: ReleaseKind) -> list[Event]:
     """Return the first response with each distinct report, in order."""
     events: dict[str, Event] = {}
     for event in history.select_events(f"{kind}_report", 200):
-        events.setdefault(json.dumps(event.response, sort_keys=True), event)
+        events.setdefault(json.dumps(_omit_own_results(event.response), sort_keys=True), event)
     return list(events.values())
+
+
+def _omit_own_results(report: Document) -> Document:
+    """Named reports differ between their readers in `own_result`."""
+    shared = {name: value for name, value in report.items() if name != "own_result"}
+    if release := report.get("release"):
+        shared["release"] = _omit_own_results(release)
+    return shared
+
+
+def is_version_release(report: Document) -> bool:
+    """Return whether the report gains the late evaluations of the version that was released."""
+    return "origin" in report and report["candidate_number"] is None
 
 
 def iterate_current_releases(history: History) -> Iterator[tuple[Event, Document | None]]:

@@ -168,8 +168,7 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
             if stored.applied_version <= restore_version
         },
         losses={key: replace(loss, is_comparable=False) for key, loss in state.losses.items()},
-        # Updates from older ranges are past any practical `max_staleness`.
-        discarded_versions=discarded[-RECENT_ROUND_COUNT:],
+        discarded_versions=discarded,
         min_buffer_version=state.version + 1,
     )
     return restore_norms(state, restore_version)

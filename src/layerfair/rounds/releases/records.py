@@ -1,13 +1,21 @@
 """The stored records of releases and candidates."""
 
-from dataclasses import dataclass, field
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
 
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
 from layerfair.aggregation.releases import ReleaseState, have_releases_stalled
 from layerfair.metadata import Snapshot
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
-from layerfair.rounds.records import Published, StoredEvaluation, StoredStep, find_record
+from layerfair.rounds.last_known import LastKnown, select_needed_scores
+from layerfair.rounds.records import (
+    LastKnownScores,
+    Published,
+    StoredEvaluation,
+    StoredStep,
+    find_record,
+)
 from layerfair.storage.layout import StoredModel
 
 
@@ -40,9 +48,7 @@ class Candidate:
 
     def is_discarded(self, published: Published) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""
-        return self.version < published.schema_version or any(
-            first <= self.version <= last for first, last in published.discarded_versions
-        )
+        return published.is_discarded(self.version)
 
 
 @dataclass(frozen=True)
@@ -77,6 +83,11 @@ class Releases:
         last = self.last_candidate
         return bool(self.is_decline_confirmed and last and not last.is_discarded(published))
 
+    def find_recommended_candidate(self, published: Published) -> Candidate | None:
+        """Return the winner that awaits approval, unless its version has been discarded since."""
+        candidate = self.recommended_candidate
+        return None if candidate and candidate.is_discarded(published) else candidate
+
     def list_files(self) -> list[StoredModel]:
         """Return the models and steps that must stay stored."""
         candidates = list(filter(None, (self.open_candidate, self.recommended_candidate)))
@@ -106,6 +117,8 @@ class CandidateResults:
     candidate: Candidate
     pairs: tuple[EvaluationPair, ...]
     missing_member_ids: tuple[str, ...]
+    last_known: dict[str, LastKnownScores | None] | None = None
+    """As in a round's `Commitment`. None before format version 4."""
 
 
 @dataclass(frozen=True)
@@ -115,6 +128,27 @@ class ReleaseResults:
     release: Release
     evaluations: tuple[StoredEvaluation, ...]
     missing_member_ids: tuple[str, ...]
+    last_known: dict[str, LastKnownScores | None] | None = None
+    """As in a round's `Commitment`. None before format version 4."""
+    source_version: int | None = None
+    """The version that the administrator released or restored. The report gains its evaluations."""
+
+    def add_evaluations(
+        self, evaluations: Iterable[StoredEvaluation], last_known: LastKnown
+    ) -> "ReleaseResults":
+        """Return these results with the present evaluations of `source_version`.
+
+        `last_known` is that of its round. It applies to the release of a rollback, which has none.
+        """
+        last_known = last_known if self.last_known is None else self.last_known
+        merged = {entry.member_id: entry for entry in (*self.evaluations, *evaluations)}
+        member_ids = sorted({*merged, *self.missing_member_ids})
+        return replace(
+            self,
+            evaluations=tuple(merged.values()),
+            missing_member_ids=tuple(key for key in member_ids if key not in merged),
+            last_known=select_needed_scores(last_known, member_ids, merged.values()),
+        )
 
 
 def get_decision_state(snapshot: Snapshot) -> ReleaseState:

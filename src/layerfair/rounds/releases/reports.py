@@ -15,6 +15,7 @@ from layerfair.protocol.releases import (
     ScoreSummary,
 )
 from layerfair.protocol.report import MemberResult
+from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
 from layerfair.rounds.reports import describe_member, describe_own_results
@@ -36,8 +37,14 @@ class Reader:
 class _Scores:
     """The members' evaluations of the weights with one digest."""
 
-    def __init__(self, digest: str, evaluations: Iterable[StoredEvaluation | None]) -> None:
-        self._digest = digest
+    def __init__(
+        self,
+        digest: str,
+        evaluations: Iterable[StoredEvaluation | None],
+        last_known: LastKnown | None,
+    ) -> None:
+        self._digest, self._is_merged = digest, last_known is not None
+        self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
         self._evaluations = {entry.member_id: entry for entry in evaluations if entry}
         self._accuracies = {
             member_id: entry.accuracy
@@ -48,7 +55,7 @@ class _Scores:
     @cached_property
     def _summary(self) -> ScoreSummary:
         evaluations, accuracies = self._evaluations.values(), list(self._accuracies.values())
-        table = build_score_table(evaluations, {})
+        table = build_score_table(evaluations, self._last_known, self._is_merged)
         return {
             "digest": self._digest,
             "evaluation_count": len(evaluations),
@@ -80,6 +87,10 @@ class _Scores:
         return {
             "visibility": "anonymous" if reader.is_anonymous else "named",
             "members": members,
+            "last_known_members": {
+                key: describe_member(None, self._last_known[key])
+                for key in reader.filter_ids(self._last_known)
+            },
             "other_accuracies": sorted(map(round_fraction, others)),
             "missing_member_ids": reader.filter_ids(missing_ids),
         }
@@ -90,7 +101,9 @@ class ReleaseReporter:
 
     def __init__(self, results: ReleaseResults) -> None:
         self._release, self._missing_ids = results.release, results.missing_member_ids
-        self._scores = _Scores(results.release.model.digest, results.evaluations)
+        self._scores = _Scores(
+            results.release.model.digest, results.evaluations, results.last_known
+        )
 
     def summarize(self, reader: Reader) -> ReleaseSummary:
         release = self._release
@@ -114,9 +127,13 @@ class CandidateReporter:
     def __init__(self, results: CandidateResults) -> None:
         candidate, pairs = results.candidate, results.pairs
         self._candidate, self._missing_ids = candidate, results.missing_member_ids
-        self._scores = _Scores(candidate.model.digest, (pair.candidate for pair in pairs))
+        self._scores = _Scores(
+            candidate.model.digest, (pair.candidate for pair in pairs), results.last_known
+        )
         release_digest = candidate.release.model.digest if candidate.release else ""
-        self._release_scores = _Scores(release_digest, (pair.release for pair in pairs))
+        self._release_scores = _Scores(
+            release_digest, (pair.release for pair in pairs), results.last_known
+        )
 
     def summarize(self, reader: Reader) -> CandidateSummary:
         candidate, release = self._candidate, self._candidate.release

@@ -19,7 +19,15 @@ from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
+from layerfair.rounds.last_known import (
+    LATEST_RANGES,
+    LastKnown,
+    list_latest_evaluations,
+    merge_evaluations,
+    select_needed_scores,
+)
 from layerfair.rounds.records import (
+    LastKnownScores,
     Member,
     Published,
     RetainedVersion,
@@ -49,6 +57,7 @@ CHANGE_RANGES: tuple[Range | str, ...] = (
     keys.CANDIDATE_EVALUATED,
     keys.build_range(keys.CANDIDATE_EVALUATIONS),
     keys.build_range(keys.MEMBERS),
+    *LATEST_RANGES,
 )
 
 # More than any usual max_staleness, so that an update trained on a lost version is stale.
@@ -86,6 +95,8 @@ class ReleaseChange:
 
     snapshot: Snapshot
     now: float
+    last_known: LastKnown | None = None
+    """For the reports. The default has only the scores of the snapshot's latest evaluations."""
     _results: dict[str, bytes] = field(default_factory=dict)
     _has_closed_candidate: bool = False
 
@@ -93,15 +104,35 @@ class ReleaseChange:
         self.releases = get_releases(self.snapshot)
         self.decision_state = get_decision_state(self.snapshot)
 
+    def _select_last_known(
+        self, evaluations: Sequence[StoredEvaluation]
+    ) -> dict[str, LastKnownScores | None]:
+        if (last_known := self.last_known) is None:
+            published = get_record(self.snapshot, keys.PUBLISHED, Published)
+            latest = list_latest_evaluations(self.snapshot)
+            last_known = merge_evaluations(
+                {}, (entry for entry in latest if not published.is_discarded(entry.version))
+            )
+        member_ids = sorted(_list_member_ids(self.snapshot))
+        return select_needed_scores(last_known, member_ids, evaluations)
+
     def close_candidate(self, outcome: CandidateOutcome, reason: str) -> None:
         """Freeze the report of the open candidate, if there is one."""
         if (candidate := self.releases.open_candidate) is None:
             return
         candidate = replace(candidate, outcome=outcome, reason=reason, decided_at=self.now)
         key = keys.build_key(keys.CANDIDATE_RESULTS, candidate.number)
-        self._results[key] = encode_json(collect_results(self.snapshot, candidate))
+        results = collect_results(self.snapshot, candidate)
+        last_known = self._select_last_known([pair.candidate for pair in results.pairs])
+        self._results[key] = encode_json(replace(results, last_known=last_known))
         self._has_closed_candidate = True
         self.releases = replace(self.releases, open_candidate=None, last_candidate=candidate)
+
+    def cancel_restore(self) -> None:
+        """Drop the request to restore training from the release, so that it can be made again."""
+        if self.releases.restore_round is not None:
+            self.releases = replace(self.releases, restore_round=None)
+            self.decision_state = replace(self.decision_state, has_restored=False)
 
     def add_release(
         self,
@@ -110,12 +141,15 @@ class ReleaseChange:
         origin: ReleaseOrigin,
         reason: str,
     ) -> Release:
-        """Make the weights of `source`, which `evaluations` measured, the current release."""
+        """Make the weights of `source`, which `evaluations` measured, the current release.
+
+        A `Release` keeps its report, which the snapshot must have.
+        """
         number, steps = self.releases.next_release_number, self.releases.steps
         version = get_record(self.snapshot, keys.PUBLISHED, Published).version
         # One number stays free for a candidate of this version.
         limit = _get_restored_release_number(version + SKIPPED_VERSION_COUNT) - 1
-        if origin in ("administrator", "rollback") and number >= limit:
+        if origin == "administrator" and number >= limit:
             raise RequestError(
                 "conflict",
                 f"a restore from a backup could reuse release number {number}; each further "
@@ -129,9 +163,16 @@ class ReleaseChange:
         elif isinstance(source, RetainedVersion):
             steps = ()
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
-        self._results[keys.build_key(keys.RELEASE_RESULTS, number)] = encode_json(
-            ReleaseResults(release, tuple(evaluations), missing_ids)
-        )
+        results = ReleaseResults(release, tuple(evaluations), missing_ids)
+        if isinstance(source, Candidate):
+            results = replace(results, last_known=self._select_last_known(evaluations))
+        elif isinstance(source, RetainedVersion):
+            last_known = None if origin == "rollback" else self._select_last_known(evaluations)
+            results = replace(results, last_known=last_known, source_version=source.version)
+        else:
+            key = keys.build_key(keys.RELEASE_RESULTS, source.number)
+            results = replace(get_record(self.snapshot, key, ReleaseResults), release=release)
+        self._results[keys.build_key(keys.RELEASE_RESULTS, number)] = encode_json(results)
         self.releases = replace(
             self.releases,
             current=release,
@@ -169,8 +210,7 @@ def can_open_candidate(state: RoundState, version: int) -> bool:
     releases, last = state.releases, state.releases.last_candidate
     return (
         releases.open_candidate is None
-        and not state.has_pending_rollback
-        and state.replacement_version is None
+        and not state.has_pending_request
         and (releases.restore_round or 0) < version
         and (last is None or last.opened_version < version)
     )
@@ -205,12 +245,11 @@ def open_candidate(
 def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | None:
     """Close the open candidate, release it if it won, or return None to wait for evaluations.
 
-    The snapshot of `change` also has the members' latest evaluations. The caller must compare the
-    keys of the open round and the settings that gave `state`.
+    The caller must compare the keys of the open round and the settings that gave `state`.
     """
     if (candidate := change.releases.open_candidate) is None:
         return None
-    if candidate.is_discarded(state.published):
+    if candidate.is_discarded(state.published) or state.has_pending_request:
         change.close_candidate("withdrawn", "training was restored or the model was replaced")
         return change.build_transaction()
     if (last := change.releases.last_candidate) and last.is_discarded(state.published):
@@ -262,6 +301,8 @@ def _apply_decision(
         change.decision_state = reset_comparisons(change.decision_state)
     elif decision.should_restore and is_automatic and state.base_release:
         change.releases = replace(change.releases, restore_round=state.open_round.number)
+    elif decision.should_restore:
+        change.decision_state = replace(change.decision_state, has_restored=False)
 
 
 def discard_later_versions(
@@ -270,11 +311,16 @@ def discard_later_versions(
     evaluations: Sequence[StoredEvaluation],
     is_automatic: bool,
 ) -> Release | None:
-    """Apply a rollback to `retained`. Return the release that replaces a discarded one, if any."""
+    """Publish a rollback to `retained`. Return the release that replaces a discarded one."""
     reason = f"an administrator rolled back to version {retained.version}"
     change.close_candidate("withdrawn", "an administrator rolled training back")
     current = change.releases.current
-    if is_automatic and current and current.version > retained.version:
+    published = get_record(change.snapshot, keys.PUBLISHED, Published)
+    # A rollback to a discarded version undoes the rollback that made the release.
+    is_undone = (
+        current and current.origin == "rollback" and published.is_discarded(retained.version)
+    )
+    if is_automatic and current and (current.version > retained.version or is_undone):
         return change.add_release(retained, evaluations, "rollback", reason)
     change.releases = replace(change.releases, recommended_candidate=None, restore_round=None)
     change.decision_state = reset_comparisons(change.decision_state)
@@ -295,9 +341,7 @@ def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transactio
         next_candidate_number=change.releases.next_candidate_number + offset,
     )
     if current := previous.current:
-        key = keys.build_key(keys.RELEASE_RESULTS, current.number)
-        evaluations = get_record(snapshot, key, ReleaseResults).evaluations
-        change.add_release(current, evaluations, "backup", f"{reason} of release {current.number}")
+        change.add_release(current, (), "backup", f"{reason} of release {current.number}")
     change.releases = replace(
         previous,
         current=change.releases.current,

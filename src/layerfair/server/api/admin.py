@@ -19,11 +19,13 @@ from layerfair.admin_actions.audit import (
 )
 from layerfair.admin_actions.member_settings import change_member_settings
 from layerfair.admin_actions.releases import release_candidate, release_version
+from layerfair.archive.last_known_lookup import read_last_known
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
+from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import find_best_version, list_recent_versions
 from layerfair.rounds.records import (
@@ -109,21 +111,18 @@ async def patch_member_settings(request: web.Request) -> web.StreamResponse:
 
 @routes.get("/v1/admin/members")
 async def list_members(request: web.Request) -> web.Response:
-    snapshot = await request.app[NODE].metadata.read(
-        keys.PUBLISHED,
-        keys.AUDIT_COUNT,
-        keys.build_range(keys.MEMBERS),
-        keys.build_range(keys.LATEST_EVALUATIONS),
+    node = request.app[NODE]
+    last_known = await read_last_known(node.lookup, node.network)
+    snapshot = await node.metadata.read(
+        keys.PUBLISHED, keys.AUDIT_COUNT, keys.build_range(keys.MEMBERS)
     )
-    evaluations = list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
-    latest = {evaluation.member_id: evaluation for evaluation in evaluations}
 
     def describe_member(member: Member) -> dict[str, Any]:
-        evaluation = latest.get(member.member_id)
+        scores = last_known.get(member.member_id)
         return documents.ListedMember(
             **vars(member),
-            last_known_version=evaluation.version if evaluation else None,
-            last_known_accuracy=evaluation.accuracy if evaluation else None,
+            last_known_version=scores.version if scores and scores.has_scores else None,
+            last_known_accuracy=scores.accuracy if scores else None,
         ).model_dump()
 
     members = sorted(list_records(snapshot, keys.MEMBERS, Member), key=attrgetter("member_id"))
@@ -189,11 +188,12 @@ async def read_versions(node: Node) -> list[documents.ListedVersion]:
         keys.OPEN_ROUND, keys.RELEASES, keys.build_range(keys.VERSIONS)
     )
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
-    summaries = await node.lookup.find_summaries([item.version for item in records])
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     # The latest round may have discarded versions, and has no summary until it is committed.
     round_key = keys.build_key(keys.ROUNDS, records[-1].version)
     latest = find_record(await node.metadata.read(round_key), round_key, RoundRecord)
+    # Read second, the summaries include that round if `latest` is committed.
+    summaries = await node.lookup.find_summaries([item.version for item in records])
     discarded = range(0)
     if (
         latest
@@ -256,13 +256,22 @@ async def _read_retained_version(node: Node, version: int) -> RetainedVersion:
     return round_control.get_retained_version(snapshot, version)
 
 
-async def _list_evaluations(node: Node, version: int) -> tuple[StoredEvaluation, ...]:
-    """Return none for a version that is not retained, so that a retry finds its first attempt."""
+async def _read_scores(node: Node, version: int) -> tuple[tuple[StoredEvaluation, ...], LastKnown]:
+    """Return the evaluations of `version`, and the last known scores of its report.
+
+    Return none for a version that is not retained, so that a retry finds its first attempt.
+    """
     try:
         await _read_retained_version(node, version)
     except RequestError:
-        return ()
-    return await node.lookup.list_evaluations(node.network, version)
+        return (), {}
+    if version == 0:
+        return await node.lookup.list_evaluations(node.network, 0), {}
+    if (source := await node.lookup.read_round_without_index(node.network, version)) is None:
+        return (), {}
+    if commitment := source.record.commitment:
+        return source.evaluations, commitment.last_known
+    return source.evaluations, await read_last_known(node.lookup, node.network)
 
 
 async def _export_weights(
@@ -281,7 +290,7 @@ async def _export_weights(
 async def add_release(request: web.Request) -> web.Response:
     node, body = request.app[NODE], await _read_body(request, documents.ReleaseRequest)
     if body.version is not None and body.candidate is None:
-        action = release_version(body.version, await _list_evaluations(node, body.version))
+        action = release_version(body.version, *await _read_scores(node, body.version))
     elif body.candidate is not None and body.version is None:
         action = release_candidate(body.candidate)
     else:
@@ -313,8 +322,7 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await _read_body(request, documents.Rollback)
-    evaluations = await _list_evaluations(request.app[NODE], body.version)
-    return await _apply_action(request, round_control.request_rollback(body.version, evaluations))
+    return await _apply_action(request, round_control.request_rollback(body.version))
 
 
 @routes.post("/v1/admin/rounds/{closed_round}/reject")

@@ -2,6 +2,7 @@
 
 import asyncio
 import tempfile
+from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from layerfair._support.serialization import decode_json
 from layerfair.admin_actions.audit import Origin, apply_action, read_request_entry
 from layerfair.admin_actions.model_replacement import (
     ModelOptions,
+    VersionExpiredError,
     import_replacement,
     request_replacement,
 )
@@ -80,7 +82,9 @@ async def _store_model(
     async with declare_intent(node.metadata, model.reference) as intent:
         source = create_memory_source(content)
         await write_object(node.network, model.reference, source, node.reserved_bytes)
-        best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
         arguments = [upload_digest, asdict(options)]
-        action = request_replacement(arguments, model, schema, intent, best_version)
-        await apply_action(node.metadata, action, origin)
+        while True:
+            best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
+            action = request_replacement(arguments, model, schema, intent, best_version)
+            with suppress(VersionExpiredError):
+                return await apply_action(node.metadata, action, origin)

@@ -17,8 +17,21 @@ from layerfair.rounds.reports import describe_member
 from layerfair.rounds.schedule import RoundState
 from layerfair.server.node import Node
 
-RELEASE_STATUS_KEYS = (keys.RELEASES, keys.CANDIDATE_EVALUATED, keys.PUBLISHED, *keys.SETTINGS_KEYS)
-"""Every transaction that changes a member's `ReleaseStatus` writes one of these."""
+RELEASE_STATUS_KEYS = (
+    keys.RELEASES,
+    keys.CANDIDATE_EVALUATED,
+    keys.PUBLISHED,
+    *keys.SETTINGS_KEYS,
+)
+"""Every transaction that changes a member's `ReleaseStatus` writes one of these, or adds a key to
+`list_source_ranges`."""
+
+
+def list_source_ranges(state: RoundState) -> tuple[Range, ...]:
+    """Return the evaluations that the current release's report gains, if it is of a version."""
+    if (release := state.releases.current) is None or release.candidate_number is not None:
+        return ()
+    return (keys.build_range(keys.EVALUATIONS, release.version, count_only=True),)
 
 
 def _get_own_key(member_id: str | None) -> str:
@@ -69,7 +82,7 @@ async def read_release_status(
     """Describe the releases in a snapshot of `list_release_ranges`."""
     releases, settings = get_releases(snapshot), state.settings
     reader = Reader(member_id, member_id is not None and settings.report_visibility != "named")
-    current, recommended = releases.current, releases.recommended_candidate
+    current, recommended = releases.current, releases.find_recommended_candidate(state.published)
     opened, last = releases.open_candidate, releases.last_candidate
     version, interval = state.published.version, settings.release_interval
     is_due = state.base_release is not None and get_schedule(state).is_due(version, interval)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
-from layerfair.metadata import Snapshot
+from layerfair.metadata import Range, Snapshot
 from layerfair.protocol.status import ReleaseStatus, Status
 from layerfair.rounds import keys
 from layerfair.rounds.members import (
@@ -24,6 +24,7 @@ from layerfair.rounds.state import RoundStateReader
 from layerfair.server.api.release_status import (
     RELEASE_STATUS_KEYS,
     list_release_ranges,
+    list_source_ranges,
     read_release_status,
     update_release_age,
 )
@@ -58,6 +59,8 @@ class StatusReader:
         default_factory=lambda: ({}, {})
     )
     """The revisions of `_CACHE_KEYS`, and the statuses that are valid at them."""
+    _source_ranges: tuple[Range, ...] = ()
+    """The counts of these ranges are cached like revisions."""
 
     def __post_init__(self) -> None:
         self._rounds = RoundStateReader(self.node.metadata)
@@ -99,13 +102,19 @@ class StatusReader:
         cached_revisions, releases = self._release_cache
         uncached = {caller for caller in callers if caller not in releases}
         while True:
+            source_ranges = self._source_ranges
             ranges = {
                 item
                 for caller in uncached
                 for item in (caller.credential_key, *list_release_ranges(caller.member_id))
             }
-            state, snapshot = await self._rounds.read_state(*STATUS_RANGES, *_CACHE_KEYS, *ranges)
-            if (revisions := get_revisions(snapshot, *_CACHE_KEYS)) == cached_revisions:
+            state, snapshot = await self._rounds.read_state(
+                *STATUS_RANGES, *_CACHE_KEYS, *source_ranges, *ranges
+            )
+            self._source_ranges = list_source_ranges(state)
+            revisions = get_revisions(snapshot, *_CACHE_KEYS)
+            revisions |= {item.key: snapshot.count(item.key) for item in source_ranges}
+            if revisions == cached_revisions:
                 break
             cached_revisions, releases = self._release_cache = revisions, {}
             if uncached == callers:
