@@ -44,7 +44,9 @@ async def ensure_disk_space(node: Node, size: int) -> None:
     await asyncio.to_thread(evict_partial_uploads, node.scratch.uploads, node.reserved_bytes)
     if node.network.local.get_free_bytes() < node.reserved_bytes + size:
         raise RequestError(
-            "insufficient_storage", f"{node.config.address.name} is out of disk space"
+            "insufficient_storage",
+            f"{node.config.address.name} is out of disk space: an upload must leave "
+            f"{node.reserved_bytes} bytes free",
         )
 
 
@@ -101,6 +103,7 @@ class UpdateStream:
         await spool.receive_until(spool.total_size)
         if self.file.has_constrained_tensors:
             await asyncio.to_thread(self.file.check_constrained_tensors)
+        await spool.verify_content()
         return finish_content_hash(content_hash)
 
     def _acquire_slot(self, tiles: range) -> AbstractAsyncContextManager[None]:

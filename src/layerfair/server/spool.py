@@ -1,7 +1,8 @@
 """The local file that an upload is received into.
 
 It is never synced. It lets tensors arrive in any order, lets a write start over with more parity
-when a server fails, and lets a broken upload resume.
+when a server fails, and lets a broken upload resume. A resumable upload's file has a trailer after
+the room for its content, which identifies the upload and describes the bytes received so far.
 """
 
 import asyncio
@@ -11,16 +12,19 @@ import hashlib
 import os
 import re
 import shutil
+import struct
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from aiohttp import StreamReader
+from xxhash import xxh3_64, xxh3_64_digest, xxh3_64_intdigest
 
+from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair.errors import InvalidUpdateError, RequestError
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
@@ -30,8 +34,32 @@ _WRITE_BYTES = 2 << 20
 # before it is stored, and its member would wait that long for the receipt.
 _QUEUED_READ_BYTES = 256 * 1024
 _MAX_WRITE_PIECES = 512
+_HASHED_READ_BYTES = 1 << 20
 _PARTIAL_UPLOADS_PER_MEMBER = 2
 _EXPIRY_SECONDS = 3600
+_TRAILER_FIELDS = struct.Struct("<QQQ")
+_TRAILER_BYTES = _TRAILER_FIELDS.size + 8  # Its own checksum follows.
+
+
+class _Trailer(NamedTuple):
+    identity_hash: int = 0
+    received_size: int = 0
+    content_hash: int = 0
+
+
+def _read_trailer(descriptor: int) -> _Trailer:
+    """Return an empty trailer in place of a missing or corrupt one."""
+    offset = max(0, os.fstat(descriptor).st_size - _TRAILER_BYTES)
+    content = os.pread(descriptor, _TRAILER_BYTES, offset)
+    fields, checksum = content[: _TRAILER_FIELDS.size], content[_TRAILER_FIELDS.size :]
+    is_intact = checksum == xxh3_64_digest(fields)
+    return _Trailer(*_TRAILER_FIELDS.unpack(fields)) if is_intact else _Trailer()
+
+
+def _hash_range(descriptor: int, content_hash: xxh3_64, start: int, stop: int) -> xxh3_64:
+    for offset in range(start, stop, _HASHED_READ_BYTES):
+        content_hash.update(os.pread(descriptor, min(_HASHED_READ_BYTES, stop - offset), offset))
+    return content_hash
 
 
 @dataclass
@@ -42,6 +70,10 @@ class Spool:
     total_size: int
     reserved_bytes: int = 0
     """Stays 0 for a duplicate, which must get its receipt however full the disk is."""
+    identity_hash: int | None = None
+    """Of a resumable upload: what a request must have in common with the one that it resumes."""
+    content_hash: xxh3_64 = field(default_factory=xxh3_64)
+    """Of the first `received_size` bytes, as they arrived."""
 
     async def receive_until(self, size: int) -> None:
         """Write the body to the file until it has `size` bytes, or all that the request has."""
@@ -56,7 +88,27 @@ class Spool:
 
     async def read_prefix(self, size: int) -> bytes:
         await self.receive_until(size)
-        return os.pread(self.descriptor, size, 0)
+        return os.pread(self.descriptor, min(size, self.total_size), 0)
+
+    async def verify_content(self) -> None:
+        """Raise unless the file still has the bytes that arrived. Call it after the last read."""
+        actual_hash = await asyncio.to_thread(
+            _hash_range, self.descriptor, xxh3_64(), 0, self.received_size
+        )
+        if actual_hash.digest() != self.content_hash.digest():
+            # A RequestError also discards the file, so that no retry resumes from it.
+            raise RequestError("unavailable", "the received file changed on this server's disk")
+
+    def resume_content(self) -> bool:
+        """Hash the first `received_size` bytes. Return whether they are intact and match."""
+        trailer = _read_trailer(self.descriptor)
+        if trailer.identity_hash != self.identity_hash:
+            return False
+        _hash_range(self.descriptor, self.content_hash, 0, self.received_size)
+        whole_hash = _hash_range(
+            self.descriptor, self.content_hash.copy(), self.received_size, trailer.received_size
+        )
+        return whole_hash.intdigest() == trailer.content_hash
 
     async def receive_buffered(self) -> None:
         """Write a bounded part of the buffered body, without waiting for more."""
@@ -75,14 +127,19 @@ class Spool:
             byte_count -= len(piece)
 
     def _write_pieces(self, pieces: list[bytes]) -> None:
-        # Two requests of one upload ID write the same bytes to the same offsets, so need no lock.
+        # Requests that share a file need no lock: if their bytes differ, verification fails.
         stop, disk = self.received_size + sum(map(len, pieces)), os.fstatvfs(self.descriptor)
         if (
             disk.f_bavail * disk.f_frsize < self.reserved_bytes
             or self.received_size + os.pwritev(self.descriptor, pieces, self.received_size) < stop
         ):
             raise OSError(errno.ENOSPC, f"no disk space to receive the upload up to byte {stop}")
+        for piece in pieces:
+            self.content_hash.update(piece)
         self.received_size = stop
+        if self.identity_hash is not None and stop > _read_trailer(self.descriptor).received_size:
+            fields = _TRAILER_FIELDS.pack(self.identity_hash, stop, self.content_hash.intdigest())
+            os.pwrite(self.descriptor, fields + xxh3_64_digest(fields), self.total_size)
 
 
 def get_upload_path(directory: Path, member_id: str, upload_id: str) -> Path:
@@ -95,38 +152,62 @@ def get_upload_path(directory: Path, member_id: str, upload_id: str) -> Path:
 
 
 def get_upload_size(path: Path) -> int:
+    """Return 0 for a file that is missing or unreadable, so that the upload starts again."""
     try:
-        return path.stat().st_size
-    except FileNotFoundError:
+        with path.open("rb", buffering=0) as file:
+            return _read_trailer(file.fileno()).received_size
+    except OSError:
         return 0
 
 
-@contextmanager
-def open_spool(
-    directory: Path, path: Path | None, body: StreamReader, offset: int, total_size: int
-) -> Iterator[Spool]:
+@asynccontextmanager
+async def open_spool(
+    directory: Path,
+    path: Path | None,
+    identity: str,
+    body: StreamReader,
+    offset: int,
+    total_size: int,
+) -> AsyncIterator[Spool]:
     """Yield the upload's spool, in the file at `path` or else in an anonymous one.
 
-    A named file is kept after any failure that a retry could overcome.
+    A named file is kept after any failure that a retry could overcome. Only a request with the same
+    `identity` and `total_size` resumes it, and one at offset 0 starts a new file.
     """
+    if offset > (size := get_upload_size(path) if path and offset else 0):
+        raise RequestError(
+            "upload_offset_mismatch", f"this server holds {size} bytes, not {offset}"
+        )
+    if path and not offset:
+        path.unlink(missing_ok=True)
     with tempfile.TemporaryFile(dir=directory) if path is None else _open_named(path) as file:
-        if (size := os.fstat(file.fileno()).st_size) < offset:
-            raise RequestError(
-                "upload_offset_mismatch", f"this server holds {size} bytes, not {offset}"
-            )
+        identity_hash = xxh3_64_intdigest(f"{total_size} {identity}".encode()) if path else None
+        spool = Spool(file.fileno(), body, offset, total_size, identity_hash=identity_hash)
         is_finished = False
         try:
-            yield Spool(file.fileno(), body, offset, total_size)
+            if offset and not await asyncio.to_thread(spool.resume_content):
+                raise RequestError(
+                    "upload_offset_mismatch",
+                    f"this server holds 0 bytes, not {offset}: the partial upload was corrupt, or "
+                    "had another update ID, base version or size",
+                )
+            yield spool
             is_finished = True
-        except (InvalidUpdateError, SafetensorsError, RequestError) as error:
-            is_finished = getattr(error, "code", None) != "request_timeout"
+        except (InvalidUpdateError, SafetensorsError):
+            is_finished = True
+            await spool.verify_content()  # A member would not repeat an update that is invalid.
+            raise
+        except RequestError as error:
+            is_finished = error.code != "request_timeout"
             raise
         except OSError as error:
-            is_finished = error.errno == errno.ENOSPC
+            is_finished = error.errno in (errno.ENOSPC, *DAMAGE_ERRORS)
             raise
         finally:
             if path and is_finished:
-                path.unlink(missing_ok=True)
+                with suppress(FileNotFoundError):
+                    if os.path.samestat(path.stat(), os.fstat(file.fileno())):
+                        path.unlink()
 
 
 def _open_named(path: Path) -> BinaryIO:

@@ -73,7 +73,10 @@ async def put_update(request: web.Request) -> web.Response:
     if outcome is None:
         await ensure_disk_space(node, size)
 
-    with open_spool(node.scratch.uploads, path, request.content, offset, size) as spool:
+    identity = f"{submission.base.version} {submission.update_id}"
+    async with open_spool(
+        node.scratch.uploads, path, identity, request.content, offset, size
+    ) as spool:
         file = await open_update_file(node, spool)
         slots, connection = request.app[INGEST_SLOTS], request.get_extra_info("socket")
         stream = UpdateStream(submission, spool, file, slots, connection)
