@@ -4,7 +4,7 @@ import asyncio
 import sys
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Container, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -65,9 +65,11 @@ class ChangeNotifier:
     async def wait_for_change(
         self, prefixes: str | Sequence[str], after_revision: int, timeout: float, key_count: int
     ) -> bool:
+        unique_prefixes = {prefixes} if isinstance(prefixes, str) else set(prefixes)
+        if not unique_prefixes <= self._subscriptions.keys():
+            self._unsubscribe_idle(unique_prefixes)
         subscriptions = [
-            self._subscribe_to_prefix(prefix, after_revision)
-            for prefix in ([prefixes] if isinstance(prefixes, str) else set(prefixes))
+            self._subscribe_to_prefix(item, after_revision) for item in unique_prefixes
         ]
         if any(item.has_changed(after_revision, key_count) for item in subscriptions):
             return True
@@ -94,16 +96,16 @@ class ChangeNotifier:
 
     def _subscribe_to_prefix(self, prefix: str, revision: int) -> _Subscription:
         if prefix not in self._subscriptions:
-            self._unsubscribe_idle()
             self._subscriptions[prefix] = _Subscription(deque([Change(revision)], _HISTORY_LENGTH))
             self._tasks[prefix] = asyncio.create_task(self._follow_changes(prefix))
         self._subscriptions[prefix].used_at = time.monotonic()
         return self._subscriptions[prefix]
 
-    def _unsubscribe_idle(self) -> None:
+    def _unsubscribe_idle(self, kept_prefixes: Container[str] = ()) -> None:
         newest_first = sorted(self._subscriptions.items(), key=lambda pair: -pair[1].used_at)
         for rank, (prefix, item) in enumerate(newest_first):
-            if item.is_idle() or (rank >= _MAX_STREAM_COUNT and not item.waiters):
+            is_surplus = rank >= _MAX_STREAM_COUNT and not item.waiters
+            if (is_surplus or item.is_idle()) and prefix not in kept_prefixes:
                 self._unsubscribe(prefix)
 
     def _unsubscribe(self, prefix: str) -> None:
