@@ -31,7 +31,7 @@ _COMMENTS = {
     "release_approval": '"automatic", or "manual" to let only an administrator release a model.',
     "member_concurrency": "Simultaneous requests from one member.",
     "member_requests_per_second": "Sustained request rate of one member.",
-    "reserved_disk_bytes": "Uploads are refused when they would leave less free space than this.",
+    "reserved_disk_bytes": "Uploads must leave this much space free, plus 8 copies of the model.",
     "repair_bytes_per_second": "Bandwidth for rebuilding lost fragments.",
     "scrub_interval_seconds": "How often the checksum of every stored fragment is verified.",
 }

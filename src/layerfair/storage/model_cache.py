@@ -9,6 +9,7 @@ import errno
 import fcntl
 import hashlib
 import os
+import shutil
 import uuid
 from collections import deque
 from collections.abc import Container, Iterator
@@ -20,16 +21,20 @@ from typing import BinaryIO
 
 from xxhash import xxh3_64_digest
 
+from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair.errors import UnavailableError
 from layerfair.storage.layout import CHECKSUM_BYTES, ObjectReference, StoredModel
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import open_reader
+from layerfair.storage.writer import InsufficientStorageError
 
 BLOCK_BYTES = 512 * 1024
 _READ_BYTES = 8 * BLOCK_BYTES
 CANDIDATE_KIND, CANDIDATE_STEP_KIND = "candidate", "candidate_step"
 _LOCK_POLL_SECONDS = 0.02
 _RETAINED_COUNT = 2
+# The modification time of exported files, which makes them the first to be evicted.
+_EXPORT_TIME = 0
 
 
 def compute_block_checksums(content: memoryview) -> bytes:
@@ -50,13 +55,16 @@ class CachedModel:
         blocks = range(start // BLOCK_BYTES, -(-stop // BLOCK_BYTES))
         offset = blocks.start * BLOCK_BYTES
         length = min(self.size, blocks.stop * BLOCK_BYTES) - offset
-        content = memoryview(os.pread(self.file.fileno(), length, offset))
-        checksums = os.pread(
-            self.file.fileno(),
-            len(blocks) * CHECKSUM_BYTES,
-            self.size + blocks.start * CHECKSUM_BYTES,
-        )
-        if len(content) < length or compute_block_checksums(content) != checksums:
+        checksums_offset = self.size + blocks.start * CHECKSUM_BYTES
+        try:
+            content = memoryview(os.pread(self.file.fileno(), length, offset))
+            checksums = os.pread(self.file.fileno(), len(blocks) * CHECKSUM_BYTES, checksums_offset)
+            is_intact = len(content) == length and compute_block_checksums(content) == checksums
+        except OSError as error:
+            if error.errno not in DAMAGE_ERRORS:
+                raise
+            is_intact = False
+        if not is_intact:
             self.path.unlink(missing_ok=True)
             raise UnavailableError(f"cached model {self.path.name} is corrupt and will be rebuilt")
         return content[start - offset : stop - offset]
@@ -146,14 +154,23 @@ class ModelCache:
                         path.rename(destination)
                     return
 
-    async def ensure_cached(self, network: ShardNetwork, model: StoredModel) -> None:
-        """Rebuild an absent model from its shards, in at most one process at a time."""
+    async def ensure_cached(
+        self, network: ShardNetwork, model: StoredModel, export_reserved_bytes: int | None = None
+    ) -> None:
+        """Rebuild an absent model from its shards, in at most one process at a time.
+
+        An export, which no round needs, replaces earlier ones and must leave that much space free.
+        """
         while not self.contains(model.reference):
             lock = os.open(self.directory, os.O_RDONLY)
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 if not self.contains(model.reference):
+                    if export_reserved_bytes is not None:
+                        self._prepare_export(export_reserved_bytes + model.reference.size)
                     await self._rebuild(network, model.reference, model.digest)
+                    if export_reserved_bytes is not None:
+                        os.utime(self.directory / model.reference.object_id, (0, _EXPORT_TIME))
             except BlockingIOError:
                 await asyncio.sleep(_LOCK_POLL_SECONDS)
             finally:
@@ -166,6 +183,16 @@ class ModelCache:
                 for path in self._list_files(f"{kind}-*")[:-_RETAINED_COUNT]:
                     if path.name not in published_ids:
                         _delete_unless_open(path)
+
+    def _prepare_export(self, required_bytes: int) -> None:
+        for path in self.directory.iterdir():
+            with suppress(FileNotFoundError):
+                if path.stat().st_mtime == _EXPORT_TIME:
+                    _delete_unless_open(path)
+        if shutil.disk_usage(self.directory).free < required_bytes:
+            raise InsufficientStorageError(
+                f"exporting this model needs {required_bytes} bytes of free disk space"
+            )
 
     def _list_files(self, pattern: str) -> list[Path]:
         """Return the matching files, oldest first."""

@@ -133,6 +133,9 @@ async def send_model(
 ) -> web.StreamResponse:
     """Send a whole model to the administrator, to whom P2 does not apply."""
     body = _Representation((selection.model,), selection.model.digest)
+    if request.method != "HEAD":
+        node = request.app[NODE]
+        await node.scratch.models.ensure_cached(node.network, selection.model, node.reserved_bytes)
     return await _send_representation(request, selection, body, byte_range)
 
 

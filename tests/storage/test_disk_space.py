@@ -1,0 +1,94 @@
+"""The documented disk size suffices, and exports leave the reserve free."""
+
+import errno
+import os
+import shutil
+
+import pytest
+from support.cluster import start_cluster, wait_until
+from support.members import create_large_weights
+from support.raw_api import RawApi, connect_members
+from support.volumes import mount_volume
+
+from layerfair.config import Limits
+from layerfair.errors import UnavailableError
+from layerfair.storage.layout import ObjectReference
+from layerfair.storage.model_cache import ModelCache
+
+FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
+RESERVED_BYTES = 8 << 20
+
+
+def test_cached_model_with_a_bad_sector_is_evicted(tmp_path, monkeypatch):
+    def raise_error(*_):
+        raise OSError(error_number, os.strerror(error_number))
+
+    cache, reference = ModelCache(tmp_path), ObjectReference("model-1", 100)
+    (path := cache.get_temporary_path()).write_bytes(bytes(100))
+    cache.insert(path, reference.object_id)
+    monkeypatch.setattr(os, "pread", raise_error)
+    for error_number, error_type in ((errno.ENOMEM, OSError), (errno.EIO, UnavailableError)):
+        with cache.open(reference) as model, pytest.raises(error_type):
+            model.read(0, 100)
+        assert cache.contains(reference) == (error_number == errno.ENOMEM)
+
+
+def test_exports_replace_each_other_and_leave_the_reserve_free(tmp_path):
+    limits = Limits(reserved_disk_bytes=RESERVED_BYTES)
+    weights = create_large_weights(2_000_000)
+    cluster = start_cluster(tmp_path / "cluster", weights, limits=limits, **FAST_ROUNDS)
+    volume = mount_volume(cluster.servers[0], tmp_path / "image", size="512M")
+    with cluster:
+        member, administrator = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+        models = [member.complete_round() for _ in range(8)]
+        directory, size = volume.get_directory(), len(models[0].content)
+        cache_directory = directory / "scratch" / "models"
+        cached_paths = set(cache_directory.glob("model-*"))
+        for model in models[:5]:
+            path = f"/v1/admin/versions/{model.version}/model"
+            assert administrator.request("GET", path).body == model.content
+        # An export's file can still be open when the next one starts.
+        assert len(set(cache_directory.glob("model-*")) - cached_paths) <= 3
+        with (directory / "filler").open("wb") as file:
+            free_bytes = shutil.disk_usage(directory).free
+            os.posix_fallocate(file.fileno(), 0, free_bytes - RESERVED_BYTES - 2 * size)
+        response = administrator.request("GET", "/v1/admin/versions/0/model")
+        assert response.problem == (507, "insufficient_storage")
+
+
+def test_rounds_and_releases_continue_on_a_disk_of_the_documented_size(tmp_path):
+    weights, member_count, retained_count = create_large_weights(4_000_000), 2, 3
+    model_bytes = update_bytes = sum(array.nbytes for array in weights.values())
+    disk_bytes = (
+        2 * member_count * update_bytes
+        + retained_count * model_bytes
+        + 20 * model_bytes
+        + RESERVED_BYTES
+        + update_bytes
+    )
+    cluster = start_cluster(
+        tmp_path / "cluster",
+        weights,
+        member_count=member_count,
+        limits=Limits(reserved_disk_bytes=RESERVED_BYTES),
+        min_updates=member_count,
+        retained_versions=retained_count,
+        release_interval=2,
+        **FAST_ROUNDS,
+    )
+    volume = mount_volume(cluster.servers[0], tmp_path / "image", size="1G")
+    volume.run_script(f"fallocate -l $(($(df -B1 --output=avail . | tail -1) - {disk_bytes})) fill")
+    with cluster:
+        members = connect_members(cluster)
+
+        def complete_round(model):
+            update_id = f"based-on-{model.version}"
+            for member in members:
+                wait_until(lambda m=member: m.put_update(update_id, model).status == 200)
+            model = members[0].fetch_model(after_version=model.version)
+            assert members[0].put_evaluation(model).status == 204
+            return model
+
+        model = members[0].fetch_model()
+        while model.version < 10:
+            model = complete_round(model)
