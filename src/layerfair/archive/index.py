@@ -186,7 +186,7 @@ class ArchiveIndex:
 
     def scrub_tables(self) -> None:
         """Request a rebuild if anything is damaged. Safe to call from any thread."""
-        with suppress(DamagedIndexError), self._open_transaction() as connection:
+        with suppress(IndexUnavailableError), self._open_transaction() as connection:
             tables.verify_tables(connection)
 
     async def synchronize(self, metadata: MetadataStore, network: ShardNetwork) -> NextWork:

@@ -107,6 +107,7 @@ class ControlPlane:
             repeat_forever(self._send_heartbeat, HEARTBEAT_SECONDS),
             repeat_forever(self._health.probe_metadata, _MAINTENANCE_SECONDS),
             repeat_forever(self._health.probe_disk, _MAINTENANCE_SECONDS),
+            repeat_forever(self._health.probe_directories, _MAINTENANCE_SECONDS),
             self._links.run(),
             self._metadata_monitor.run(),
             self._identity.run(),
@@ -265,6 +266,7 @@ class ControlPlane:
 
         async def scrub_and_wait() -> None:
             await scrub_shards()
+            await asyncio.to_thread(self._node.lookup.index.scrub_tables)
             await asyncio.sleep(interval)
 
         await repeat_forever(scrub_and_wait, _MAINTENANCE_SECONDS)

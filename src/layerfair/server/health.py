@@ -41,6 +41,7 @@ _DISK_SLOW_DETAIL = "writes to the disk take far longer than on the other server
 _NO_MAJORITY_DETAIL = "it reaches no majority of servers"
 _SLOW_NETWORK_DETAIL = "its links to other servers are slow"
 _DISK_FULL_DETAIL = "too little disk space is free to store updates"
+WRITE_FAILED_DETAIL = "a write to the disk failed"
 
 
 @dataclass
@@ -56,6 +57,7 @@ class HealthMonitor:
     _slow_probe_count: int = 0
     """The consecutive probes that exceeded `_MAX_FAST_DISK_SECONDS`."""
     _free_disk_bytes: int = 0
+    _directory_error: OSError | None = None
     _metadata_bytes: int = 0
     _is_metadata_responding: bool = False
     _has_been_ready: bool = False
@@ -72,6 +74,8 @@ class HealthMonitor:
         is_full, failure = False, None
         try:
             self._disk_latency_seconds = await probe
+            if self._directory_error:
+                raise self._directory_error
             is_slow = self._is_disk_slower_than(_MAX_FAST_DISK_SECONDS)
             self._slow_probe_count = self._slow_probe_count + 1 if is_slow else 0
             is_still_failing = is_slow and "disk_failing" in self._details
@@ -79,11 +83,22 @@ class HealthMonitor:
                 failure = _DISK_SLOW_DETAIL
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
-            failure = None if is_full else f"a write to the disk failed: {error.strerror}"
-        update_bytes = get_row_size(self.node.schema, "float32")
-        is_full |= not failure and self._free_disk_bytes < self.node.reserved_bytes + update_bytes
+            failure = None if is_full else f"{WRITE_FAILED_DETAIL}: {error.strerror}"
+        required_bytes = self.node.reserved_bytes + get_row_size(self.node.schema, "float32")
+        is_full |= not failure and self._free_disk_bytes < required_bytes
         self._set_problem("disk_failing", failure)
-        self._set_problem("disk_full", _DISK_FULL_DETAIL if is_full else None)
+        detail = f"{_DISK_FULL_DETAIL}, which needs {required_bytes} bytes"
+        self._set_problem("disk_full", detail if is_full else None)
+
+    async def probe_directories(self) -> None:
+        """Recreate deleted caches, and keep the error if shards or uploads cannot be created."""
+        try:
+            await asyncio.to_thread(self.node.scratch.probe_directories)
+            await asyncio.to_thread(self.node.network.local.probe_directories)
+        except OSError as error:
+            self._directory_error = error
+        else:
+            self._directory_error = None
 
     async def probe_metadata(self) -> None:
         try:

@@ -1,6 +1,7 @@
 """The directories of data that can be recomputed. They are emptied whenever a server starts."""
 
 import shutil
+import tempfile
 from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass
@@ -43,12 +44,13 @@ class Scratch:
     def _directories(self) -> tuple[Path, ...]:
         return (self.models.directory, self.uploads, self.tiles, self.jobs)
 
-    def create_directories(self) -> None:
-        """Create those that are missing. A cleanup may delete them while the server runs."""
+    def probe_directories(self) -> None:
+        """Create those that are missing, and raise OSError unless a file can be created in each."""
         for directory in (self.root, *self._directories):
             directory.mkdir(0o700, exist_ok=True)
+            tempfile.TemporaryFile(dir=directory, buffering=0).close()
 
     def reset(self) -> None:
         shutil.rmtree(self.root, ignore_errors=True)
-        with suppress(OSError):  # The disk probe reports a full disk, and tries again.
-            self.create_directories()
+        with suppress(OSError):  # The health probes report a full disk, and try again.
+            self.probe_directories()

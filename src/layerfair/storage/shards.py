@@ -4,6 +4,7 @@ import errno
 import logging
 import os
 import shutil
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Sequence
@@ -77,7 +78,22 @@ class ShardStore:
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self._root).free
 
+    def probe_directories(self) -> None:
+        """Raise OSError unless a file can be created in each directory."""
+        for directory in (self._incoming, self._damaged):
+            if not directory.exists():
+                directory.mkdir(exist_ok=True)
+        for directory in (self._sealed, self._incoming, self._damaged):
+            # An anonymous file changes none of the timestamps of `get_change_times`.
+            tempfile.TemporaryFile(dir=directory, buffering=0).close()
+
     def append(self, write: ShardWrite, records: Buffer) -> None:
+        try:
+            self._append_records(write, records)
+        except OSError as error:
+            raise OSError(error.errno, error.strerror) from error  # Members must not see the path.
+
+    def _append_records(self, write: ShardWrite, records: Buffer) -> None:
         if write.reserved_bytes and self.get_free_bytes() < write.reserved_bytes + len(records):
             raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
         layout = write.reference.get_layout(self._server_count)

@@ -17,6 +17,7 @@ from layerfair.rounds.schedule import RoundState, decide_action
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, describe_differing_files
 from layerfair.rpc import ServerHealth
 from layerfair.server.api.server_states import list_server_statuses
+from layerfair.server.health import WRITE_FAILED_DETAIL
 from layerfair.server.node import Node
 
 _OVERDUE_SECONDS = 60
@@ -30,8 +31,16 @@ def _list_storage_reasons(servers: Sequence[ServerStatus]) -> Iterator[str]:
     """Yield the reasons why no update can be stored."""
     running = [server for server in servers if server.state != "down"]
     full_names = [server.name for server in running if server.has_problem("disk_full")]
-    if full_names and len(running) - len(full_names) < get_majority_count(len(servers)):
-        yield f"updates are refused: too little disk space is free on {', '.join(full_names)}"
+    failing_names = [
+        server.name
+        for server in running
+        if any(problem.detail.startswith(WRITE_FAILED_DETAIL) for problem in server.problems)
+    ]
+    if len(running) - len({*full_names, *failing_names}) < get_majority_count(len(servers)):
+        if full_names:
+            yield f"updates are refused: too little disk space is free on {', '.join(full_names)}"
+        if failing_names:
+            yield f"updates are refused: writes to the disk fail on {', '.join(failing_names)}"
     yield from {
         f"updates are refused: {problem.detail}"
         for server in running
