@@ -61,7 +61,13 @@ def train_member(kit_directory, seed, round_count):
             optimizer.step()
 
     layerfair.torch.run_member(
-        kit_directory, model, train, evaluate, round_count=round_count, show_progress=seed == 1
+        kit_directory,
+        model,
+        train,
+        evaluate,
+        round_count=round_count,
+        evaluate_candidates=False,  # `evaluations` must hold only versions.
+        show_progress=seed == 1,
     )
     return evaluations
 

@@ -26,18 +26,25 @@ def create_model():
     return nn.Sequential(nn.Linear(FEATURE_COUNT, 32), nn.Tanh(), nn.Linear(32, 1))
 
 
-def reserve_steps(engine, optimizer, step_count, max_epsilon, history_path):
-    """Durably record one epoch's steps, or return False if they would exceed `max_epsilon`."""
-    accountant = copy.deepcopy(engine.accountant)
+def reserve_steps(accountant, optimizer, step_count, max_epsilon, history_paths):
+    """Durably record one epoch's steps, or return False if they would exceed `max_epsilon`.
+
+    Call it in the loop's body, where no other run with this state directory can be. It reads the
+    first of `history_paths` that exists, and writes the first.
+    """
+    histories = [json.loads(path.read_text()) for path in history_paths if path.exists()]
+    accountant.history = histories[0] if histories else []
+    planned = copy.deepcopy(accountant)
     for _ in range(step_count):
-        accountant.step(noise_multiplier=optimizer.noise_multiplier, sample_rate=1 / step_count)
-    if accountant.get_epsilon(DELTA) > max_epsilon:
+        planned.step(noise_multiplier=optimizer.noise_multiplier, sample_rate=1 / step_count)
+    if planned.get_epsilon(DELTA) > max_epsilon:
         return False
-    temporary_path = history_path.with_suffix(".new")
+    temporary_path = history_paths[0].with_suffix(".new")
     with temporary_path.open("w") as file:
-        print(json.dumps(accountant.history), file=file, flush=True)
+        print(json.dumps(planned.history), file=file, flush=True)
         os.fsync(file.fileno())
-    temporary_path.replace(history_path)
+    # The loop syncs this directory, and so the new name, before it uploads the update.
+    temporary_path.replace(history_paths[0])
     return True
 
 
@@ -56,15 +63,18 @@ def train_member(kit_directory, epsilon, round_count):
         epochs=round_count,
         max_grad_norm=1.0,
     )
-    history_path = kit_directory / "privacy-history.json"
-    if history_path.exists():  # The budget covers every run on these rows.
-        engine.accountant.history = json.loads(history_path.read_text())
+    with layerfair.Client(kit_directory) as client:
+        state_directory = client.transport.state_directory
+    # The budget covers every run on these rows. Up to layerfair 0.3, the file was in the kit.
+    history_paths = [path / "privacy-history.json" for path in (state_directory, kit_directory)]
 
     def evaluate(model):
         return layerfair.torch.evaluate_classifier(model, validation_loader)
 
     for _version in layerfair.torch.iterate_rounds(kit_directory, model, evaluate):
-        if not reserve_steps(engine, optimizer, len(training_loader), epsilon, history_path):
+        if not reserve_steps(
+            engine.accountant, optimizer, len(training_loader), epsilon, history_paths
+        ):
             break
         for features, labels in training_loader:
             optimizer.zero_grad()
