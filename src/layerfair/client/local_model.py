@@ -7,6 +7,10 @@ from layerfair.client.download import Model
 from layerfair.protocol.evaluation import Evaluation
 
 
+class TrainingCancelledError(Exception):
+    """`LocalModel.get_weights` has no update, because the training did not complete."""
+
+
 class LocalModel(Protocol):
     """A framework's model, as the loop uses it."""
 

@@ -24,6 +24,7 @@ from layerfair.client.errors import (
     UpdateRefusedError,
 )
 from layerfair.client.local_model import LocalModel as LocalModel
+from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
 from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
@@ -140,7 +141,16 @@ class _MemberLoop:
                 self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
             else:
                 yield version
-                self._save_update(base, evaluation, is_first=update_count == 0)
+                try:
+                    self._save_update(base, evaluation, is_first=update_count == 0)
+                except TrainingCancelledError:
+                    logger.warning(
+                        "version %d: the training was discarded, because a new iteration began "
+                        "before the loop's body had ended",
+                        version,
+                    )
+                    version -= 1
+                    continue
             del base
             if receipt := self._send_saved_update():
                 update_count, last_round_number = update_count + 1, receipt.round_number

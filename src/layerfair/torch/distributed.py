@@ -13,7 +13,7 @@ from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.local_model import ModuleState, TorchModel
-from layerfair.torch.state_dict import convert_to_array, get_tensors, load_arrays
+from layerfair.torch.state_dict import load_arrays
 
 _Command = Literal["evaluate", "evaluate_other", "train", "discard", "fail", "stop"]
 # The other ranks wait through rounds and outages, which exceed the default group's timeout.
@@ -51,8 +51,7 @@ class DistributedModel(TorchModel):
             yield from self._receive_commands()
 
     def evaluate_weights(self) -> Evaluation:
-        arrays = {n: convert_to_array(n, t) for n, t in get_tensors(self.state.module).items()}
-        self._send_command("evaluate", arrays, self._settings)
+        self._send_command("evaluate", self.state.copy_tensors(), self._settings)
         return super().evaluate_weights()
 
     def evaluate_other_weights(self, model: Model, local_weights: Arrays) -> Evaluation:
@@ -76,6 +75,7 @@ class DistributedModel(TorchModel):
                     self._settings.clear()
                     self._settings.update(settings)
                     self.call_evaluate()
+                    self.state.restore_tensors(arrays)
                 case ("evaluate_other", published, local_weights):
                     with (
                         preserve_random_state(),

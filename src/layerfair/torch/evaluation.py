@@ -3,7 +3,6 @@
 import inspect
 import math
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -13,6 +12,7 @@ from torch import nn
 
 from layerfair.protocol.evaluation import MAX_CLASS_COUNT, Evaluation
 from layerfair.torch.batches import align_rows, predict_batch
+from layerfair.torch.modes import use_evaluation_mode
 
 # AUC needs every row's scores in memory, which per-pixel labels would exhaust.
 _MAX_AUC_SCORE_COUNT = 100_000_000
@@ -61,19 +61,6 @@ def evaluate_classifier(
         metrics = {"auc": _compute_auc(torch.cat(scores_by_batch).numpy(), labels.numpy())}
     accuracy = int((labels == predictions).sum()) / row_count
     return Evaluation(loss_sum / row_count, accuracy, row_count, matrix, metrics)
-
-
-@contextmanager
-def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
-    """Disable training mode and gradients in the block, then restore each submodule's own mode."""
-    modes = [(submodule, submodule.training) for submodule in module.modules()]
-    module.eval()
-    try:
-        with torch.no_grad():
-            yield
-    finally:
-        for submodule, is_training in modes:
-            submodule.training = is_training
 
 
 def _compute_class_scores(logits: torch.Tensor) -> torch.Tensor:

@@ -1,7 +1,7 @@
 """A PyTorch module as the member loop's `LocalModel`."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -9,6 +9,7 @@ from typing import Any
 from weakref import WeakSet
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 from torch import nn
 from torch.optim import Adagrad, Optimizer
@@ -16,16 +17,18 @@ from torch.optim import Adagrad, Optimizer
 from layerfair._support.files import stage_file
 from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
+from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.model_file import map_weights, write_model
-from layerfair.torch.evaluation import use_evaluation_mode
+from layerfair.torch.modes import revert_evaluation_state, use_evaluation_mode, use_training_mode
 from layerfair.torch.recorder import OVERWRITE_TEMPLATE, GradientRecorder, has_any_parameter
 from layerfair.torch.state_dict import (
     convert_to_array,
+    find_parameters,
     find_tied_names,
     get_tensors,
     has_values,
@@ -80,14 +83,40 @@ class ModuleState:
     @contextmanager
     def substitute_weights(self, published: Arrays, local_weights: Arrays) -> Iterator[None]:
         """Load other values into the module, and restore its own after the block."""
-        tensors = get_tensors(self.module)
-        original = copy_weights({name: convert_to_array(name, tensors[name]) for name in tensors})
+        original = self.copy_tensors()
         try:
             self.load_shared_weights(published)
             load_arrays(self.module, local_weights)
             yield
         finally:
-            load_arrays(self.module, original)
+            self.restore_tensors(original)
+
+    def copy_tensors(self) -> Weights:
+        with use_training_mode(self.module):
+            tensors = get_tensors(self.module)
+            return copy_weights({name: convert_to_array(name, tensors[name]) for name in tensors})
+
+    def restore_tensors(self, arrays: Arrays) -> None:
+        """Load those of `arrays`, by normalized name, that the module no longer holds."""
+
+        def find_changed_arrays() -> Weights:
+            return {
+                n: a for n, a in arrays.items() if n in tensors and not has_values(tensors[n], a)
+            }
+
+        tensors = get_tensors(self.module)
+        if not find_changed_arrays():
+            return
+        with revert_evaluation_state(self.module):
+            tensors = get_tensors(self.module)
+            changed = find_changed_arrays()
+            resized_names = {
+                n for n in self.local_names & changed.keys() if tensors[n].shape != changed[n].shape
+            }
+            load_arrays(self.module, {n: a for n, a in changed.items() if n not in resized_names})
+            if resized_names:
+                with suppress(RuntimeError):  # Observers load any shape. A grown cache does not.
+                    load_arrays(self.module, {name: changed[name] for name in resized_names})
 
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
         """Return the module's values of `published`. A local tensor keeps its published value."""
@@ -134,18 +163,28 @@ class TorchModel:
         self._optimizers: WeakSet[Optimizer] = WeakSet()
         self._builder = UpdateBuilder()
         self._recorder: GradientRecorder | None = None
+        self._is_cancelled = False
         self.is_sender = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
     def load_weights(self, model: Model) -> Model:
-        if not self._published_weights and (names := self.state.restore_local_weights()):
-            self.on_unsaved_tensors(names)
-        self._published_weights = self.state.load_shared_weights(model.published_weights)
-        self._local_weights = self.state.get_local_weights()
+        with use_training_mode(self.state.module):
+            if not self._published_weights and (names := self.state.restore_local_weights()):
+                self.on_unsaved_tensors(names)
+            self._published_weights = self.state.load_shared_weights(model.published_weights)
+            self._local_weights = self.state.get_local_weights()
         return replace(model, published_weights=self._published_weights)
 
     def evaluate_weights(self) -> Evaluation:
-        return self._mark_local_tensors(self.call_evaluate())
+        evaluation = self.call_evaluate()
+        # Observers and `max_norm` write in evaluation mode, which would disclose held-out rows.
+        self.state.restore_tensors(self.get_base_arrays())
+        return self._mark_local_tensors(evaluation)
+
+    def get_base_arrays(self) -> Weights:
+        """Return the values that training starts from, by normalized name."""
+        shared = {normalize_name(name): array for name, array in self._published_weights.items()}
+        return shared | self._local_weights
 
     def evaluate_other_weights(self, model: Model, local_weights: Arrays) -> Evaluation:
         with self.state.substitute_weights(model.published_weights, local_weights):
@@ -156,11 +195,24 @@ class TorchModel:
         return replace(evaluation, uses_local_tensors=True) if self._local_weights else evaluation
 
     def call_evaluate(self) -> Evaluation:
+        without_gradient = [
+            p for p in self.state.module.parameters() if p.is_leaf and p.grad is None
+        ]
         with use_evaluation_mode(self.state.module):
-            return self._evaluate()
+            evaluation = self._evaluate()
+        for parameter in without_gradient:  # The first step must not apply held-out rows.
+            parameter.grad = None
+        return evaluation
 
     def get_weights(self) -> Arrays:
         """Return the update, or raise DivergedUpdateError if a local tensor has diverged."""
+        if self._is_cancelled:
+            self._is_cancelled = False
+            raise TrainingCancelledError
+        with revert_evaluation_state(self.state.module):
+            return self._build_update()
+
+    def _build_update(self) -> Arrays:
         recorder, self._recorder = self._recorder, None
         for name, array in self.state.get_local_weights().items():
             if not np.isfinite(array).all() and np.isfinite(self._local_weights[name]).all():
@@ -177,6 +229,12 @@ class TorchModel:
         self.state.save_local_weights()
         self._local_weights = self.state.get_local_weights()
 
+    def cancel_training(self) -> None:
+        """Revert a training that a `break` or an exception ended. `get_weights` then raises."""
+        self._is_cancelled, self._recorder = True, None
+        self.state.restore_tensors(self._local_weights)
+        self.state.module.zero_grad()
+
     def discard_training(self) -> None:
         """Restore the local tensors, and reset the optimizers, whose moments would stay NaN."""
         load_arrays(self.state.module, self._local_weights)
@@ -184,14 +242,13 @@ class TorchModel:
         for optimizer in self._optimizers:
             _reset_optimizer(optimizer)
 
-    def _get_shared_parameters(self) -> dict[str, nn.Parameter]:
+    def _get_shared_parameters(self) -> dict[str, torch.Tensor]:
         """Return the parameters that are not local, by published name."""
-        tensors = get_tensors(self.state.module)
+        parameters = find_parameters(self.state.module, get_tensors(self.state.module))
         return {
-            name: tensor
+            name: parameters[key]
             for name in self._published_weights
-            if normalize_name(name) not in self.state.local_names
-            and isinstance(tensor := tensors[normalize_name(name)], nn.Parameter)
+            if (key := normalize_name(name)) in parameters and key not in self.state.local_names
         }
 
     @contextmanager

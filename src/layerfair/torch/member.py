@@ -1,10 +1,11 @@
 """The member loop for a PyTorch module, and loading of releases and versions for inference."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from functools import partial
 from os import PathLike
 from pathlib import Path
-from typing import TypeVar, Unpack
+from threading import Event
+from typing import Any, Self, TypeVar, Unpack
 
 from torch import nn
 
@@ -57,11 +58,48 @@ def iterate_rounds(
     local_tensors: Sequence[str] = (),
     distributed: bool = False,
     **options: Unpack[MemberOptions],
-) -> Iterator[int]:
+) -> Generator[int, None, None]:
     """Like `run_member`, with the loop body as `train`. Yields the version that `model` holds.
 
     The change is uploaded when the body ends. A `break` or an exception discards it.
     """
+    return _Rounds(
+        partial(
+            _generate_rounds, kit_directory, model, evaluate, local_tensors, distributed, options
+        )
+    )
+
+
+class _Rounds(Generator[int, None, None]):
+    """Unlike a generator, this can tell a new `for` statement from the end of the loop's body."""
+
+    def __init__(self, create_versions: Callable[[Event], Generator[int, None, None]]) -> None:
+        self._has_new_iteration = Event()
+        self._versions = create_versions(self._has_new_iteration)
+
+    def __iter__(self) -> Self:
+        self._has_new_iteration.set()
+        return self
+
+    def send(self, value: None) -> int:
+        return self._versions.send(value)
+
+    def throw(self, *arguments: Any) -> int:
+        return self._versions.throw(*arguments)
+
+    def close(self) -> None:
+        self._versions.close()
+
+
+def _generate_rounds(
+    kit_directory: str | PathLike[str],
+    model: Module,
+    evaluate: Callable[[Module], Evaluation],
+    local_tensors: Sequence[str],
+    distributed: bool,
+    options: MemberOptions,
+    has_new_iteration: Event,
+) -> Generator[int, None, None]:
     state_directory = find_state_directory(kit_directory, options.get("state_directory"))
     state = ModuleState(model, local_tensors, state_directory)
     run_loop = partial(iterate_versions, kit_directory, **options)
@@ -76,8 +114,11 @@ def iterate_rounds(
         warn_of_lost_tensors, kit_directory, options.get("state_directory")
     )
     for version in versions:
+        has_new_iteration.clear()
         with local_model.observe_training(options.get("update_direction") != "weights"):
             yield version
+        if has_new_iteration.is_set():
+            local_model.cancel_training()
 
 
 def load_released_model(

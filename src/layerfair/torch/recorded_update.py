@@ -19,7 +19,12 @@ from layerfair.tensors import Weights
 from layerfair.tensors.gradients import Delta
 from layerfair.torch.checksums import compute_checksum
 from layerfair.torch.recorder import GradientRecorder
-from layerfair.torch.state_dict import convert_to_array, get_tensors, match_local_names
+from layerfair.torch.state_dict import (
+    convert_to_array,
+    find_parameters,
+    get_tensors,
+    match_local_names,
+)
 from layerfair.torch.step_hooks import watch_optimizers
 
 # A smaller tensor is copied in less time than a call to map it takes.
@@ -52,13 +57,15 @@ class _BaseWeights(Mapping[str, NDArray[Any]]):
     Large tensors are in `file`, so that the gradient sums are the only copy in memory.
     """
 
-    def __init__(self, tensors: dict[str, torch.Tensor], file: IO[bytes]) -> None:
+    def __init__(
+        self, tensors: dict[str, torch.Tensor], parameters: dict[str, torch.Tensor], file: IO[bytes]
+    ) -> None:
         self._file = file
         self._readers: dict[str, Callable[[], NDArray[Any]]] = {}
         self._frozen = {
             name: (tensor, tensor.dtype, compute_checksum(tensor, _HOST))
-            for name, tensor in tensors.items()
-            if isinstance(tensor, nn.Parameter) and not tensor.requires_grad and tensor.numel()
+            for name, tensor in parameters.items()
+            if not tensor.requires_grad and tensor.numel()
         }
         for name, tensor in tensors.items():
             if name not in self._frozen:
@@ -125,11 +132,11 @@ def record_update(
     tensors = get_tensors(model)
     local_names = match_local_names(tensors, local_tensors)
     tensors = {name: tensor for name, tensor in tensors.items() if name not in local_names}
-    parameters = {n: t for n, t in tensors.items() if isinstance(t, nn.Parameter)}
+    parameters = find_parameters(model, tensors)
     recorder, update = GradientRecorder(parameters), RecordedUpdate()
     builder = _builders.setdefault(model, UpdateBuilder())
     with tempfile.TemporaryFile(prefix="layerfair-base-") as file:
-        base = _BaseWeights(tensors, file)
+        base = _BaseWeights(tensors, parameters, file)
         with (
             watch_optimizers(base.save_unfrozen_parameters),
             recorder.record_steps() if is_recording else nullcontext(),

@@ -25,7 +25,8 @@ from layerfair.tensors.model_file import (
     write_model,
 )
 from layerfair.tensors.schema import DTYPE_BY_CODE
-from layerfair.torch.checksums import compute_checksum, view_as_array
+from layerfair.torch.checksums import compute_checksum, get_layout, view_as_array
+from layerfair.torch.modes import use_training_mode
 
 # torch.compile and Opacus insert these components into the names of the module that they wrap.
 _WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
@@ -46,20 +47,29 @@ def save_initial_model(
     Both options are glob patterns. `local_tensors` are left out of the file. `frozen` defaults to
     the parameters with `requires_grad=False`; non-finite buffers are always frozen.
     """
+    with use_training_mode(model):
+        _write_initial_model(model, Path(path), local_tensors, frozen)
+
+
+def _write_initial_model(
+    model: nn.Module, path: Path, local_tensors: Sequence[str], frozen: Sequence[str] | None
+) -> None:
     tensors = get_tensors(model)
+    _check_parameters_identified(model, tensors)
     local_names = match_local_names(tensors, local_tensors)
     tensors = {name: tensor for name, tensor in tensors.items() if name not in local_names}
     weights = {name: convert_to_array(name, tensor) for name, tensor in tensors.items()}
-    buffer_names = {name for name in tensors if not isinstance(tensors[name], nn.Parameter)}
+    parameters = find_parameters(model, tensors)
+    buffer_names = tensors.keys() - parameters.keys()
     if frozen is None:
-        frozen = [n for n in tensors if n not in buffer_names and not tensors[n].requires_grad]
+        frozen = [name for name, parameter in parameters.items() if not parameter.requires_grad]
     constant_names = {name for name in buffer_names if not np.isfinite(weights[name]).all()}
     metadata = {
         TIED_METADATA_KEY: json.dumps(find_tied_names(tensors)),
         BUFFERS_METADATA_KEY: json.dumps(sorted(buffer_names)),
         FROZEN_METADATA_KEY: json.dumps(sorted(match_names(tensors, frozen) | constant_names)),
     }
-    write_model(weights, Path(path), metadata)
+    write_model(weights, path, metadata)
 
 
 def unwrap_module(module: nn.Module) -> nn.Module:
@@ -83,6 +93,49 @@ def get_tensors(module: nn.Module) -> dict[str, torch.Tensor]:
     return {normalize_name(n): value for n, value in state.items() if torch.is_tensor(value)}
 
 
+def _get_buffer_names(module: nn.Module) -> set[str]:
+    buffers = unwrap_module(module).named_buffers(remove_duplicate=False)
+    return {normalize_name(name) for name, _ in buffers}
+
+
+def find_parameters(
+    module: nn.Module, tensors: Mapping[str, torch.Tensor]
+) -> dict[str, torch.Tensor]:
+    """Return the parameter behind each of `tensors` that is not a buffer.
+
+    TorchScript's parameters are plain tensors, and a state_dict may detach, copy or rename them.
+    """
+    named_parameters = unwrap_module(module).named_parameters(remove_duplicate=False)
+    by_name = {normalize_name(name): parameter for name, parameter in named_parameters}
+    by_layout = {get_layout(p): p for p in by_name.values() if _has_address(p)}
+    buffer_names, parameters = _get_buffer_names(module), dict[str, torch.Tensor]()
+    for name, tensor in tensors.items():
+        if isinstance(tensor, nn.Parameter) or by_name.get(name) is tensor:
+            parameters[name] = tensor
+        elif name not in buffer_names and _has_address(tensor):
+            parameter = by_layout.get(get_layout(tensor), by_name.get(name))
+            if parameter is not None:
+                parameters[name] = parameter
+    return parameters
+
+
+def _has_address(tensor: torch.Tensor) -> bool:
+    return tensor.layout == torch.strided and tensor.numel() > 0
+
+
+def _check_parameters_identified(module: nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
+    """Raise InvalidModelError if a supposed buffer may be a renamed copy of a parameter."""
+    parameters = find_parameters(module, tensors)
+    found_ids = set(map(id, parameters.values()))
+    sizes = {p.numel() for p in module.parameters() if p.requires_grad and id(p) not in found_ids}
+    for name in sorted(tensors.keys() - parameters.keys() - _get_buffer_names(module)):
+        if tensors[name].numel() in sizes:
+            raise InvalidModelError(
+                f"cannot determine whether {name!r} is a parameter or a buffer; the module's "
+                "state_dict must keep either the name or the memory of each parameter"
+            )
+
+
 def _check_unsharded(module: nn.Module) -> None:
     """A sharded module's state_dict is a collective operation, or holds only this rank's part."""
     classes = {type(part) for part in chain(module.modules(), module.parameters())}
@@ -96,7 +149,11 @@ def _check_unsharded(module: nn.Module) -> None:
 
 def load_arrays(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
     """Copy `arrays` into the tensors with those normalized names, and keep the other tensors."""
-    module = unwrap_module(module)
+    with use_training_mode(module):
+        _load_state_dict(unwrap_module(module), arrays)
+
+
+def _load_state_dict(module: nn.Module, arrays: Mapping[str, NDArray[Any]]) -> None:
     # Modules read its `_metadata`, and some replace a missing entry with a default.
     state = module.state_dict()
     key_by_name = {normalize_name(key): key for key in state}
@@ -126,7 +183,7 @@ def has_values(tensor: torch.Tensor, array: NDArray[Any]) -> bool:
 def find_tied_names(tensors: Mapping[str, torch.Tensor]) -> list[list[str]]:
     names_by_address = defaultdict(list)
     for name, tensor in tensors.items():
-        if tensor.numel() and tensor.layout == torch.strided:
+        if _has_address(tensor):
             names_by_address[tensor.device, tensor.data_ptr(), tensor.numel()].append(name)
     return [names for names in names_by_address.values() if len(names) > 1]
 

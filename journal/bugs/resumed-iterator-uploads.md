@@ -1,0 +1,12 @@
+# A retry loop uploaded the training that an exception had interrupted
+
+- **Found by:** a model tester of the clients and connectors.
+- **Symptom:** A second `for` over the same `iterate_rounds` object sent a raw gradient, before the body had added its
+  noise.
+- **Cause:** A generator cannot tell a new `for` statement from the end of the body.
+- **Fix:** `iterate_rounds` returns an iterator that notices `__iter__`. The interrupted training is discarded with a
+  warning, and the version is loaded again. `next` still ends a body, and so does a retained wrapper such as
+  `enumerate(rounds)`, which Python gives no way to detect.
+- **Failed or rejected:** Starting a new loop in `__iter__` was rejected, because it would reset `round_count`.
+- **Cost:** None.
+- **Test:** `tests/torch/test_torch_module_state.py::test_iterating_again_discards_the_interrupted_training`

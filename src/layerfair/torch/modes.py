@@ -1,0 +1,54 @@
+"""Switch a module between training and evaluation mode.
+
+A module may override `train` to clear a cache, or to merge an adapter into its weights, so the
+`training` flags alone do not describe its mode.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+
+import torch
+from torch import nn
+
+
+@contextmanager
+def _use_mode(module: nn.Module, is_training: bool) -> Iterator[None]:
+    """Set the mode inside the block, then restore each submodule's own."""
+    modes = [(submodule, submodule.training) for submodule in module.modules()]
+    module.train() if is_training else module.eval()
+    try:
+        yield
+    finally:
+        for submodule, mode in modes:  # Parents precede their children.
+            if submodule.training != mode:
+                submodule.train(mode)
+        for submodule, mode in modes:  # An override, or a second parent, may have reset it.
+            submodule.training = mode
+
+
+@contextmanager
+def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
+    """Disable training mode and gradients inside the block."""
+    with _use_mode(module, False), torch.no_grad():
+        yield
+
+
+@contextmanager
+def use_training_mode(module: nn.Module) -> Iterator[None]:
+    """Inside the block, the module's tensors are those of a version, and may be read or loaded."""
+    is_training = all(submodule.training for submodule in module.modules())
+    with nullcontext() if is_training else _use_mode(module, True):
+        yield
+
+
+@contextmanager
+def revert_evaluation_state(module: nn.Module) -> Iterator[None]:
+    """Like `use_training_mode`, but restore only the flags, so that the tensors stay as loaded."""
+    modes = [(submodule, submodule.training) for submodule in module.modules()]
+    if not all(mode for _, mode in modes):
+        module.train()
+    try:
+        yield
+    finally:
+        for submodule, mode in modes:
+            submodule.training = mode

@@ -1,0 +1,175 @@
+"""The module holds exactly the version when it is evaluated, and again when training begins."""
+
+import copy
+import io
+import json
+
+import numpy as np
+import pytest
+from safetensors import safe_open
+from support.gradients import Reference, capture_uploads, create_model
+from support.members import EVALUATION
+from support.torch_models import (
+    FEATURES,
+    LABELS,
+    adapter,
+    create_cluster,
+    evaluate,
+    nn,
+    torch,
+    train,
+)
+
+from layerfair.errors import InvalidModelError
+
+EXACT = {"upload_dtype": "float32", "show_progress": False}
+
+
+def test_what_evaluate_writes_reaches_neither_the_update_nor_the_training(tmp_path, monkeypatch):
+    observers = [torch.ao.quantization.MinMaxObserver() for _ in range(2)]
+    model = nn.Sequential(nn.Embedding(10, 8, max_norm=0.5), *observers)
+    model(torch.tensor([0]))
+    uploads, initial = capture_uploads(monkeypatch), copy.deepcopy(model.state_dict())
+
+    def score_held_out_rows(module):
+        with torch.enable_grad():
+            module[1:](1000 * module[0](torch.tensor([7]))).sum().backward()
+        return EVALUATION
+
+    with create_cluster(tmp_path, model) as cluster:
+        options = {"once": True, "local_tensors": ["2.*"], **EXACT}
+        for _ in adapter.iterate_rounds(
+            cluster.member_kits["a"], model, score_held_out_rows, **options
+        ):
+            torch.testing.assert_close(model.state_dict(), initial, rtol=0, atol=0)
+            model(torch.tensor([1])).sum().backward()
+            torch.optim.SGD(model.parameters(), 0.1).step()
+    assert np.flatnonzero(uploads[0]["0.weight"].any(axis=1)).tolist() == [1]
+
+
+class CachingLinear(nn.Linear):
+    """Like LeViT's attention, caches in evaluation mode until `train(True)`."""
+
+    cache = None
+
+    def train(self, mode=True):
+        self.cache = None if mode else self.cache
+        return super().train(mode)
+
+    def forward(self, features):
+        if self.training:
+            return super().forward(features)
+        self.cache = self.weight.detach().clone() if self.cache is None else self.cache
+        return nn.functional.linear(features, self.cache, self.bias)
+
+
+class MergingLinear(nn.Linear):
+    """Like loralib's, adds its adapter to the frozen weight in evaluation mode."""
+
+    is_merged = False
+
+    def __init__(self, *shape):
+        super().__init__(*shape)
+        self.adapter = nn.Parameter(torch.randn_like(self.weight.requires_grad_(False)))
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            self.weight.data += -self.adapter.data if mode else self.adapter.data
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, features):
+        return super().forward(features) + (0 if self.is_merged else features @ self.adapter.T)
+
+
+@pytest.mark.parametrize("is_training", [True, False], ids=["training", "evaluating"])
+@pytest.mark.parametrize("module_class", [CachingLinear, MergingLinear])
+def test_a_module_that_overrides_train_is_scored_as_the_version(
+    tmp_path, module_class, is_training
+):
+    torch.manual_seed(0)
+    model, losses = module_class(8, 2).train(is_training), []
+
+    def record_loss(module):
+        losses.append((evaluation := evaluate(module)).loss)
+        return evaluation
+
+    with create_cluster(tmp_path, model) as cluster:
+        kit_directory, deployed = cluster.member_kits["a"], module_class(8, 2).eval()
+        for _ in adapter.iterate_rounds(kit_directory, model, record_loss, round_count=3):
+            adapter.load_latest_model(kit_directory, fresh := module_class(8, 2))
+            adapter.load_latest_model(kit_directory, deployed)
+            expected_loss = nn.functional.cross_entropy(fresh(FEATURES), LABELS).item()
+            assert [losses[-1], evaluate(deployed).loss] == pytest.approx([expected_loss] * 2)
+            train(model.train())
+            if module_class is CachingLinear:
+                model.train(is_training)(FEATURES)
+
+
+def reload_script(model):
+    torch.jit.save(torch.jit.script(model), file := io.BytesIO())
+    return torch.jit.load(io.BytesIO(file.getvalue()))
+
+
+def convert_state(convert_name, convert_tensor):
+    def register_hook(model):
+        model._register_state_dict_hook(
+            lambda _, state, *__: {convert_name(n): convert_tensor(t) for n, t in state.items()}
+        )
+        return model
+
+    return register_hook
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize(
+    "convert",
+    [reload_script, convert_state(str, torch.detach), convert_state(str, torch.clone)],
+    ids=["torchscript", "detached", "cloned"],
+)
+def test_parameters_are_recognized_whatever_their_class(tmp_path, monkeypatch, convert):
+    (model := create_model()).register_buffer("scale", torch.ones(2))
+    model, uploads = convert(model), capture_uploads(monkeypatch)
+    with create_cluster(tmp_path, model) as cluster:
+        for _ in adapter.iterate_rounds(
+            cluster.member_kits["a"], model, evaluate, once=True, **EXACT
+        ):
+            (reference := Reference(model)).train_epoch(torch.optim.Adam(model.parameters()))
+    reference.check_gradient(uploads[0])
+    with safe_open(tmp_path / "initial.safetensors", "pt") as file:
+        assert json.loads(file.metadata()["layerfair.buffers"]) == ["scale"]
+    with adapter.record_update(model) as update:
+        (reference := Reference(model)).train_epoch(torch.optim.Adam(model.parameters()))
+    reference.check_gradient(update.delta)
+
+
+def test_a_renamed_parameter_is_recognized_unless_it_is_also_copied(tmp_path):
+    adapter.save_initial_model(
+        convert_state(str.upper, torch.detach)(create_model()), tmp_path / "a"
+    )
+    with safe_open(tmp_path / "a", "pt") as file:
+        assert file.metadata()["layerfair.buffers"] == "[]"
+    with pytest.raises(InvalidModelError, match=r"whether '0\.BIAS' is a parameter or a buffer"):
+        adapter.save_initial_model(
+            convert_state(str.upper, torch.clone)(create_model()), tmp_path / "b"
+        )
+
+
+@pytest.mark.parametrize("options", [{"once": True}, {"round_count": 1}])
+def test_iterating_again_discards_the_interrupted_training(tmp_path, monkeypatch, options):
+    model, uploads, versions = create_model(), capture_uploads(monkeypatch), []
+    with create_cluster(tmp_path, model) as cluster:
+        rounds = adapter.iterate_rounds(
+            cluster.member_kits["a"], model, evaluate, local_tensors=["2.*"], **options, **EXACT
+        )
+        for _ in rounds:
+            train(model)
+            break
+        for version in rounds:
+            versions.append(version)
+            torch.testing.assert_close(
+                model.state_dict(), create_model().state_dict(), rtol=0, atol=0
+            )
+            model[0].bias.data += 1
+    assert (versions, len(uploads)) == ([0], 1)
+    assert not uploads[0]["0.weight"].any()
