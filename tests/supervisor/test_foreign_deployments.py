@@ -5,6 +5,7 @@ import json
 import shutil
 import sqlite3
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 from support.backups import restore_cluster
@@ -14,6 +15,7 @@ from support.injection import wait_until_healthy
 from support.metadata_cluster import (
     read_member_id,
     read_value,
+    retry_until,
     start_servers,
     use_metadata_server,
     wait_until_recorded,
@@ -22,6 +24,8 @@ from support.metadata_cluster import (
 from support.released import extract_fixture
 
 from layerfair.cluster.local import LocalServer
+from layerfair.config import load_server_config
+from layerfair.supervisor.peers import Peers
 
 
 def read_files(directory):
@@ -104,6 +108,23 @@ async def test_predecessor_with_a_valid_certificate_is_no_peer(
     assert await read_value(servers[1]) == b"new"
     assert [await read_member_id(server) for server in servers] == member_ids
     assert not any("rejoining" in s.log_path.read_text() for s in (*servers, survivor))
+
+
+async def test_report_from_the_address_of_another_server_is_ignored(start_metadata_cluster):
+    a, _, c = (await start_metadata_cluster(3)).servers
+    first, second, third = a.config.configured_servers
+    c.kill()
+    swapped = (
+        third.model_copy(update={"name": second.name}),
+        second.model_copy(update={"name": third.name}),
+    )
+    config = replace(load_server_config(a.config.directory), configured_servers=(first, *swapped))
+    correct_peers, peers = Peers(a.config), Peers(config)
+    try:
+        assert list(await retry_until(correct_peers.fetch_reports)) == ["server-2"]
+        assert await peers.fetch_reports() == {}
+    finally:
+        await asyncio.gather(correct_peers.close(), peers.close())
 
 
 def test_servers_with_different_deployment_ids_refuse_each_other(tmp_path):

@@ -11,6 +11,7 @@ from aiohttp import web
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.files import replace_file
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import (
@@ -173,10 +174,9 @@ class Peers:
 
     async def fetch_reports(self) -> dict[str, PeerReport]:
         """Return the report of every reachable peer of this deployment, by name."""
-        replies = await asyncio.gather(*map(self._fetch_report, self.list_others()))
-        reports = {report.server_name: report for report in replies if report is not None}
-        self.learn_addresses(item for r in reports.values() for item in r.replaced_addresses)
-        return reports
+        self.learn_addresses(())  # A peer's request may have said that this machine was replaced.
+        replies = await gather_or_cancel(map(self._fetch_report, self.list_others()))
+        return {report.server_name: report for report in replies if report is not None}
 
     @asynccontextmanager
     async def connect_to_voter(self, reports: Mapping[str, PeerReport]) -> AsyncIterator[EtcdStore]:
@@ -250,4 +250,7 @@ class Peers:
                 report = PeerReport.model_validate_json(await reply.read())
         except (aiohttp.ClientError, OSError, ValidationError):
             return None
-        return None if self.is_foreign(report) else report
+        if self.is_foreign(report) or report.server_name != server.name:
+            return None
+        self.learn_addresses(report.replaced_addresses)
+        return report if reply.status == 200 else None
