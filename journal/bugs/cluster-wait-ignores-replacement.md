@@ -10,3 +10,8 @@
   elsewhere before `cluster replace` has no record.
 - **Test:**
   `tests/cluster/test_replacement_commands.py::test_only_a_started_replacement_retires_a_machine_and_wait_awaits_it`
+- **On the servers:** Heartbeats and the status carry the machine's generation. While its predecessor runs, a
+  replacement commits its generation only once all other servers are healthy, in a transaction that compares every
+  address. Waiting despite a dead predecessor would deadlock two replacements among five servers. Test:
+  `tests/supervisor/test_replacement_announcements.py`,
+  `test_running_machine_is_retired_only_once_the_others_are_healthy`.

@@ -12,3 +12,6 @@
 - **Test:**
   `tests/cluster/test_replacement_commands.py::test_only_a_started_replacement_retires_a_machine_and_wait_awaits_it` and
   `test_replacement_drops_the_unconfirmed_generations_that_0_3_wrote`
+- **On the servers:** They report only generations that the cluster has committed. A replacement whose file lists
+  another server's uncommitted generation waits and says so, since its rejoin could remove that server's etcd member.
+  Test: `tests/supervisor/test_replacement_announcements.py`, `test_prepared_generation_retires_nobody`.

@@ -13,6 +13,7 @@ from support.cluster import copy_deployment, edit_file, start_cluster, wait_unti
 from support.commands import run_command
 from support.injection import wait_until_healthy
 from support.metadata_cluster import (
+    connect,
     read_member_id,
     read_value,
     retry_until,
@@ -67,6 +68,22 @@ def test_new_server_refuses_the_data_of_an_earlier_release(tmp_path, release, se
         server = cluster.servers[0]
         shutil.move(tmp_path / "deployment/servers/server-1/data", server.data_directory)
         assert_data_is_refused(server)
+
+
+def test_two_restores_have_different_etcd_clusters(tmp_path):
+    """At equal addresses, equal IDs would let a survivor of the first vote in the second."""
+
+    async def read_cluster_id(server):
+        async with connect(server) as store:
+            return (await retry_until(store.gateway.read_status))["header"]["cluster_id"]
+
+    with start_cluster(tmp_path / "source", server_count=2) as source:
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster_ids = set()
+    for name in ("first", "second"):
+        with restore_cluster(source, tmp_path / "backup", tmp_path / name) as restored:
+            cluster_ids.add(asyncio.run(read_cluster_id(restored.servers[0])))
+    assert len(cluster_ids) == 2
 
 
 async def test_data_directory_is_bound_before_it_holds_a_version(start_metadata_cluster, tmp_path):

@@ -127,7 +127,8 @@ async def test_corrupt_value_never_replaces_the_intact_one(start_metadata_cluste
     cluster = await start_metadata_cluster(3)
     intact, *others = cluster.servers
     damaged, absent = others[:damaged_count], others[damaged_count:]
-    transaction = Transaction(puts={"score": b"original value"}, checksummed_keys={"score"})
+    puts = {f"earlier/{index}": b"" for index in range(1500)} | {"score": b"original value"}
+    transaction = Transaction(puts=puts, checksummed_keys=puts)
     async with connect(intact) as store:
         await retry_until(lambda: store.commit(transaction))
     for server in cluster.servers:

@@ -4,6 +4,7 @@ etcd's own check raises an alarm that stops the whole cluster; this one costs a 
 """
 
 import random
+from base64 import b64decode, b64encode
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,11 +14,13 @@ from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerAddress
 from layerfair.errors import UnavailableError
 from layerfair.metadata import CorruptValueError, Range
-from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.checksums import verify_entry
+from layerfair.metadata.etcd import LARGE_READ_TIMEOUT_SECONDS, EtcdStore
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.peers import PeerReport, Peers
 
 _POSITIONS = Range(POSITIONS_PREFIX, is_prefix=True)
+_PAGE_KEY_COUNT = 1000
 
 
 class _Relation(Enum):
@@ -68,11 +71,23 @@ async def _compare_members(
 
 
 async def _find_corrupt_key(store: EtcdStore) -> str | None:
-    try:
-        await store.read(Range("", is_prefix=True))
-    except CorruptValueError as error:
-        return error.key
-    return None
+    """Read in pages, since decoding one large reply would delay this process's heartbeats."""
+    start_key = b"\0"
+    while True:
+        body = {"key": b64encode(start_key).decode(), "range_end": "AA==", "serializable": True}
+        reply = await store.gateway.call(
+            "kv/range", body | {"limit": _PAGE_KEY_COUNT}, LARGE_READ_TIMEOUT_SECONDS
+        )
+        for entry in reply.get("kvs", ()):
+            key = b64decode(entry["key"])
+            try:
+                verify_entry(key, b64decode(entry.get("value", "")))
+            except CorruptValueError as error:
+                return error.key
+        # A damaged key must not move the scan backward.
+        if not reply.get("more") or key < start_key:
+            return None
+        start_key = key + b"\0"
 
 
 async def _do_peers_agree(peers: Peers, servers: list[ServerAddress]) -> bool:
