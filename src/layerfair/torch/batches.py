@@ -2,13 +2,13 @@
 
 import inspect
 from collections.abc import Callable, Mapping, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any
 
 import torch
 from torch import nn
-from torch.utils._python_dispatch import TorchDispatchMode
 
+from layerfair.torch.output_ranges import ROUNDING_TOLERANCE, OutputKind, classify_output
 from layerfair.torch.state_dict import unwrap_module
 
 _LABEL_KEYS = ("labels", "label", "targets", "target", "y")
@@ -18,20 +18,103 @@ _PREDICT_HINT = "pass predict=lambda model, batch: (logits, labels)"
 _get_cached_signature = lru_cache(maxsize=4)(inspect.getfullargspec)
 
 
-def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
-    """Return the logits and labels of a batch that is a mapping or a sequence."""
-    if getattr(unwrap_module(model), "can_generate", bool)():
-        raise ValueError(
-            f"a generative model's logits may be shifted against its labels; {_PREDICT_HINT}"
+Predict = Callable[[Any, Any], tuple[torch.Tensor, Any]]
+
+
+class BatchReader:
+    """Reads the batches of one evaluation, and resolves what a single batch leaves ambiguous."""
+
+    def __init__(self, model: nn.Module, predict: Predict | None) -> None:
+        self._model, self._predict = model, predict
+        self._kind: OutputKind | None = "logits" if predict else None
+        self._label_index: int | None = None
+        self._class_count = 0
+        self._ambiguous_shapes: str | None = None
+        self._has_row_labels = False
+
+    def read_rows(self, batch: Any) -> tuple[torch.Tensor, torch.Tensor]:
+        """Return float32 logits of shape (rows, classes) and each row's class index, on the CPU."""
+        output, labels = (
+            self._predict(self._model, batch) if self._predict else self._run_batch(batch)
         )
+        output, labels = output.float().cpu(), torch.as_tensor(labels).cpu().double()
+        if _may_be_one_hot(output, labels):
+            if labels.shape[-1] == self._class_count:  # `squeeze` on a batch of one row.
+                output = output.reshape(labels.shape)
+            else:
+                self._ambiguous_shapes = _describe_shapes(output, labels)
+        elif labels.numel():
+            self._has_row_labels = True
+        output, labels = _select_rows(*_flatten_rows(output, labels))
+        logits = self._convert_to_logits(output)
+        if len(labels):
+            self._class_count = output.shape[1]
+        return logits, labels
+
+    def check_unambiguous(self) -> None:
+        """Call this after the last batch."""
+        if self._kind == "unknown":
+            raise ValueError(
+                "every output of the model lies in [0, 1], and its operations do not show whether "
+                f"these are logits or probabilities; {_PREDICT_HINT}"
+            )
+        if self._ambiguous_shapes and not self._has_row_labels:
+            raise ValueError(
+                f"{self._ambiguous_shapes} may be one-hot rows, or one logit for each label; "
+                f"{_PREDICT_HINT} with the shapes (rows, classes) and (rows,)"
+            )
+
+    def _convert_to_logits(self, output: torch.Tensor) -> torch.Tensor:
+        limits, has_one_column = torch.finfo(torch.float32), output.shape[1] == 1
+        if self._kind == "unknown" and len(output) and not (has_one_column or self._class_count):
+            is_distribution = (output.sum(dim=1) - 1).abs().max() < 1e-4
+            self._kind = "softmax" if is_distribution else "unknown"
+        if self._kind == "softmax" and not has_one_column:
+            return output.clamp(min=limits.tiny).log()
+        if self._kind in ("sigmoid", "softmax"):
+            output = output.logit(limits.eps)
+        return torch.cat([torch.zeros_like(output), output], dim=1) if has_one_column else output
+
+    def _run_batch(self, batch: Any) -> tuple[torch.Tensor, Any]:
+        """Return the output and labels of a batch that is a mapping or a sequence."""
+        module = unwrap_module(self._model)
+        if getattr(module, "can_generate", bool)():
+            raise ValueError(
+                f"a generative model's logits may be shifted against its labels; {_PREDICT_HINT}"
+            )
+        # DistributedDataParallel waits for the other ranks, and Opacus requires cleared gradients.
+        model = self._model if isinstance(self._model, nn.DataParallel) else module
+        signature = _get_signature(module.forward)
+        if isinstance(batch, Mapping):
+            arguments, keywords, labels = _split_mapping(batch, signature)
+        else:
+            index = self._label_index or _find_label_index(model, batch, signature)
+            arguments, keywords, labels = batch[:index], {}, batch[index]
+            self._label_index = index if torch.as_tensor(labels).numel() else None
+        output = _compute_output(model, arguments, keywords)
+        if self._kind == "logits" or not output.numel():
+            return output, labels
+        if ((output < -ROUNDING_TOLERANCE) | (output > 1 + ROUNDING_TOLERANCE)).any():
+            if self._kind in ("sigmoid", "softmax"):
+                raise ValueError(
+                    "the model returned probabilities, and then values outside [0, 1]; "
+                    + _PREDICT_HINT
+                )
+            self._kind = "logits"
+        elif self._kind is None:
+            compute_again = partial(_compute_output, module, arguments, keywords)
+            self._kind = classify_output(compute_again, module.parameters())
+        if self._kind == "unknown" and (output < 0).any():
+            self._kind = "logits"
+        return output, labels
+
+
+def _compute_output(
+    model: nn.Module, arguments: Sequence[Any], keywords: Mapping[str, Any]
+) -> torch.Tensor:
     first_parameter = next(model.parameters())
     device = first_parameter.device
     input_dtype: torch.dtype | None = None
-    signature = _get_signature(unwrap_module(model).forward)
-    arguments, keywords, labels = _split_batch(batch, signature)
-    if not isinstance(model, nn.DataParallel):
-        # DistributedDataParallel waits for the other ranks, and Opacus requires cleared gradients.
-        model = unwrap_module(model)
 
     def move_to_device(value: Any) -> Any:
         if isinstance(value, Mapping):
@@ -40,7 +123,7 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
             return value.to(device, input_dtype)
         return value.to(device) if hasattr(value, "to") else value
 
-    def compute_output() -> torch.Tensor:
+    def call_model() -> torch.Tensor:
         output = model(*map(move_to_device, arguments), **move_to_device(keywords))
         logits = output.get("logits") if isinstance(output, Mapping) else output
         if not isinstance(logits, torch.Tensor):
@@ -51,94 +134,111 @@ def predict_batch(model: nn.Module, batch: Any) -> tuple[torch.Tensor, Any]:
         return logits
 
     try:
-        return _compute_logits(compute_output), labels
+        return call_model()
     except RuntimeError:
         if first_parameter.dtype not in (torch.bfloat16, torch.float16, torch.float64):
             raise
     # Lightning's "bf16-true" leaves the module converted, and converts only its own batches. Inputs
     # are not converted at first, because a module may normalize them in their own precision.
     input_dtype = first_parameter.dtype
-    return _compute_logits(compute_output), labels
+    return call_model()
 
 
 def _get_signature(forward: Any) -> inspect.FullArgSpec:
     if schema := getattr(forward, "schema", None):  # A TorchScript method.
         names = [argument.name for argument in schema.arguments]
-        return inspect.FullArgSpec(names, None, None, None, [], None, {})
+        defaults = tuple(a.default_value for a in schema.arguments if a.has_default_value())
+        return inspect.FullArgSpec(names, None, None, defaults, [], None, {})
     if inspect.ismethod(forward):  # Its function, unlike the method, keeps no module alive.
         return _get_cached_signature(inspect.unwrap(forward.__func__))
-    return inspect.getfullargspec(inspect.unwrap(forward))
+    signature = inspect.getfullargspec(inspect.unwrap(forward))
+    is_bound = signature.args[:1] == ["self"]
+    return signature if is_bound else signature._replace(args=["self", *signature.args])
 
 
-class _ActivationRecorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
-    """Records the name and the result of the last sigmoid or softmax, in TorchScript too."""
-
-    name = ""
-    result = torch.empty(0)
-
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = func(*args, **(kwargs or {}))
-        if (name := func.__name__.partition(".")[0].strip("_")) in ("sigmoid", "softmax"):
-            self.name, self.result = name, result
-        return result
-
-
-def _compute_logits(compute_output: Callable[[], torch.Tensor]) -> torch.Tensor:
-    """Return the model's output, with a final sigmoid or softmax inverted.
-
-    Logits can also lie in [0, 1], so such an output is computed again to find its last operation.
-    """
-    output = compute_output()
-    if not ((output >= 0) & (output <= 1)).all():
-        return output
-    with _ActivationRecorder() as activation:  # type: ignore[no-untyped-call]
-        output = compute_output()
-    if output.untyped_storage().data_ptr() != activation.result.untyped_storage().data_ptr():
-        return output
-    limits = torch.finfo(torch.float32)
-    if activation.name == "sigmoid" or output.numel() < activation.result.numel():
-        return output.float().logit(limits.eps)
-    return output.float().clamp(min=limits.tiny).log()
-
-
-def _split_batch(
-    batch: Any, signature: inspect.FullArgSpec
+def _split_mapping(
+    batch: Mapping[str, Any], signature: inspect.FullArgSpec
 ) -> tuple[Sequence[Any], Mapping[str, Any], Any]:
     """Return the positional arguments of `forward`, its keyword arguments, and the labels."""
-    if isinstance(batch, Mapping):
-        label_keys = [key for key in _LABEL_KEYS if key in batch]
-        inputs = {key: value for key, value in batch.items() if key not in label_keys}
-        names = signature.args + signature.kwonlyargs
-        keywords = {key: value for key, value in inputs.items() if signature.varkw or key in names}
-        if len(label_keys) != 1 or not (keywords or len(inputs) == 1):
-            raise ValueError(
-                f"a batch has the keys {list(batch)}, expected one of {_LABEL_KEYS} and the "
-                f"parameters of forward; {_PREDICT_HINT}"
-            )
-        return () if keywords else list(inputs.values()), keywords, batch[label_keys[0]]
+    label_keys = [key for key in _LABEL_KEYS if key in batch]
+    inputs = {key: value for key, value in batch.items() if key not in label_keys}
+    names = signature.args + signature.kwonlyargs
+    keywords = {key: value for key, value in inputs.items() if signature.varkw or key in names}
+    if len(label_keys) != 1 or not (keywords or len(inputs) == 1):
+        raise ValueError(
+            f"a batch has the keys {list(batch)}, expected one of {_LABEL_KEYS} and the "
+            f"parameters of forward; {_PREDICT_HINT}"
+        )
+    return () if keywords else list(inputs.values()), keywords, batch[label_keys[0]]
+
+
+def _find_label_index(model: nn.Module, batch: Any, signature: inspect.FullArgSpec) -> int:
+    """Return the index of the labels. With optional parameters, several items could be."""
     if not isinstance(batch, Sequence) or len(batch) < 2:
         raise ValueError(
             f"a batch must be (inputs..., labels) or a mapping, received {batch!r:.80}; "
             f"{_PREDICT_HINT}"
         )
-    label_index = (len(batch) if signature.varargs else min(len(batch), len(signature.args))) - 1
-    return batch[:label_index], {}, batch[label_index]
+
+    def has_labels_at(index: int) -> bool:
+        try:
+            output = _compute_output(model, batch[:index], {}).float().cpu()
+            _select_rows(*_flatten_rows(output, torch.as_tensor(batch[index]).cpu().double()))
+        except Exception:  # `forward` may raise anything for the wrong arguments.
+            return False
+        return True
+
+    last_index = (len(batch) if signature.varargs else min(len(batch), len(signature.args))) - 1
+    first_index = max(1, len(signature.args) - 1 - len(signature.defaults or ()))
+    if first_index >= last_index:
+        return last_index
+    indexes = list(filter(has_labels_at, range(first_index, last_index + 1)))
+    if len(indexes) > 1:
+        raise ValueError(
+            f"forward has optional parameters, so a batch's items {indexes} could each be the "
+            f"labels; {_PREDICT_HINT}"
+        )
+    return indexes[0] if indexes else last_index
 
 
-def align_rows(logits: torch.Tensor, labels: Any) -> tuple[torch.Tensor, torch.Tensor]:
-    """Return float32 logits of shape (rows, classes) and each row's class index, on the CPU."""
-    logits, labels = _flatten_rows(logits.float().cpu(), torch.as_tensor(labels).cpu().double())
-    if logits.shape[1] == 1:
-        logits = torch.cat([torch.zeros_like(logits), logits], dim=1)
+def _select_rows(output: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+    """Return the rows that have a label, and their class indexes."""
     if (is_ignored := labels == _IGNORED_LABEL).any():
-        logits, labels = logits[~is_ignored], labels[~is_ignored]
-    is_valid = (labels >= 0) & (labels < logits.shape[1]) & (labels == labels.floor())
+        output, labels = output[~is_ignored], labels[~is_ignored]
+    class_count = max(2, output.shape[1])
+    is_valid = (labels >= 0) & (labels < class_count) & (labels == labels.floor())
     if not is_valid.all():
         raise ValueError(
-            f"labels must be class indexes from 0 to {logits.shape[1] - 1}, "
+            f"labels must be class indexes from 0 to {class_count - 1}, "
             f"received {labels[~is_valid][0]:g}"
         )
-    return logits, labels.long()
+    return output, labels.long()
+
+
+def _describe_shapes(logits: torch.Tensor, labels: torch.Tensor) -> str:
+    return f"logits of shape {tuple(logits.shape)} and labels of shape {tuple(labels.shape)}"
+
+
+def _is_one_hot(labels: torch.Tensor) -> bool:
+    return bool(((labels == 0) | (labels == 1)).all() and (labels.sum(dim=-1) == 1).all())
+
+
+def _has_pooled_classes(logits: torch.Tensor, labels: torch.Tensor) -> bool:
+    """Return whether the shapes are (N, C, 1, 1) and (N, C)."""
+    return labels.ndim == 2 and labels.shape[1] > 1 and logits.shape == (*labels.shape, 1, 1)
+
+
+def _may_be_one_hot(logits: torch.Tensor, labels: torch.Tensor) -> bool:
+    """Return whether `_flatten_rows` finds one logit for each label, although they are one-hot."""
+    return (
+        logits.shape != labels.shape
+        and logits.squeeze().shape == labels.squeeze().shape
+        and not _has_pooled_classes(logits, labels)
+        and labels.numel() > 0
+        and labels.ndim > 1
+        and labels.shape[-1] > 1
+        and _is_one_hot(labels)
+    )
 
 
 def _has_several_classes(shape: torch.Size) -> bool:
@@ -147,12 +247,13 @@ def _has_several_classes(shape: torch.Size) -> bool:
 
 
 def _flatten_rows(logits: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-    shapes = f"logits of shape {tuple(logits.shape)} and labels of shape {tuple(labels.shape)}"
+    shapes = _describe_shapes(logits, labels)
     if not labels.numel():
         return logits.reshape(0, 1), labels.flatten()
+    if _has_pooled_classes(logits, labels):
+        logits = logits.reshape(labels.shape)
     if logits.shape == labels.shape and _has_several_classes(logits.shape):
-        is_one_hot = ((labels == 0) | (labels == 1)).all() and (labels.sum(dim=-1) == 1).all()
-        if not is_one_hot:
+        if not _is_one_hot(labels):
             raise ValueError(
                 f"{shapes} need labels that are one-hot in the last dimension; for multi-label or "
                 "soft targets, return your own layerfair.Evaluation"

@@ -2,7 +2,7 @@
 
 import inspect
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from torch import nn
 
 from layerfair.protocol.evaluation import MAX_CLASS_COUNT, Evaluation
-from layerfair.torch.batches import align_rows, predict_batch
+from layerfair.torch.batches import BatchReader, Predict
 from layerfair.torch.modes import use_evaluation_mode
 
 # AUC needs every row's scores in memory, which per-pixel labels would exhaust.
@@ -22,7 +22,7 @@ def evaluate_classifier(
     model: nn.Module,
     batches: Iterable[Any],
     *,
-    predict: Callable[[Any, Any], tuple[torch.Tensor, Any]] = predict_batch,
+    predict: Predict | None = None,
 ) -> Evaluation:
     """Return the cross-entropy, accuracy, confusion matrix and AUC over `batches`.
 
@@ -35,10 +35,11 @@ def evaluate_classifier(
     )
     loss_sum, class_count, row_count, has_auc = 0.0, 0, 0, False
     labels_by_batch, predictions_by_batch, scores_by_batch = [], [], []
+    reader = BatchReader(model, predict)
     with use_evaluation_mode(model):
         for batch in batches:
             may_be_exhausted = False
-            logits, labels = align_rows(*predict(model, batch))
+            logits, labels = reader.read_rows(batch)
             if not len(labels):
                 continue
             row_count, class_count = row_count + len(labels), logits.shape[1]
@@ -52,6 +53,7 @@ def evaluate_classifier(
         raise ValueError("batches is empty; pass a DataLoader or a list, not a used iterator")
     if not row_count or math.isnan(loss_sum):
         return Evaluation(math.nan, None, row_count)
+    reader.check_unambiguous()
     labels, predictions = torch.cat(labels_by_batch), torch.cat(predictions_by_batch)
     matrix, metrics = None, None
     if class_count <= MAX_CLASS_COUNT:

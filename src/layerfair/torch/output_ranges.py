@@ -1,0 +1,173 @@
+"""Determine from a model's operations whether an output in [0, 1] holds logits or probabilities.
+
+Each tensor of one forward pass gets the range that its values have for any weights. Logits are
+unbounded, and probabilities span [0, 1].
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from contextlib import nullcontext
+from functools import reduce
+from typing import Any, Literal, NamedTuple
+
+import torch
+from torch.multiprocessing.reductions import StorageWeakRef
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
+
+# "sigmoid" is one independent probability per class, and "softmax" a distribution over them.
+OutputKind = Literal["logits", "sigmoid", "softmax", "unknown"]
+
+
+class _Range(NamedTuple):
+    low: float
+    high: float
+    is_distribution: bool = False
+
+
+_UNBOUNDED = _Range(-math.inf, math.inf)
+# A probability times a parameter. It is a logit as the output, but unknown in a weighted ensemble.
+_SCALED = _Range(-math.inf, math.inf, True)
+_LOG_SOFTMAX = _Range(-math.inf, 0, True)
+_RANGE_BY_ACTIVATION = {
+    "hardsigmoid": _Range(0, 1),
+    "log_softmax": _LOG_SOFTMAX,
+    "safe_softmax": _Range(0, 1, True),
+    "sigmoid": _Range(0, 1),
+    "softmax": _Range(0, 1, True),
+    "tanh": _Range(-1, 1),
+}
+# These return some of their first argument's values, or averages of them.
+_SELECTIONS = {
+    "adaptive_avg_pool2d", "amax", "amin", "avg_pool2d", "cat", "clone", "contiguous", "flip",
+    "gather", "index", "index_select", "max_pool2d_with_indices", "mean", "nan_to_num", "repeat",
+    "reshape", "stack", "to", "to_copy", "upsample_bilinear2d", "upsample_nearest2d",
+}  # fmt: skip
+_ARITHMETIC = {"add", "div", "mul", "rsub", "sub"}
+_PRODUCTS = {"addmm", "bmm", "conv1d", "conv2d", "convolution", "linear", "matmul", "mm", "mv"}
+# How far a guard such as `clamp(0.01, 0.99)` may narrow [0, 1].
+_MAX_MARGIN = 0.1
+ROUNDING_TOLERANCE = 1e-2
+
+
+def _combine_ranges(name: str, first: _Range, second: _Range) -> _Range | None:
+    if name == "rsub":
+        return _combine_ranges("sub", second, first)
+    if name == "div":
+        if second.low <= 0 <= second.high:
+            return None
+        name, second = "mul", _Range(1 / second.high, 1 / second.low)
+    if _UNBOUNDED in (first, second):
+        return _UNBOUNDED
+    is_distribution = first.is_distribution or second.is_distribution
+    if name == "add":
+        return _Range(first.low + second.low, first.high + second.high, is_distribution)
+    if name == "sub":  # As in `cat([1 - p, p])`.
+        return _Range(first.low - second.high, first.high - second.low, True)
+    products = [a * b for a in first[:2] for b in second[:2]]
+    return _Range(min(products), max(products), is_distribution)
+
+
+def _merge_ranges(ranges: list[_Range | None]) -> _Range | None:
+    def merge_pair(first: _Range | None, second: _Range | None) -> _Range | None:
+        if first is None or second is None:
+            return None
+        low, high = min(first.low, second.low), max(first.high, second.high)
+        if (low, high) == _UNBOUNDED[:2]:
+            return _UNBOUNDED
+        return _Range(low, high, first.is_distribution or second.is_distribution)
+
+    return reduce(merge_pair, ranges)
+
+
+def _get_key(tensor: torch.Tensor) -> StorageWeakRef:
+    """Views share a key, and no later storage can get it."""
+    return StorageWeakRef(tensor.untyped_storage())  # type: ignore[no-untyped-call]
+
+
+def _has_storage(value: object) -> bool:
+    return isinstance(value, torch.Tensor) and value.layout == torch.strided
+
+
+class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Sees every operation, in TorchScript too. A range of None is unknown."""
+
+    def __init__(self, parameters: Iterable[torch.Tensor]) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._parameter_keys = {_get_key(p) for p in parameters if _has_storage(p)}
+        self._ranges: dict[object, _Range | None] = dict.fromkeys(self._parameter_keys, _UNBOUNDED)
+
+    def _get_operand_range(self, value: Any) -> _Range | None:
+        return None if (bounds := self.get_range(value)) is _SCALED else bounds
+
+    def get_range(self, value: Any) -> _Range | None:
+        if isinstance(value, int | float):
+            return _Range(value, value)
+        if not _has_storage(value):
+            return None
+        if (key := _get_key(value)) not in self._ranges and value.numel() == 1:
+            return self.get_range(value.item())  # A constant.
+        return self._ranges.get(key)
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result, name = func(*args, **(kwargs or {})), func.__name__.partition(".")[0]
+        input_keys = set(map(_get_key, filter(_has_storage, tree_leaves(args))))
+        for output in filter(_has_storage, tree_leaves(result)):
+            if (key := _get_key(output)) not in input_keys or func._schema.is_mutable:
+                bounds = self._infer_range(name.strip("_"), args, kwargs or {}, output)
+                if key in input_keys and output.nbytes < output.untyped_storage().nbytes():
+                    bounds = _merge_ranges([bounds, self._ranges.get(key)])  # A partial write.
+                self._ranges[key] = bounds
+        return result
+
+    def _infer_range(self, name: str, args: Any, kwargs: Any, output: Any) -> _Range | None:
+        if name in _RANGE_BY_ACTIVATION or name in _PRODUCTS:
+            return _RANGE_BY_ACTIVATION.get(name) or self._infer_product_range(args)
+        if not args or not output.numel():
+            return None
+        first = _merge_ranges(
+            [self._get_operand_range(value) for value in tree_leaves(args[0])] or [None]
+        )
+        if name in _SELECTIONS or (name in ("relu", "neg") and first == _UNBOUNDED):
+            return first
+        if name in _ARITHMETIC and len(args) == 2 and not kwargs:
+            second = self._get_operand_range(args[1])
+            if first and second:
+                if name == "mul" and {first[:2], second[:2]} == {(0, 1), _UNBOUNDED[:2]}:
+                    factor = args[0] if first == _UNBOUNDED else args[1]
+                    return _SCALED if factor.numel() < output.numel() else _UNBOUNDED
+                return _combine_ranges(name, first, second)
+            return _UNBOUNDED if name != "div" and _UNBOUNDED in (first, second) else None
+        if name == "sum" and first:
+            return _combine_ranges("mul", first, _Range(*[args[0].numel() / output.numel()] * 2))
+        if name == "exp" and first == _LOG_SOFTMAX:
+            return _RANGE_BY_ACTIVATION["softmax"]
+        if name in ("clamp", "clamp_max", "clamp_min", "clip", "hardtanh") and first:
+            limits: list[Any] = [None, args[1]] if name == "clamp_max" else [*args[1:], None, None]
+            low, high = limits[:2]
+            if not any(map(torch.is_tensor, (low, high))):
+                low = first.low if low is None else max(first.low, low)
+                high = first.high if high is None else min(first.high, high)
+                return _Range(low, high, first.is_distribution)
+        tensors = filter(_has_storage, tree_leaves(args))
+        return None if self._parameter_keys.isdisjoint(map(_get_key, tensors)) else _UNBOUNDED
+
+    def _infer_product_range(self, args: Any) -> _Range | None:
+        ranges = map(self.get_range, filter(_has_storage, args))
+        return _UNBOUNDED if _UNBOUNDED in ranges else None
+
+
+def classify_output(
+    compute_output: Callable[[], torch.Tensor], parameters: Iterable[torch.Tensor]
+) -> OutputKind:
+    """Call `compute_output` once, and return the kind of its result."""
+    # A compiled module cannot run under a dispatch mode. Before PyTorch 2.6, it skips its graph.
+    set_stance: Any = getattr(torch.compiler, "set_stance", nullcontext)
+    with set_stance("force_eager"), _RangeTracer(parameters) as tracer:
+        output = compute_output()
+    if (bounds := tracer.get_range(output)) is None:
+        return "unknown"
+    low, high = bounds[:2]
+    if -ROUNDING_TOLERANCE <= low <= _MAX_MARGIN and -_MAX_MARGIN <= high - 1 <= ROUNDING_TOLERANCE:
+        return "softmax" if bounds.is_distribution else "sigmoid"
+    return "logits" if low < -_MAX_MARGIN and high > 0 else "unknown"

@@ -1,0 +1,120 @@
+"""Where `evaluate_classifier` must infer a form, it is right or raises ValueError."""
+
+import pytest
+from support.torch_models import FEATURES, LABELS, adapter, nn, torch
+
+ONE_HOT = nn.functional.one_hot(LABELS)
+
+
+class Classifier(nn.Linear):
+    def __init__(self, class_count, convert=lambda logits: logits):
+        torch.manual_seed(0)
+        super().__init__(8, class_count)
+        self.convert = convert
+
+    def forward(self, features):
+        return self.convert(super().forward(features))
+
+
+def check_scores(model, batches, logits):
+    actual = adapter.evaluate_classifier(model, batches)
+    expected = adapter.evaluate_classifier(model, [0], predict=lambda *_: (logits, LABELS))
+    assert actual.confusion_matrix == expected.confusion_matrix
+    assert actual.loss == pytest.approx(expected.loss, rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("class_count", "convert"),
+    [
+        (1, lambda x: x.sigmoid().clamp(1e-6, 1 - 1e-6)),
+        (1, lambda x: x.sigmoid().clamp(min=1e-6).clamp_(max=1 - 1e-6)),
+        (1, lambda x: x.sigmoid().double()),
+        (1, lambda x: x.sigmoid() * (1 - 2e-7) + 1e-7),
+        (1, lambda x: 1 - (-x).sigmoid()),
+        (1, lambda x: ((x / 2).tanh() + 1) / 2),
+        (1, lambda x: torch.stack([x.sigmoid(), x.sigmoid()]).mean(0)),
+        (1, lambda x: torch.stack([x.sigmoid()] * 3).sum(0) / 3),
+        (1, lambda x: 0.3 * x.sigmoid() + 0.7 * x.sigmoid()),
+        (1, lambda x: sum([x.sigmoid(), x.sigmoid()]) / 2),
+        (1, lambda x: torch.cat([1 - x.sigmoid(), x.sigmoid()], 1)),
+        (3, lambda x: x.log_softmax(1).exp()),
+        (3, lambda x: x.softmax(1).clamp(min=1e-9)),
+        (3, lambda x: x.exp() / x.exp().sum(1, keepdim=True)),
+        (3, lambda x: x.sigmoid().clone()),
+    ],
+)
+@pytest.mark.parametrize("context", [torch.no_grad, torch.inference_mode])
+def test_transformed_probabilities_are_scored_as_probabilities(class_count, convert, context):
+    batches = list(zip(FEATURES.split(51), LABELS.split(51), strict=True))
+    model, logits = Classifier(class_count, convert), Classifier(class_count)(FEATURES).detach()
+    with context():
+        check_scores(model, batches, logits)
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda x: 0.5 + x / 100,
+        lambda x: 0.5 + x * x.sigmoid() / 100,
+        lambda x: (x / 100).relu(),
+        lambda x: 0.5 + (x / 100).tanh() * 5,
+    ],
+)
+def test_logits_that_lie_between_0_and_1_stay_logits(convert):
+    model = Classifier(1, convert)
+    check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
+def test_an_output_of_unknown_origin_is_refused_unless_a_batch_shows_logits():
+    model = Classifier(1, lambda x: torch.from_numpy(1 / (1 + (-x).exp().numpy())))
+    with pytest.raises(ValueError, match=r"logits or probabilities; pass predict"):
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
+    model = Classifier(1, lambda x: (x + 0.5).sinh())
+    model.bias.data.zero_()
+    (features := FEATURES.clone())[0] = 0
+    batches = [(features[:1], LABELS[:1]), (features[1:], LABELS[1:])]
+    check_scores(model, batches, model(features).detach())
+
+
+def test_an_ensemble_with_trained_coefficients_is_refused():
+    model = Classifier(1, lambda x: model.share * x.sigmoid() + (1 - model.share) * x.sigmoid())
+    model.share = nn.Parameter(torch.tensor(0.3))
+    with pytest.raises(ValueError, match="logits or probabilities"):
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
+
+
+def test_a_fully_compiled_model_is_evaluated():
+    (compiled := Classifier(1, torch.sigmoid)).compile(fullgraph=True, backend="eager")
+    check_scores(compiled, [(FEATURES, LABELS)], Classifier(1)(FEATURES).detach())
+
+
+class MaskedClassifier(Classifier):
+    def forward(self, features, mask=None):
+        return super().forward(features)
+
+
+class WrappedClassifier(Classifier):
+    def forward(self, *arguments):
+        return super().forward(arguments[0])
+
+
+@pytest.mark.parametrize("model_class", [MaskedClassifier, WrappedClassifier])
+def test_optional_parameters_do_not_shift_the_labels(model_class):
+    logits = (model := model_class(2))(FEATURES).detach()
+    check_scores(model, [(FEATURES, torch.ones(256, 8), LABELS)], logits)
+    check_scores(model, [(FEATURES, LABELS, torch.full((256,), 0.5))], logits)
+    with pytest.raises(ValueError, match=r"items \[1, 2\] could each be the labels"):
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS, torch.ones(256))])
+
+
+def test_one_hot_labels_are_never_scored_as_rows():
+    logits = Classifier(2)(FEATURES).detach()
+    check_scores(Classifier(2, lambda x: x[:, :, None, None]), [(FEATURES, ONE_HOT)], logits)
+    batches = list(zip(FEATURES.split(255), ONE_HOT.split(255), strict=True))
+    check_scores(Classifier(2, torch.squeeze), batches, logits)
+    for dimension in (1, 2):
+        model = Classifier(2, lambda x, dimension=dimension: x.unsqueeze(dimension))
+        with pytest.raises(ValueError, match="may be one-hot rows"):
+            adapter.evaluate_classifier(model, [(FEATURES, ONE_HOT)])
+        batches = [(FEATURES, ONE_HOT), (FEATURES, 0 * ONE_HOT)]
+        assert adapter.evaluate_classifier(model, batches).sample_count == 4 * 256
