@@ -10,6 +10,8 @@
   records the median and peak norm of the last 144 versions and the good one. A restore recovers the peak, and gives the
   median to every member that has no surviving update. Simply deleting those norms would make the next lone member its
   own reference.
+- **Also:** a member's smoothed loss starts again after a loss on a discarded version, which had given it 9 times the
+  others' priority. The step size keeps what it adapted in discarded rounds.
 - **Cost:** An honest member that leaves after a discarded round has no history until it returns, because nothing tells
   its update from the faulty one. State of format 3 does not say when an update was applied, so a restore to a version
   before the upgrade drops all history from before it.

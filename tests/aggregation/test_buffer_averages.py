@@ -1,6 +1,7 @@
 """Each buffer is a convex combination of its initial value and the members' values."""
 
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from pydantic import TypeAdapter
 
 from layerfair import FairAggregator, MemberUpdate
 from layerfair.aggregation import AggregatorState
+from layerfair.backup.renumbering import _shift_state
 
 NAME = "n.running_mean"
 
@@ -96,3 +98,11 @@ def test_one_member_cannot_change_a_constant_buffer_beside_buffers_that_all_chan
     np.testing.assert_array_equal(result.weights[name], weights[name])
     assert result.weights[NAME] == pytest.approx([11] * 4)
     assert result.weights["n.num_batches_tracked"] == 100
+
+
+def test_late_update_is_still_recognized_after_a_backup_is_renumbered():
+    aggregator = create_aggregator()
+    run_round(aggregator, range(3), 1)
+    restored = FairAggregator(aggregator.weights, initial_version=101)
+    restored.state = replace(_shift_state(aggregator.state, 100), history={}, has_direction=False)
+    assert restored.aggregate([create_update(0, 1, base_version=100)]).weights[NAME][0] == 1

@@ -80,3 +80,18 @@ def test_history_of_format_3_survives_only_a_restore_that_cannot_discard_it(
     inputs = RoundInputs(restore_version=restore_version)
     plan = plan_round(AggregationSettings(), replace(state, version=12), inputs)
     assert plan.state.stored_member_ids == expected_ids
+
+
+def test_losses_on_discarded_versions_give_no_priority():
+    aggregator, rows = FairAggregator({"w": np.zeros(6, np.float32)}), np.eye(6)
+
+    def run_round(losses):
+        updates = [MemberUpdate(f"m{i}", {"w": rows[i]}, losses[i], 100) for i in range(6)]
+        return aggregator.aggregate(updates).weights["w"]
+
+    for _ in range(4):
+        run_round([0.5] * 6)
+    run_round([1e6] + [0.5] * 5)
+    base = aggregator.aggregate([], restore_version=3).weights["w"]
+    step = run_round([0.5] * 6) - base
+    assert step[0] == pytest.approx(step[1], rel=1e-3)

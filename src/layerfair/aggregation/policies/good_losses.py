@@ -111,7 +111,7 @@ def record_reports(
 ) -> dict[str, MemberLoss]:
     """Return `state.losses` with `reports`. The first loss after a restore is a new reference."""
     recorded = record_losses(state.losses, reports)
-    last_discarded = state.discarded_versions[-1][1] if state.discarded_versions else -1
+    first_discarded, last_discarded = (state.discarded_versions or [(0, -1)])[-1]
     for member_id, (version, loss) in reports.items():
         previous = state.losses.get(member_id)
         if member_id not in recorded or (previous and version <= previous.version):
@@ -126,6 +126,8 @@ def record_reports(
         if evaluation := evaluations.get(member_id):
             score = evaluation.balanced_accuracy if evaluation.auc is None else evaluation.auc
         record = recorded[member_id]
+        if previous and loss is not None and first_discarded <= previous.version <= last_discarded:
+            record = replace(record, smoothed=loss)  # Discarded weights give no priority.
         recorded[member_id] = replace(
             record,
             version=version,
