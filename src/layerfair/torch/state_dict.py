@@ -64,10 +64,17 @@ def _write_initial_model(
     if frozen is None:
         frozen = [name for name, parameter in parameters.items() if not parameter.requires_grad]
     constant_names = {name for name in buffer_names if not np.isfinite(weights[name]).all()}
+    frozen_names, tied_names = (
+        match_names(tensors, frozen) | constant_names,
+        find_tied_names(tensors),
+    )
+    for names in tied_names:
+        if frozen_names.isdisjoint(names):
+            _check_same_order(tensors, names)
     metadata = {
-        TIED_METADATA_KEY: json.dumps(find_tied_names(tensors)),
+        TIED_METADATA_KEY: json.dumps(tied_names),
         BUFFERS_METADATA_KEY: json.dumps(sorted(buffer_names)),
-        FROZEN_METADATA_KEY: json.dumps(sorted(match_names(tensors, frozen) | constant_names)),
+        FROZEN_METADATA_KEY: json.dumps(sorted(frozen_names)),
     }
     write_model(weights, path, metadata)
 
@@ -186,6 +193,16 @@ def find_tied_names(tensors: Mapping[str, torch.Tensor]) -> list[list[str]]:
         if _has_address(tensor):
             names_by_address[tensor.device, tensor.data_ptr(), tensor.numel()].append(name)
     return [names for names in names_by_address.values() if len(names) > 1]
+
+
+def _check_same_order(tensors: Mapping[str, torch.Tensor], names: Sequence[str]) -> None:
+    """Rounding separates tied tensors whose values are in different orders."""
+    group = [tensors[name] for name in names]
+    if len({None if t.is_contiguous() else (t.shape, t.stride()) for t in group}) > 1:
+        raise InvalidModelError(
+            f"tensors {names} share memory with different strides, and would not stay identical; "
+            "register one of them, and transpose it in the forward pass"
+        )
 
 
 def match_local_names(tensors: Mapping[str, torch.Tensor], patterns: Sequence[str]) -> set[str]:
