@@ -136,3 +136,21 @@ def test_difference_of_groups_does_not_give_absent_members_recall(absent_count, 
     recall = anonymize_report(build_report(committed, {}), "m0")["scores"]["recall"]
     assert recall["all_members"]["member_count"] == 12 + absent_count
     assert (recall["evaluated"] is not None) == is_disclosed
+
+
+@pytest.mark.parametrize(("initial_count", "expected_counts"), [(12, [12, 23]), (2, [11, 22])])
+def test_late_evaluations_enter_class_scores_only_in_groups(initial_count, expected_counts):
+    committed = create_round_with_recalls(np.linspace(0.3, 0.9, 30).tolist(), initial_count)
+    counts = {"recall": set(), "auc": set()}
+    for revision in range(1, 32 - initial_count):
+        report = build_report(committed, {}, revision)
+        for form in (anonymize_report(report, "other"), anonymize_summary(report, {}, ())):
+            assert (
+                form["scores"]["accuracy"]["evaluated"]["member_count"]
+                == report["evaluation_count"]
+            )
+            assert form["delayed_statistics"] is None
+            for name, groups in (form["scores"] | form["metrics"]).items():
+                counts.get(name, set()).add(groups["all_members"]["member_count"])
+    assert sorted(counts["recall"]) == expected_counts
+    assert set(np.diff(sorted(counts["auc"]))) == {3}

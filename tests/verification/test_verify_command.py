@@ -1,12 +1,17 @@
 import json
 
+import numpy as np
 import pytest
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 from typer.testing import CliRunner
 
+from layerfair import Client
 from layerfair.cli.main import app
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
 from layerfair.errors import ConfigurationError
-from layerfair.verification import load_history
+from layerfair.tensors.model_file import write_model
+from layerfair.verification import Workload, check_history, load_history
 
 
 def run_verify(*arguments):
@@ -40,3 +45,22 @@ def test_unknown_history_format_is_refused(tmp_path):
 def test_directory_without_kits_is_refused(tmp_path):
     with pytest.raises(ConfigurationError, match="holds no member kit"):
         run_verify(tmp_path)
+
+
+@pytest.mark.parametrize("visibility", ["anonymous", "named"])
+def test_named_reports_and_ids_that_equal_layer_names_are_no_violation(tmp_path, visibility):
+    write_model({f"{index}.weight": np.ones(8, "f4") for index in (0, 2)}, tmp_path / "model")
+    settings = RoundSettings(
+        round_seconds=0.2, evaluation_timeout=0.2, release_interval=2, report_visibility=visibility
+    )
+    member_ids, directory = list("12345"), tmp_path / "history"
+    with (
+        LocalCluster.create(
+            tmp_path, tmp_path / "model", 1, member_ids, settings, cpu_count=2
+        ) as cluster,
+        Client(cluster.admin_kit) as admin,
+        Workload(cluster.member_kits.values(), directory, interval=0.1) as workload,
+    ):
+        workload.wait_for_rounds(8)
+        wait_until(lambda: admin.get_release_report(2))
+    assert check_history(load_history(directory)).violations == []

@@ -11,7 +11,7 @@ from layerfair.archive.lookup import RoundLookup
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.rounds import keys
-from layerfair.rounds.records import Archive, find_record, get_archive
+from layerfair.rounds.records import Archive, find_record, get_archive, get_record
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults, get_releases
 from layerfair.rounds.releases.reports import CandidateReporter, ReleaseReporter
 from layerfair.storage.network import ShardNetwork
@@ -75,22 +75,27 @@ class ReleaseLookup:
                 del cache[min(cache)]
         if cached.results and (version := cached.results.source_version) is not None:
             evaluations = keys.build_range(keys.EVALUATIONS, version, count_only=True)
-            snapshot = await self.metadata.read(evaluations, keys.ARCHIVE)
-            state = snapshot.count(evaluations.key), version <= get_archive(snapshot).watermark
+            snapshot = await self.metadata.read(evaluations, keys.COMMITTED, keys.ARCHIVE)
+            state = (
+                snapshot.count(evaluations.key),
+                version <= get_record(snapshot, keys.COMMITTED, int),
+                version <= get_archive(snapshot).watermark,
+            )
             if state != cached.source_state:
-                reporter = ReleaseReporter(await self._add_evaluations(cached.results, version))
+                reporter = await self._build_version_reporter(cached.results, version)
                 cached.reporter, cached.source_state = reporter, state
         return cached.reporter
 
-    async def _add_evaluations(self, results: ReleaseResults, version: int) -> ReleaseResults:
+    async def _build_version_reporter(self, results: ReleaseResults, version: int) -> Reporter:
         if version == 0:
-            return results.add_evaluations(await self.rounds.list_evaluations(self.network, 0), {})
+            evaluations = await self.rounds.list_evaluations(self.network, 0)
+            return ReleaseReporter(results.add_evaluations(evaluations, {}), 0)
         if (source := await self.rounds.read_round_without_index(self.network, version)) is None:
-            return results
-        commitment = source.record.commitment
-        return results.add_evaluations(
-            source.evaluations, commitment.last_known if commitment else {}
-        )
+            return ReleaseReporter(results, len(results.evaluations))
+        if (commitment := source.record.commitment) is None:
+            return ReleaseReporter(results.add_evaluations(source.evaluations, {}))
+        results = results.add_evaluations(source.evaluations, commitment.last_known)
+        return ReleaseReporter(results, commitment.evaluation_count)
 
     async def _read_release(self, number: int) -> ReleaseResults:
         key = keys.build_key(keys.RELEASE_RESULTS, number)

@@ -61,12 +61,15 @@ def renumber_rounds(
     encoded = encode_json(replace(checkpoint, state=_shift_state(checkpoint.state, offset)))
     checkpoint_reference = create_reference("checkpoint", len(encoded))
     lost_versions = (published.version + 1, first_version - 1)
+    retained_versions = [int(keys.parse_last_part(e.key)) for e in snapshot.list(keys.VERSIONS)]
     restored = replace(
         published,
         version=first_version,
         published_at=now,
         checkpoint=checkpoint_reference,
-        discarded_versions=merge_ranges([*published.discarded_versions, lost_versions]),
+        discarded_versions=merge_ranges(
+            [*published.discarded_versions, lost_versions], retained_versions
+        ),
     )
     values = _shift_records(snapshot, set(archived_keys), published.version, offset)
     if committed_version == published.version:

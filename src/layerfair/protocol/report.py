@@ -67,6 +67,13 @@ class ReportedRelease(TypedDict):
     version: Count
 
 
+class DelayedStatistics(TypedDict):
+    """Recall, precision and named scores, without the late evaluations of an incomplete group."""
+
+    scores: dict[ScoreName, Score]
+    metrics: dict[str, Metric]
+
+
 class Summary(TypedDict):
     """The fields of a report that do not grow with the members or layers."""
 
@@ -86,6 +93,7 @@ class Summary(TypedDict):
     headline: Headline | None
     scores: dict[ScoreName, Score]
     metrics: dict[str, Metric]
+    delayed_statistics: DelayedStatistics | None
     loss_summary: Metric | None
     fairness_score: Fraction | None
     fairness_angle: float | None

@@ -35,6 +35,14 @@ class BoundEvaluation:
         ]
 
 
+def check_digest(bound: BoundEvaluation, expected_digest: str) -> None:
+    if bound.digest != expected_digest:
+        raise InvalidUpdateError(
+            f"version {bound.version}: expected digest {expected_digest}, "
+            f"received {bound.digest!r:.80}"
+        )
+
+
 def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
     """Return the writes, none if the member has evaluated before. `snapshot` has `list_keys`."""
     digest_key, evaluation_key, scores_key, failure_key, _ = bound.list_keys()
@@ -48,11 +56,7 @@ def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
         raise RequestError(
             "evaluation_window_closed", f"the report of version {bound.version} is final"
         )
-    if entry.value.decode() != bound.digest:
-        raise InvalidUpdateError(
-            f"version {bound.version}: expected digest {entry.value.decode()}, "
-            f"received {bound.digest!r:.80}"
-        )
+    check_digest(bound, entry.value.decode())
     if snapshot.get(evaluation_key):
         return Transaction()
     stored = reduce_evaluation(bound.member_id, bound.version, bound.evaluation)

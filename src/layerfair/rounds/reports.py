@@ -25,6 +25,7 @@ from layerfair.protocol.report import (
     ScoreName,
     Summary,
 )
+from layerfair.rounds.delayed_statistics import compute_delayed_statistics
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
@@ -86,6 +87,15 @@ def _build_summary(revision: _Revision) -> Summary:
     scores, revoked_count = table.summarize_scores(), revision.commitment.revoked_member_count
     if revoked_count:  # A member that is enrolled again may have evaluated since the commit.
         revoked_count -= len(revision.evaluations.keys() & revision.commitment.revoked_member_ids)
+    metrics, commitment, delayed = table.summarize_named_metrics(), revision.commitment, None
+    if revision.number > 1:
+        delayed = compute_delayed_statistics(
+            list(evaluations),
+            commitment.evaluation_count,
+            commitment.last_known,
+            metrics,
+            commitment.has_merged_scores,
+        )
 
     def get_evaluated(
         name: ScoreName, statistic: Literal["mean", "worst_decile", "largest_members"]
@@ -109,7 +119,8 @@ def _build_summary(revision: _Revision) -> Summary:
         "coverage": len(evaluations) / max(1, member_count),
         "headline": table.summarize_headline(),
         "scores": scores,
-        "metrics": table.summarize_named_metrics(),
+        "metrics": metrics,
+        "delayed_statistics": delayed,
         "loss_summary": table.summarize_metric(attrgetter("loss")),
         "fairness_score": fairness.fairness_score if fairness else None,
         "fairness_angle": fairness.fairness_angle if fairness else None,

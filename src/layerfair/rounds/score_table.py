@@ -28,7 +28,7 @@ MAX_SUMMARIZED_METRIC_COUNT = 32
 
 MemberScores = StoredEvaluation | LastKnownScores
 _Row = TypeVar("_Row", bound=MemberScores)
-_Getter = Callable[[MemberScores], float | None]
+Getter = Callable[[MemberScores], float | None]
 
 
 def has_confusion_matrix(scores: MemberScores) -> bool:
@@ -39,7 +39,7 @@ def _get_headline_value(scores: MemberScores) -> float | None:
     return scores.balanced_accuracy if has_confusion_matrix(scores) else scores.accuracy
 
 
-def _get_metric_value(name: str, scores: MemberScores) -> float | None:
+def get_metric_value(name: str, scores: MemberScores) -> float | None:
     return scores.metrics.get(name) if scores.metrics else None
 
 
@@ -85,23 +85,23 @@ class ScoreTable:
     evaluations: dict[str, StoredEvaluation]
     """Those of that version that have scores."""
 
-    def list_values(self, get_value: _Getter, *, includes_absent: bool) -> list[float]:
+    def list_values(self, get_value: Getter, *, includes_absent: bool) -> list[float]:
         values = map(
             get_value, self.rows.values() if includes_absent else self.evaluations.values()
         )
         return [value for value in values if value is not None]
 
-    def _list_scores(self, get_value: _Getter) -> list[float]:
+    def _list_scores(self, get_value: Getter) -> list[float]:
         """Return the values of `all_members`, in which a failed evaluation scores 0."""
         if not self.list_values(get_value, includes_absent=True):
             return []
         values = (get_value(r) if r.failed_version is None else 0.0 for r in self.rows.values())
         return [value for value in values if value is not None]
 
-    def summarize_metric(self, get_value: _Getter) -> Metric | None:
+    def summarize_metric(self, get_value: Getter) -> Metric | None:
         return self._summarize_groups(get_value, self.list_values(get_value, includes_absent=True))
 
-    def _summarize_groups(self, get_value: _Getter, values: Sequence[float]) -> Metric | None:
+    def _summarize_groups(self, get_value: Getter, values: Sequence[float]) -> Metric | None:
         evaluated = self.list_values(get_value, includes_absent=False)
         absent = (row for key, row in self.rows.items() if key not in self.evaluations)
         if not evaluated and all(get_value(row) is None for row in absent):
@@ -117,11 +117,11 @@ class ScoreTable:
         return {
             name: metric
             for name, _ in sorted(counts.most_common(MAX_SUMMARIZED_METRIC_COUNT))
-            if (metric := self.summarize_metric(partial(_get_metric_value, name)))
+            if (metric := self.summarize_metric(partial(get_metric_value, name)))
         }
 
     def summarize_scores(self) -> dict[ScoreName, Score]:
-        scores = {name: self._summarize_score(attrgetter(name)) for name in SCORE_NAMES}
+        scores = {name: self.summarize_score(attrgetter(name)) for name in SCORE_NAMES}
         return {name: score for name, score in scores.items() if score}
 
     def summarize_headline(self) -> Headline | None:
@@ -129,8 +129,8 @@ class ScoreTable:
         measured = {key: e for key, e in self.evaluations.items() if e.accuracy is not None}
         rows: dict[str, MemberScores] = {**self.rows, **measured}
         is_balanced = any(scores.balanced_accuracy is not None for scores in rows.values())
-        get_value: _Getter = _get_headline_value if is_balanced else attrgetter("accuracy")
-        if (score := self._summarize_score(get_value)) is None:
+        get_value: Getter = _get_headline_value if is_balanced else attrgetter("accuracy")
+        if (score := self.summarize_score(get_value)) is None:
             return None
         values = self._list_scores(get_value)
         return {
@@ -156,7 +156,7 @@ class ScoreTable:
             and interval[1] < headline["all_members"]["mean"]
         )
 
-    def _summarize_score(self, get_value: _Getter) -> Score | None:
+    def summarize_score(self, get_value: Getter) -> Score | None:
         if (metric := self._summarize_groups(get_value, self._list_scores(get_value))) is None:
             return None
         return {

@@ -11,7 +11,7 @@ from typing import Any, cast
 
 from layerfair.aggregation.fairness_score import summarize_accuracies
 from layerfair.protocol.releases import ScoreSummary
-from layerfair.protocol.report import SCORE_NAMES, Report, ScoreName, Summary
+from layerfair.protocol.report import SCORE_NAMES, DelayedStatistics, Report, ScoreName, Summary
 
 # The worst 10% of at most this many members are a single member.
 _MAX_SMALL_GROUP_SIZE = 10
@@ -88,14 +88,19 @@ def _anonymize_groups(
     summary: Summary | ScoreSummary,
     own_scores: Mapping[ScoreName, float],
     own_metric_names: Collection[str],
+    delayed: DelayedStatistics | None,
     exact_count: int = 0,
 ) -> dict[str, Any]:
     """Return rounded statistics, without losses and names unique to another member."""
+    source = delayed or summary
+    public = {
+        name: score for name, score in summary["scores"].items() if name in PUBLIC_SCORE_NAMES
+    }
     scores = {
         str(name): _round_groups(score, name, exact_count)
-        for name, score in summary["scores"].items()
+        for name, score in (public | source["scores"]).items()
     }
-    metrics = {name: _round_groups(metric, None) for name, metric in summary["metrics"].items()}
+    metrics = {name: _round_groups(metric, None) for name, metric in source["metrics"].items()}
     fields: dict[str, Any] = {
         "loss_summary": None,
         "scores": _omit_small_groups(scores, own_scores, PUBLIC_SCORE_NAMES),
@@ -109,11 +114,15 @@ def _anonymize_groups(
 
 
 def anonymize_scores(
-    summary: ScoreSummary, own_scores: Mapping[ScoreName, float], own_metric_names: Collection[str]
+    summary: ScoreSummary,
+    own_scores: Mapping[ScoreName, float],
+    own_metric_names: Collection[str],
+    delayed: DelayedStatistics | None = None,
 ) -> ScoreSummary:
     """Reduce the scores of a release or a candidate, as `anonymize_summary` does a version's."""
     anonymous = cast(
-        ScoreSummary, {**summary, **_anonymize_groups(summary, own_scores, own_metric_names)}
+        ScoreSummary,
+        {**summary, **_anonymize_groups(summary, own_scores, own_metric_names, delayed)},
     )
     if (score := summary["fairness_score"]) is not None:
         anonymous["fairness_score"] = round(score, 4)
@@ -135,7 +144,8 @@ def anonymize_summary(
     fields: dict[str, Any] = {
         name: value for name, value in summary.items() if name in Summary.__annotations__
     }
-    fields |= _anonymize_groups(summary, own_scores, own_metric_names, exact_count)
+    delayed, fields["delayed_statistics"] = summary["delayed_statistics"], None
+    fields |= _anonymize_groups(summary, own_scores, own_metric_names, delayed, exact_count)
     for name in SCORE_NAMES:
         evaluated = fields["scores"].get(name, {}).get("evaluated") or {}
         for statistic in _STATISTIC_NAMES:

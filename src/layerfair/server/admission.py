@@ -11,11 +11,13 @@ from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
-from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
+from layerfair.rounds.evaluations import BoundEvaluation, check_digest, plan_evaluation
 from layerfair.rounds.members import confirm_member
 from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import (
     OpenRound,
+    Published,
+    RetainedVersion,
     Update,
     find_record,
     get_record,
@@ -41,6 +43,7 @@ class Submission:
         return [
             *list_outcome_keys(self.base.member_id, self.update_id),
             *self.base.list_keys(),
+            keys.build_key(keys.VERSIONS, self.base.version),
             self.credential_key,
             keys.OPEN_ROUND,
             *keys.SETTINGS_KEYS,
@@ -66,7 +69,23 @@ def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
             f"base version {version} is {format_count(staleness, 'version')} old, and "
             f"max_staleness is {max_staleness}; fetch the latest model and train again",
         )
+    if version <= get_record(snapshot, keys.PUBLISHED, Published).version and not snapshot.get(
+        keys.build_key(keys.DIGESTS, version)
+    ):
+        _check_final_base(snapshot, submission.base)
+        return Transaction()
     return plan_evaluation(snapshot, submission.base)
+
+
+def _check_final_base(snapshot: Snapshot, base: BoundEvaluation) -> None:
+    """Check a base whose report became final before `max_staleness` was raised."""
+    retained = find_record(snapshot, keys.build_key(keys.VERSIONS, base.version), RetainedVersion)
+    if retained is None:
+        raise RequestError(
+            "stale_update",
+            f"base version {base.version} has expired; fetch the latest model and train again",
+        )
+    check_digest(base, retained.model.digest)
 
 
 def plan_admission(

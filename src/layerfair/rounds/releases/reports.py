@@ -14,7 +14,8 @@ from layerfair.protocol.releases import (
     ReleaseSummary,
     ScoreSummary,
 )
-from layerfair.protocol.report import MemberResult
+from layerfair.protocol.report import DelayedStatistics, MemberResult
+from layerfair.rounds.delayed_statistics import compute_delayed_statistics
 from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
@@ -46,6 +47,7 @@ class _Scores:
         self._digest, self._is_merged = digest, last_known is not None
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
         self._evaluations = {entry.member_id: entry for entry in evaluations if entry}
+        self.delayed: DelayedStatistics | None = None
         self._accuracies = {
             member_id: entry.accuracy
             for member_id, entry in self._evaluations.items()
@@ -70,11 +72,20 @@ class _Scores:
             "own_result": None,
         }
 
+    def delay_statistics(self, initial_count: int | None) -> None:
+        """Give anonymous readers what the source round's report does: nothing before its commit."""
+        evaluations = [] if initial_count is None else list(self._evaluations.values())
+        self.delayed = compute_delayed_statistics(
+            evaluations, initial_count or 0, self._last_known, self._summary["metrics"]
+        )
+
     def summarize(self, reader: Reader) -> ScoreSummary:
         own, summary = self._evaluations.get(reader.member_id or ""), self._summary
         if reader.is_anonymous:
             results = describe_own_results(own)
-            summary = anonymize_scores(summary, results["own_scores"], results["own_metrics"])
+            summary = anonymize_scores(
+                summary, results["own_scores"], results["own_metrics"], self.delayed
+            )
         return {**summary, "own_result": describe_member(own, None) if own else None}
 
     def describe_members(self, reader: Reader) -> dict[str, MemberResult]:
@@ -99,11 +110,14 @@ class _Scores:
 class ReleaseReporter:
     """Computes a release's statistics once for all readers."""
 
-    def __init__(self, results: ReleaseResults) -> None:
+    def __init__(self, results: ReleaseResults, initial_count: int | None = None) -> None:
+        """`initial_count` is the `evaluation_count` at the commit of `results.source_version`."""
         self._release, self._missing_ids = results.release, results.missing_member_ids
         self._scores = _Scores(
             results.release.model.digest, results.evaluations, results.last_known
         )
+        if results.source_version is not None:
+            self._scores.delay_statistics(initial_count)
 
     def summarize(self, reader: Reader) -> ReleaseSummary:
         release = self._release
