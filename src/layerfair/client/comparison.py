@@ -10,7 +10,11 @@ from layerfair.client.api import Client
 from layerfair.client.download import Model
 from layerfair.client.errors import EvaluationWindowClosedError
 from layerfair.client.local_model import LocalModel
-from layerfair.client.local_tensors import find_release_tensors, save_candidate_tensors
+from layerfair.client.local_tensors import (
+    delete_unused_tensors,
+    find_release_tensors,
+    save_candidate_tensors,
+)
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.random_state import preserve_random_state
 from layerfair.client.releases import Candidate, Release
@@ -36,14 +40,15 @@ def wait_for_due_candidate(client: Client) -> None:
 
 def compare_candidate(client: Client, local_model: LocalModel, reporter: ConsoleReporter) -> bool:
     """Evaluate the candidate that awaits this member and the release, or return False."""
-    directory, candidate = client.transport.state_directory, None
+    candidate = None
     local_weights = release_tensors = local_model.get_local_weights()
     with _log_failure(client):
         if received := client.fetch_candidate():
             if received.release:
-                saved = find_release_tensors(directory, received.release.digest, local_weights)
-                release_tensors = saved or local_weights
-            save_candidate_tensors(directory, received, local_weights)
+                saved = find_release_tensors(client, received.release, local_weights)
+                if saved and all(a.shape == local_weights[n].shape for n, a in saved.items()):
+                    release_tensors = saved
+            save_candidate_tensors(client, received, local_weights)
             candidate = received
     if candidate is None:
         return False
@@ -61,17 +66,21 @@ def compare_candidate(client: Client, local_model: LocalModel, reporter: Console
     evaluation = evaluate_weights(candidate, local_weights)
     with _log_failure(client), suppress(EvaluationWindowClosedError):
         client.submit_candidate_evaluation(candidate, evaluation, release_evaluation)
+    with _log_failure(client, "the local tensors of older candidates are not deleted yet"):
+        delete_unused_tensors(client)
     return True
 
 
 @contextmanager
-def _log_failure(client: Client) -> Iterator[None]:
+def _log_failure(
+    client: Client, consequence: str = "no candidate is evaluated in this round"
+) -> Iterator[None]:
     """Limit the block's retries and suppress its failure, so that training continues."""
     transport = client.transport
     retry_timeout, transport.retry_timeout = transport.retry_timeout, _RETRY_TIMEOUT_SECONDS
     try:
         yield
     except (LayerfairError, OSError) as error:
-        logger.warning("no candidate is evaluated in this round: %s", error)
+        logger.warning("%s: %s", consequence, error)
     finally:
         transport.retry_timeout = retry_timeout

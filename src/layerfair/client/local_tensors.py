@@ -1,57 +1,101 @@
 """The local tensors that belong to a release: those with which the member evaluated its candidate.
 
 Local tensors keep adapting to the latest version, so the current ones may not fit an older release.
+A winner's are kept after later releases, because an approval or a restore can still release it.
 """
 
-from collections.abc import Mapping
+import logging
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
 from numpy.typing import NDArray
 
-from layerfair.client.releases import Candidate
+from layerfair.client.api import Client
+from layerfair.client.releases import Candidate, Release
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.state import lock_file
 from layerfair.tensors import Weights
 
+logger = logging.getLogger("layerfair.client")
+
 _FORMAT_VERSION = "1"
 _LOCK_NAME = "local-candidate.lock"
-# An administrator may approve a candidate after the next one has been evaluated.
 _RECENT_CANDIDATE_COUNT = 2
+# At the default settings, the count covers over a month of releases.
+_MAX_WINNER_COUNT, _MAX_WINNER_BYTES = 500, 1 << 30
 
 
 def save_candidate_tensors(
-    directory: Path, candidate: Candidate, local_weights: Mapping[str, NDArray[Any]]
+    client: Client, candidate: Candidate, local_weights: Mapping[str, NDArray[Any]]
 ) -> None:
-    """Save `local_weights`, and keep only those of the release and of the latest candidates."""
-    if not local_weights:
+    if local_weights:
+        directory = client.transport.state_directory
+        with lock_file(directory / _LOCK_NAME):
+            path = directory / f"local-candidate-{candidate.number}-{candidate.digest}.safetensors"
+            save_weights(path, local_weights, _FORMAT_VERSION, {})
+
+
+def delete_unused_tensors(client: Client) -> None:
+    """Delete the files of older candidates that did not win, and of the oldest winners."""
+    directory = client.transport.state_directory
+    for path in _list_paths(directory, "candidate")[:-_RECENT_CANDIDATE_COUNT]:
+        report = client.get_candidate_report(_get_candidate_number(path))
+        with lock_file(directory / _LOCK_NAME):
+            if report is None or report["outcome"] == "won":  # Old reports expire.
+                path.replace(path.with_name(path.name.replace("candidate", "winner")))
+            else:
+                path.unlink()
+    total_bytes, excess_paths = 0, []
+    for index, path in enumerate(reversed(_list_paths(directory, "winner"))):
+        total_bytes += path.stat().st_size
+        if index >= _MAX_WINNER_COUNT or total_bytes > _MAX_WINNER_BYTES:
+            excess_paths.append(path)
+    if not excess_paths:
         return
+    # In this order, an approval between the two requests leaves the candidate in one of them.
+    recommended_number = client.get_status()["releases"]["recommended_candidate"]
+    release = client.get_release_report() or {}
     with lock_file(directory / _LOCK_NAME):
-        path = directory / f"local-candidate-{candidate.number}-{candidate.digest}.safetensors"
-        save_weights(path, local_weights, _FORMAT_VERSION, {})
-        release_paths = (
-            _list_paths(directory, candidate.release.digest) if candidate.release else []
-        )
-        for path in _list_paths(directory, "*")[:-_RECENT_CANDIDATE_COUNT]:
-            if path not in release_paths[:1]:
+        for path in excess_paths:
+            is_recommended = _get_candidate_number(path) == recommended_number
+            if not (is_recommended or (release and _is_source_of(path, release))):
                 path.unlink()
 
 
 def find_release_tensors(
-    directory: Path, digest: str, current: Mapping[str, NDArray[Any]]
+    client: Client, release: Release, names: Collection[str], timeout: float | None = None
 ) -> Weights | None:
-    """Return the tensors saved for `digest`, if they have the names and shapes of `current`."""
-    if not current:
+    """Return the tensors with these `names` with which the member evaluated `release`, if saved."""
+    if not names or not (report := client.get_release_report(release.number, timeout)):
         return None
+    directory = client.transport.state_directory
     with lock_file(directory / _LOCK_NAME):
-        if not (paths := _list_paths(directory, digest)):
-            return None
-        saved = {n: a.copy() for n, a in read_saved_weights(paths[0], _FORMAT_VERSION)[0].items()}
-    has_layout = {n: a.shape for n, a in saved.items()} == {n: a.shape for n, a in current.items()}
-    return saved if has_layout else None
+        if paths := [path for path in _list_paths(directory, "*") if _is_source_of(path, report)]:
+            saved = read_saved_weights(paths[-1], _FORMAT_VERSION)[0]
+            if saved.keys() == set(names):
+                return {name: array.copy() for name, array in saved.items()}
+    if report["own_result"]:
+        logger.warning(
+            "the local tensors with which this member evaluated release %d are not saved in %s, so "
+            "it gets the latest ones, and its scores may differ from its report's",
+            release.number,
+            directory,
+        )
+    return None
 
 
-def _list_paths(directory: Path, digest_pattern: str) -> list[Path]:
+def _is_source_of(path: Path, release_report: Mapping[str, Any]) -> bool:
+    """Candidates can share a digest. A release of a version has no candidate number."""
+    has_number = release_report["candidate_number"] in (None, _get_candidate_number(path))
+    return has_number and path.stem.endswith(release_report["digest"])
+
+
+def _get_candidate_number(path: Path) -> int:
+    return int(path.name.split("-")[2])
+
+
+def _list_paths(directory: Path, kind_pattern: str) -> list[Path]:
     """Return the files in order of candidate number."""
-    paths = directory.glob(f"local-candidate-*-{digest_pattern}.safetensors")
-    return sorted(paths, key=lambda path: int(path.name.split("-")[2]))
+    paths = directory.glob(f"local-{kind_pattern}-*-*.safetensors")
+    return sorted(paths, key=_get_candidate_number)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 from weakref import WeakSet
@@ -47,13 +48,11 @@ class ModuleState:
     ) -> None:
         self.module = module
         self.local_names = match_local_names(get_tensors(module), local_tensors)
+        self.directory = state_directory
         self._local_path = state_directory / "local.safetensors"
 
-    def load_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
-        """Load `published`, and return it with the values that the module holds afterwards.
-
-        They differ in a module of lower precision, and that rounding must not be sent as a change.
-        """
+    def check_shared_layout(self, published: Arrays) -> None:
+        """Raise InvalidModelError unless `published` has the module's names and shapes."""
         tensors = {n: t for n, t in get_tensors(self.module).items() if n not in self.local_names}
         shared = {normalize_name(name): array for name, array in published.items()}
         shared = {name: array for name, array in shared.items() if name not in self.local_names}
@@ -72,7 +71,16 @@ class ModuleState:
                 "current model definition from the operator, or list the tensors that are this "
                 "member's own in local_tensors"
             ) from None
-        load_arrays(self.module, shared)
+
+    def load_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
+        """Load `published`, and return it with the values that the module holds afterwards.
+
+        They differ in a module of lower precision, and that rounding must not be sent as a change.
+        """
+        self.check_shared_layout(published)
+        shared = {normalize_name(name): array for name, array in published.items()}
+        load_arrays(self.module, {n: a for n, a in shared.items() if n not in self.local_names})
+        tied_names = set(chain.from_iterable(find_tied_names(get_tensors(self.module))))
         return {
             name: array.copy()
             if normalize_name(name) in tied_names or array.dtype != published[name].dtype
@@ -138,6 +146,15 @@ class ModuleState:
         if self.local_names:
             with stage_file(self._local_path) as temporary_path:
                 write_model(self.get_local_weights(), temporary_path)
+
+    def load_local_weights(self, arrays: Arrays) -> None:
+        try:
+            load_arrays(self.module, arrays)
+        except RuntimeError as error:
+            raise InvalidModelError(
+                f"the release's local tensors do not fit the module: {error}. Load it into the "
+                "model definition that evaluated it, or wait for the next release"
+            ) from error
 
     def restore_local_weights(self) -> set[str]:
         """Load what `save_local_weights` wrote, and return the local names that it lacks."""

@@ -1,9 +1,9 @@
 """The member loop for a PyTorch module, and loading of releases and versions for inference."""
 
+import time
 from collections.abc import Callable, Generator, Sequence
 from functools import partial
 from os import PathLike
-from pathlib import Path
 from threading import Event
 from typing import Any, Self, TypeVar, Unpack
 
@@ -13,12 +13,12 @@ from layerfair.client import Client, NoReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
+from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
-from layerfair.torch.state_dict import load_arrays
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -134,6 +134,11 @@ def load_released_model(
     `local_tensors` get the values with which the member loop evaluated the release as a candidate,
     or else their latest values.
     """
+    started_at = time.monotonic()
+
+    def get_remaining_seconds() -> float | None:
+        return max(1.0, started_at + timeout - time.monotonic()) if timeout else None
+
     with Client(kit_directory, state_directory=state_directory) as client:
         release, directory = client.fetch_release(timeout), client.transport.state_directory
         if release is None:
@@ -141,11 +146,13 @@ def load_released_model(
                 "there is no release yet; the first follows once members have evaluated a "
                 "candidate, or an administrator has run `layerfair model release VERSION`"
             )
-        state = _restore_local_tensors(model, local_tensors, directory)
+        state = ModuleState(model, local_tensors, directory)
         try:
-            state.load_shared_weights(release.published_weights)
+            state.check_shared_layout(release.published_weights)
         except InvalidModelError as error:
-            first_version = client.get_status(timeout).get("replacement_version") or 0
+            first_version = (
+                client.get_status(get_remaining_seconds()).get("replacement_version") or 0
+            )
             if first_version <= release.version:
                 raise
             raise InvalidModelError(
@@ -153,8 +160,8 @@ def load_released_model(
                 f"it precedes the model's replacement in version {first_version}. Load it into "
                 "the earlier model definition, or wait for the new model's first release"
             ) from error
-    if saved := find_release_tensors(directory, release.digest, state.get_local_weights()):
-        load_arrays(model, saved)
+        saved = find_release_tensors(client, release, state.local_names, get_remaining_seconds())
+    _load_for_inference(state, release.published_weights, saved)
     return release.number
 
 
@@ -168,9 +175,9 @@ def load_latest_model(
 ) -> int:
     """Load the latest published weights and the saved `local_tensors`, and return the version."""
     with Client(kit_directory, state_directory=state_directory) as client:
-        state = _restore_local_tensors(model, local_tensors, client.transport.state_directory)
+        state = ModuleState(model, local_tensors, client.transport.state_directory)
         latest = client.fetch_model(timeout=timeout)
-    state.load_shared_weights(latest.published_weights)
+    _load_for_inference(state, latest.published_weights, None)
     return latest.version
 
 
@@ -183,17 +190,25 @@ def load_best_model(
     """Load the version that `keep_best_of` kept, with its local tensors, and return its number."""
     best = load_best_version(kit_directory, state_directory)
     state = ModuleState(model, (), find_state_directory(kit_directory, state_directory))
-    state.load_shared_weights(best.weights)
+    _load_for_inference(state, best.weights, None)
     return best.version
 
 
-def _restore_local_tensors(
-    model: nn.Module, local_tensors: Sequence[str], state_directory: Path
-) -> ModuleState:
-    state = ModuleState(model, local_tensors, state_directory)
-    if missing_names := state.restore_local_weights():
-        raise ConfigurationError(
-            f"local tensor {min(missing_names)!r} is not saved in {state_directory}; "
-            "pass the member loop's state_directory"
-        )
-    return state
+def _load_for_inference(
+    state: ModuleState, published: Arrays, local_weights: Arrays | None
+) -> None:
+    """Load all tensors or none. `local_weights` default to the latest saved ones."""
+    state.check_shared_layout(published)
+    original = state.copy_tensors()
+    try:
+        if local_weights:
+            state.load_local_weights(local_weights)
+        elif missing_names := state.restore_local_weights():
+            raise ConfigurationError(
+                f"local tensor {min(missing_names)!r} is not saved in {state.directory}; "
+                "pass the member loop's state_directory"
+            )
+        state.load_shared_weights(published)
+    except BaseException:
+        state.restore_tensors(original)
+        raise

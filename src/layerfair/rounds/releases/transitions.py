@@ -162,6 +162,8 @@ class ReleaseChange:
             steps = append_step(steps, source.step, source.model) if source.step else ()
         elif isinstance(source, RetainedVersion):
             steps = ()
+        else:  # Members find their local tensors for a restored release by this number.
+            release = replace(release, candidate_number=source.candidate_number)
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(release, tuple(evaluations), missing_ids)
         if isinstance(source, Candidate):

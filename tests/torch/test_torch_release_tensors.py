@@ -1,0 +1,122 @@
+"""A release loads with the local tensors with which the member evaluated it."""
+
+import pytest
+from support.backups import restore_cluster
+from support.cluster import wait_until
+from support.commands import run_command
+from support.torch_models import adapter, nn, torch
+
+from layerfair import Client, Evaluation
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
+from layerfair.errors import InvalidModelError
+
+LOCAL = {"local_tensors": ["accuracy"]}
+
+
+def create_model(width=2):
+    """Its accuracy is a local tensor, and training leaves the shared ones unchanged."""
+    model = nn.Linear(width, 1)
+    model.register_buffer("accuracy", torch.full((width,), 0.25))
+    return model
+
+
+def evaluate(model):
+    return Evaluation(2 - (accuracy := model.accuracy[0].item()), accuracy, 10_000)
+
+
+def create_cluster(directory, **settings):
+    adapter.save_initial_model(create_model(), path := directory / "initial.safetensors", **LOCAL)
+    rounds = RoundSettings(
+        round_seconds=0.1, evaluation_timeout=0.2, release_interval=2, **settings
+    )
+    return LocalCluster.create(directory / "cluster", path, 1, ["a"], rounds=rounds, cpu_count=2)
+
+
+def train_until(kit_directory, change, is_complete, width=2):
+    """Train until `is_complete` holds for the status of the releases, and return that."""
+    with Client(kit_directory) as client:
+
+        def run_round():
+            version, model = client.fetch_model().version, create_model(width)
+            for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **LOCAL):
+                model.accuracy += change * (model.accuracy if change < 0 else 1 - model.accuracy)
+            client.fetch_model(after_version=version, timeout=60)
+            return is_complete(status := client.get_status()["releases"]) and status
+
+        return wait_until(run_round, timeout=180)
+
+
+def has_release(number):
+    return lambda status: status["current"] and status["current"]["number"] >= number
+
+
+def has_winner(status):
+    return status["recommended_candidate"]
+
+
+def approve_winner(cluster, status):
+    number = status["recommended_candidate"]
+    run_command(cluster.admin_kit, "model", "release", "--candidate", number)
+
+
+def has_decided(number):
+    return lambda status: status["last_candidate"] and status["last_candidate"]["number"] >= number
+
+
+def check_release(kit_directory):
+    number = adapter.load_released_model(kit_directory, model := create_model(), 60, **LOCAL)
+    with Client(kit_directory) as client:
+        report = client.get_release_report(number)
+    assert evaluate(model).loss == report["own_result"]["loss"]
+    return report
+
+
+def test_a_winner_keeps_its_tensors_until_it_is_approved(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfair.client.local_tensors._MAX_WINNER_BYTES", 0, raising=False)
+    with create_cluster(tmp_path, release_approval="manual") as cluster:
+        kit_directory = cluster.member_kits["a"]
+        approve_winner(cluster, train_until(kit_directory, 0.1, has_winner))
+        number = train_until(kit_directory, 0.1, has_winner)["recommended_candidate"]
+        status = train_until(kit_directory, -0.9, has_decided(number + 4))
+        assert len(list(kit_directory.rglob("local-*-*.safetensors"))) <= 4
+        check_release(kit_directory)
+        approve_winner(cluster, status)
+        assert check_release(kit_directory)["number"] == 2
+
+
+def test_each_release_of_one_digest_has_its_own_tensors_also_after_a_restore(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        train_until(kit_directory := cluster.member_kits["a"], 0.05, has_release(1))
+        digest = check_release(kit_directory)["digest"]
+        train_until(kit_directory, 0.05, has_release(2))
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+        report = check_release(kit_directory)
+        assert report["digest"] == digest
+        train_until(kit_directory, 0.05, has_release(report["number"] + 4))
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
+        assert check_release(kit_directory)["origin"] == "backup"
+
+
+def test_the_release_loads_after_the_new_model_has_replaced_the_local_tensors(tmp_path):
+    adapter.save_initial_model(create_model(3), path := tmp_path / "new", **LOCAL)
+    with create_cluster(tmp_path, release_approval="manual") as cluster:
+        kit_directory = cluster.member_kits["a"]
+        approve_winner(cluster, status := train_until(kit_directory, 0.05, has_winner))
+        run_command(cluster.admin_kit, "model", "replace", path)
+        next(kit_directory.rglob("local.safetensors")).unlink()
+        train_until(kit_directory, 0.05, has_decided(status["recommended_candidate"] + 4), width=3)
+        check_release(kit_directory)
+
+
+def test_a_failed_load_changes_nothing(tmp_path):
+    model, other_model = create_model(), create_model()
+    other_model.weight = nn.Parameter(torch.zeros(3))
+    with create_cluster(tmp_path) as cluster:
+        train_until(kit_directory := cluster.member_kits["a"], 0.05, has_release(1))
+        for load_model in (adapter.load_released_model, adapter.load_latest_model):
+            with pytest.raises(InvalidModelError, match="does not match"):
+                load_model(kit_directory, other_model, **LOCAL)
+    with pytest.raises(TimeoutError):
+        adapter.load_latest_model(kit_directory, model, 0.5, **LOCAL)
+    assert model.accuracy.tolist() == other_model.accuracy.tolist() == [0.25] * 2
