@@ -40,6 +40,7 @@ RETRY_DELAY_SECONDS = 0.1
 MAX_READ_ATTEMPTS = 3
 MAX_BATCHED_RANGES = 32
 MAX_PAGE_SIZE = 4**6
+"""In entries. Decoding a reply blocks the event loop, which also sends the heartbeats."""
 MIN_COMMIT_BYTES_PER_SECOND = 2**20
 MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 
@@ -65,7 +66,7 @@ def _encode_bounds(key_range: Range) -> Json:
 def _encode_range(key_range: Range, revision: int = 0) -> Json:
     request = _encode_bounds(key_range)
     if revision:
-        request |= {"revision": revision, "serializable": True}
+        request |= {"revision": revision, "serializable": True, "limit": MAX_PAGE_SIZE}
     if key_range.keys_only:
         request["keys_only"] = True
     if key_range.count_only:
@@ -137,13 +138,15 @@ class EtcdStore:
 
     async def read_at_revision(self, revision: int, *ranges: Range) -> Snapshot:
         """Read a revision that the member has applied. This adds no entry to the Raft log."""
-        results = await self._fetch_at_revision(list(ranges), revision, REQUEST_TIMEOUT_SECONDS)
+        results = await self._fetch_at_revision(list({*ranges}), revision, REQUEST_TIMEOUT_SECONDS)
         return Snapshot(revision, results)
 
     async def read_committed_revision(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
         """Read a revision that any member has returned, even if this one is still behind it."""
         await self._read_small([])
-        results = await self._fetch_at_revision(list(ranges), revision, LARGE_READ_TIMEOUT_SECONDS)
+        results = await self._fetch_at_revision(
+            list({*ranges}), revision, LARGE_READ_TIMEOUT_SECONDS
+        )
         return Snapshot(revision, results)
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -252,22 +255,30 @@ class EtcdStore:
             return {}
         with suppress(ReplyTooLargeError, QuotaExceededError):
             body = {"success": [_encode_range(item, revision) for item in ranges]}
-            reply = await self.gateway.call("kv/txn", body, timeout)
-            return _decode_ranges(ranges, reply["responses"])
+            responses = (await self.gateway.call("kv/txn", body, timeout))["responses"]
+            results = _decode_ranges(ranges, responses)
+            for (item, result), response in zip(results.items(), responses, strict=True):
+                if isinstance(result, list) and response["response_range"].get("more"):
+                    results[item] = await self._fetch_pages(item, revision, timeout, result)
+            return results
         if len(ranges) > 1:
             results = await self._fetch_at_revision(ranges[::2], revision, timeout)
             return results | await self._fetch_at_revision(ranges[1::2], revision, timeout)
         (key_range,) = ranges
         if not key_range.count_only:
-            return {key_range: await self._fetch_pages(key_range, revision, timeout)}
+            return {key_range: await self._fetch_pages(key_range, revision, timeout, [])}
         request = _encode_range(key_range, revision)["request_range"]
         reply = await self.gateway.call("kv/range", request, timeout)
         return {key_range: _decode_range(key_range, reply)}
 
-    async def _fetch_pages(self, key_range: Range, revision: int, timeout: float) -> list[Entry]:
-        request = _encode_range(key_range, revision)["request_range"] | {"limit": MAX_PAGE_SIZE}
-        entries: list[Entry] = []
+    async def _fetch_pages(
+        self, key_range: Range, revision: int, timeout: float, entries: list[Entry]
+    ) -> list[Entry]:
+        """Extend `entries`, which are the first ones of the range, by the rest."""
+        request = _encode_range(key_range, revision)["request_range"]
         while True:
+            if entries:
+                request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
             try:
                 reply = await self.gateway.call("kv/range", request, timeout)
             except ReplyTooLargeError:
@@ -278,7 +289,6 @@ class EtcdStore:
             entries += _decode_entries(reply)
             if not reply.get("more"):
                 return entries
-            request["key"] = _encode_bytes(entries[-1].key.encode() + b"\0")
 
     async def _stream_changes(self, prefix: str, revision: int) -> AsyncGenerator[Change, None]:
         request = _encode_bounds(Range(prefix, is_prefix=True)) | {"start_revision": revision + 1}
