@@ -12,7 +12,7 @@ from pydantic_core import from_json
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.rounds.receipts import UpdateOutcome
-from layerfair.rounds.records import CommittedRound
+from layerfair.rounds.records import Archive, CommittedRound
 
 _FRAME_HEADER = struct.Struct("<QI")  # Round number, then the length of the compressed JSON.
 _ZLIB_HEADER = re.compile(b"\x78\x9c")  # Of the default compression level.
@@ -24,6 +24,11 @@ class ArchivedRound:
     fates: tuple[UpdateOutcome, ...]
     """The outcomes of the round's updates, under the name that format version 1 stored."""
     format_version: Literal[1, 2] = 2
+
+
+def is_round_lost(archive: Archive, number: int) -> bool:
+    """Return whether damage has destroyed the round's report. It may still have a frame."""
+    return any(first <= number <= last for first, last in archive.lost_rounds)
 
 
 def encode_frame(archived: ArchivedRound) -> bytes:

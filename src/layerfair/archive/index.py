@@ -80,7 +80,9 @@ def _hash_update(member_id: str, update_id: str) -> int:
 
 def _summarize_for_member(
     committed: CommittedRound, member_id: str | None
-) -> tuple[Summary, OwnResults | None]:
+) -> tuple[Summary | None, OwnResults | None]:
+    if not committed.record.commitment:  # Only the receipts of this round were not lost.
+        return None, None
     own = (entry for entry in committed.evaluations if entry.member_id == member_id)
     return summarize_round(committed), next(map(describe_own_results, own), None)
 
@@ -178,11 +180,12 @@ class ArchiveIndex:
                 raise IndexUnavailableError(
                     f"this server is still summarizing rounds from {numbers.start}"
                 )
-            return [
+            rows = [
                 stored.get(number)
                 or _summarize_for_member(tables.read_round(connection, number), member_id)
                 for number in covered
             ]
+        return [(summary, own_results) for summary, own_results in rows if summary]
 
     def scrub_tables(self) -> None:
         """Request a rebuild if anything is damaged. Safe to call from any thread."""

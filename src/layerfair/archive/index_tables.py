@@ -223,7 +223,8 @@ def insert_summary(connection: sqlite3.Connection, number: int) -> None:
     committed = read_round(connection, number)
     results = {e.member_id: to_json(describe_own_results(e)) for e in committed.evaluations}
     member_hashes = b"".join(xxh3_64_digest(member_id.encode()) for member_id in results)
-    row = (number, to_json(summarize_round(committed)), member_hashes)
+    summary = summarize_round(committed) if committed.record.commitment else None
+    row = (number, to_json(summary), member_hashes)
     connection.execute("INSERT INTO summaries VALUES (?, ?, ?, ?)", (*row, _compute_checksum(*row)))
     connection.executemany(
         "INSERT INTO member_results VALUES (?, ?, ?, ?)",
@@ -238,8 +239,8 @@ def list_summarized_numbers(connection: sqlite3.Connection, after_number: int) -
 
 def read_summaries(
     connection: sqlite3.Connection, numbers: range, member_id: str | None
-) -> dict[int, tuple[Summary, OwnResults | None]]:
-    """Return the stored summaries by round, each with the results of `member_id`."""
+) -> dict[int, tuple[Summary | None, OwnResults | None]]:
+    """Return the stored summaries by round, with the results of `member_id`. None means lost."""
     rows = connection.execute(
         f"SELECT summaries.number, {_SUMMARY_COLUMNS}, CAST(results AS BLOB),"
         " member_results.checksum FROM summaries LEFT JOIN member_results"

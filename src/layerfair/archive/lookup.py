@@ -11,7 +11,7 @@ from functools import partial
 from typing import TypeVar
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.archive.frames import decode_content, split_frames
+from layerfair.archive.frames import decode_content, is_round_lost, split_frames
 from layerfair.archive.index import ArchiveIndex, IndexUnavailableError
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Snapshot
@@ -128,7 +128,7 @@ class RoundLookup:
         snapshot = await self.metadata.read(round_key, evaluations, keys.ARCHIVE)
         if record := find_record(snapshot, round_key, RoundRecord):
             return CommittedRound(record, list_evaluations(snapshot, number))
-        if any(first <= number <= last for first, last in get_archive(snapshot).lost_rounds):
+        if is_round_lost(get_archive(snapshot), number):
             raise RequestError("report_not_found", f"round {number} is lost: disks were damaged")
         return await _poll_index(partial(self.index.get_round, number), _INDEX_WAIT_SECONDS)
 
@@ -140,6 +140,8 @@ class RoundLookup:
         An archived round is read from its segment, since the index can take minutes to rebuild.
         """
         archive = get_archive(await self.metadata.read(keys.ARCHIVE))
+        if is_round_lost(archive, number):
+            return None
         if number > archive.watermark:
             return await self.get_round(number)
         segment = next(segment for segment in archive.segments if segment.last_round >= number)
@@ -165,9 +167,11 @@ class RoundLookup:
         self, numbers: range, member_id: str | None = None
     ) -> list[tuple[Summary, OwnResults]]:
         """Return the summaries of the committed rounds `numbers`, each with a member's results."""
-        watermark = get_archive(await self.metadata.read(keys.ARCHIVE)).watermark
+        archive = get_archive(await self.metadata.read(keys.ARCHIVE))
+        watermark = archive.watermark
         archived = range(numbers.start, min(numbers.stop, watermark + 1))
-        recent = range(max(numbers.start, watermark + 1), numbers.stop)
+        unarchived = range(max(numbers.start, watermark + 1), numbers.stop)
+        recent = [number for number in unarchived if not is_round_lost(archive, number)]
         self._summaries = {n: summary for n, summary in self._summaries.items() if n > watermark}
         rows = await self._list_archived_summaries(archived, member_id) if archived else []
         rows += await asyncio.gather(*(self._get_recent_summary(n, member_id) for n in recent))

@@ -14,6 +14,7 @@ from layerfair._support.text import format_ranges
 from layerfair.archive.frames import find_intact_frames, join_frames
 from layerfair.archive.index import ArchiveIndex
 from layerfair.coordinator.fenced_term import Term
+from layerfair.coordinator.lost_records import drop_lost_records
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import join_ranges
@@ -48,6 +49,7 @@ async def _repair_archive(term: Term, index: ArchiveIndex) -> bool:
     """Replace every segment with an unreadable stripe, or return False if a server is down."""
     if len(term.network.list_reachable()) < term.network.table.server_count:
         return False
+    await drop_lost_records(term)
     snapshot = await term.metadata.read(*_NOUN_BY_KEY)
     references = {
         segment.reference: key

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair._support.task_failures import NextWork
-from layerfair.archive.frames import ArchivedRound, encode_frame
+from layerfair.archive.frames import ArchivedRound, encode_frame, is_round_lost
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
@@ -59,7 +59,9 @@ async def archive_rounds(term: Term) -> NextWork:
     round_keys = [keys.build_key(p, n) for p in (keys.ROUNDS, keys.REJECTIONS) for n in numbers]
     # No segment holds the evaluations of version 0, so they stay.
     evaluations = [keys.build_range(keys.EVALUATIONS, version) for version in versions if version]
-    snapshot = await term.metadata.read(*round_keys, *evaluations, keys.build_range(keys.UPDATES))
+    snapshot = await term.metadata.read(
+        *round_keys, *evaluations, keys.build_range(keys.UPDATES), keys.ARCHIVE
+    )
     await confirm_snapshot(term.network, snapshot)
     content, update_keys = await asyncio.to_thread(encode_rounds, snapshot, numbers)
     deletion = Transaction(
@@ -109,8 +111,14 @@ def encode_rounds(snapshot: Snapshot, numbers: range) -> tuple[bytes, list[str]]
             update_keys.append(keys.build_key(keys.UPDATES, update.member_id, update.update_id))
     frames = []
     for number in numbers:
-        record = get_record(snapshot, keys.build_key(keys.ROUNDS, number), RoundRecord)
-        rejections = record.publication.rejections if record.publication else {}
+        if is_round_lost(get_archive(snapshot), number):
+            # Its receipts are kept, in a frame whose record has no commitment.
+            record = RoundRecord(number, 0, 0, "average", {}, None, ())
+            rejection_key = keys.build_key(keys.REJECTIONS, number)
+            rejections = find_record(snapshot, rejection_key, dict[str, str]) or {}
+        else:
+            record = get_record(snapshot, keys.build_key(keys.ROUNDS, number), RoundRecord)
+            rejections = record.publication.rejections if record.publication else {}
         outcomes = tuple(derive_outcome(u, number, rejections) for u in updates_by_round[number])
         committed = CommittedRound(record, list_evaluations(snapshot, number))
         frames.append(encode_frame(ArchivedRound(committed, outcomes)))
