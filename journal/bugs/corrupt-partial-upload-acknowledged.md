@@ -10,6 +10,7 @@
 **Fix.** Bytes are hashed as they arrive, and the file's trailer holds that hash. It is verified on resumption, after
 the last read, and before an update is called invalid. A mismatch or a read error discards the file, with an error that
 makes the client start again.
+The upload of a model replacement is verified after its last read too, with no test of that fault.
 
 **Cost.** Each upload is hashed twice more with XXH3 and read once more from the page cache. This was not measured.
 

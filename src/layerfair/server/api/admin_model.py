@@ -46,12 +46,13 @@ async def replace_model(request: web.Request) -> web.Response:
         ) from None
     with tempfile.TemporaryDirectory(dir=node.scratch.root) as directory:
         upload_path = Path(directory, "upload")
-        await _receive_file(request, upload_path)
-        await _store_model(node, upload_path, options, origin)
+        with upload_path.open("w+b") as file:
+            spool = await _receive_file(request, file.fileno())
+            await _store_model(node, upload_path, spool, options, origin)
     return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
 
 
-async def _receive_file(request: web.Request, path: Path) -> None:
+async def _receive_file(request: web.Request, descriptor: int) -> Spool:
     node, size = request.app[NODE], request.content_length
     if size is None:
         raise RequestError("length_required", "an upload needs a Content-Length header")
@@ -60,13 +61,13 @@ async def _receive_file(request: web.Request, path: Path) -> None:
         raise RequestError(
             "insufficient_storage", f"{node.config.address.name} lacks disk space for the model"
         )
-    with path.open("wb") as file:
-        spool = Spool(file.fileno(), request.content, 0, size, node.reserved_bytes)
-        await spool.receive_until(size)
+    spool = Spool(descriptor, request.content, 0, size, node.reserved_bytes)
+    await spool.receive_until(size)
+    return spool
 
 
 async def _store_model(
-    node: Node, upload_path: Path, options: ModelOptions, origin: Origin
+    node: Node, upload_path: Path, spool: Spool, options: ModelOptions, origin: Origin
 ) -> None:
     published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
     previous, path = await node.read_schema(published.version), upload_path.with_name("model")
@@ -77,6 +78,7 @@ async def _store_model(
     upload_digest, digest = await asyncio.gather(
         *(asyncio.to_thread(compute_file_digest, file) for file in (upload_path, path))
     )
+    await spool.verify_content()
     content = np.memmap(path, np.uint8, mode="r").data
     model = StoredModel(create_reference("model", len(content)), digest)
     async with declare_intent(node.metadata, model.reference) as intent:
