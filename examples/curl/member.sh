@@ -14,30 +14,62 @@ kit_directory=${1:?usage: member.sh KIT_DIRECTORY TRAINING_COMMAND...}
 shift
 program=("$@")
 work_directory=$(mktemp -d)
-trap 'rm -r "$work_directory"' EXIT
+staged_path=
+trap 'rm -rf -- "$work_directory" ${staged_path:+"$staged_path"}' EXIT
 response=$work_directory/response
 headers=$work_directory/headers
 model=$work_directory/model.safetensors
 # A header file keeps the credential out of the process list.
 echo "Authorization: Bearer $(cat "$kit_directory/credential")" > "$work_directory/authorization"
-server_urls=$(tr -d '[:space:]' < "$kit_directory/kit.json" |
-  grep -oE '"server_urls":\[("[^"]*",?)*' | grep -o 'https://[^"]*[^"/]' | sort -R)
+kit=$(tr -d '[:space:]' < "$kit_directory/kit.json")
+server_urls=$(grep -oE '"server_urls":\[("[^"]*",?)*' <<< "$kit" |
+  grep -o 'https://[^"]*[^"/]' | sort -R)
+mkdir "$work_directory/no-certificates"
+
+# run_curl trusts only ca.pem, unless the kit says otherwise. Exit status 60 is an unknown CA.
+run_curl() {
+  # Without --capath, curl also trusts the system's CA directory.
+  curl --cacert "$kit_directory/ca.pem" --capath "$work_directory/no-certificates" "$@" && return
+  local exit_status=$?
+  [[ $exit_status == 60 && $kit == *'"trust_system_certificates":true'* ]] || return $exit_status
+  curl "$@"
+}
+
+# is_server_response PATH STATUS fails if the last response is a proxy's, such as a sign-in page.
+is_server_response() {
+  case $2:$1 in
+    204:/v1/evaluations/* | 204:*/evaluation) ;;
+    200:/v1/updates/*) grep -q "\"update_id\": *\"${1##*/}\"" "$response" ;;
+    200:/v1/status) grep -q '"published_version":' "$response" ;;
+    200:*/model | 200:/v1/release) grep -qi '^Layerfair-Digest:' "$headers" ;;
+    4??:*) grep -q "\"status\": *$2, *\"code\":" "$response" ;;
+    *) return 1 ;;
+  esac
+}
 
 # send_request PATH [CURL_OPTION...] prints the HTTP status. Every request is safe to repeat.
 send_request() {
-  local path=$1 status url
+  local path=$1 attempt status url refusal=
   shift
-  for _ in {1..10}; do
+  for attempt in {0..9}; do
     for url in $server_urls; do
-      status=$(curl --silent --show-error --cacert "$kit_directory/ca.pem" \
-        --header "@$work_directory/authorization" --connect-timeout 3 --speed-limit 1 \
-        --speed-time 120 --output "$response" --dump-header "$headers" \
-        --write-out '%{http_code}' "$@" "$url$path") || continue
-      case $status in
-        408 | 429 | 5??) ;;
-        *) echo "$status"; return ;;
-      esac
+      : > "$response"
+      status=$(run_curl --silent --show-error --header "@$work_directory/authorization" \
+        --connect-timeout $((3 << (attempt < 4 ? attempt : 4))) --speed-limit 1 \
+        --speed-time $((120 << attempt / 3)) --output "$response" --dump-header "$headers" \
+        --write-out ' %{http_code}' "$@" "$url$path") || continue
+      status=${status##* }
+      case $status in 408 | 429 | 5??) continue ;; esac
+      if is_server_response "$path" "$status"; then
+        echo "$status"
+        return
+      fi
+      refusal="HTTP $status: $(head -c 200 "$response")"
     done
+    if [[ $refusal ]]; then
+      echo "a proxy responded to $path in place of layerfair with $refusal" >&2
+      return 1
+    fi
     sleep 3
   done
   echo "no server completed $path" >&2
@@ -65,7 +97,7 @@ save_model() {
 run_program() {
   "${program[@]}" "$model" "$work_directory"/{delta.safetensors,evaluation.json}
   tr -d '\r\n' < "$work_directory/evaluation.json" |
-    sed "s/{/{\"digest\":\"$digest\",/" > "$work_directory/$1.json"
+    LC_ALL=C sed "s/^[^{]*{/{\"digest\":\"$digest\",/" > "$work_directory/$1.json"
 }
 
 # Evaluate the candidate that awaits this member, if any, and the release that it would replace.
@@ -97,7 +129,12 @@ if [[ ${1-} == --release ]]; then
   output_path=${2:?usage: member.sh KIT_DIRECTORY --release OUTPUT_FILE}
   require_success /v1/release
   save_model
-  mv -- "$model" "$output_path"
+  [[ ! -d $output_path ]] || output_path+=/model.safetensors
+  # Across file systems, mv would delete the previous release before it copies.
+  staged_path=$output_path.${work_directory##*/}
+  cp -- "$model" "$staged_path"
+  sync -- "$staged_path"
+  mv -- "$staged_path" "$output_path"
   get_header Layerfair-Release
   exit
 fi
@@ -115,8 +152,9 @@ if [[ $status != 200 ]]; then
   run_program body
   require_success "/v1/evaluations/$version" --upload-file "$work_directory/body.json"
   # The whole evaluation is saved, so the header omits the fields that are too large for proxies.
-  evaluation=$(sed -E 's/[[:space:]]+/ /g; s/, ?"confusion_matrix" ?:[][0-9., ]*\]//
-    s/, ?"metrics" ?: ?\{[^}]*\}//' "$work_directory/body.json")
+  evaluation=$(LC_ALL=C sed -E 's/[[:space:]]+//g
+    s/,"metrics":\{("([^"\\]|\\.)*"|[^"}])*\}//
+    s/,"confusion_matrix":\[[^"]*\]//' "$work_directory/body.json")
   require_success "$update_path" --upload-file "$work_directory/delta.safetensors" \
     --header "Layerfair-Base-Version: $version" --header "Layerfair-Evaluation: $evaluation"
 fi
