@@ -25,8 +25,9 @@ from layerfair.protocol.moves import SERVERS_HEADER
 
 logger = logging.getLogger("layerfair.client")
 
-# Short, because a probe with a longer timeout follows and leaves its connection in the pool.
+# Short, because a probe with a longer timeout follows and measures how long connections take.
 _CONNECT_TIMEOUT_SECONDS = 1.5
+_CONNECT_TIMEOUT_RATIO = 3
 # After heavy packet loss, TCP can leave one connection idle for far longer than this. A server
 # reads a little of every queued upload every 2 s.
 _DOWNLOAD_STALL_SECONDS = 4.0
@@ -121,6 +122,11 @@ class Call:
             ),
         )
 
+    def _get_connect_timeout(self) -> float:
+        """Allow for this server's latest connection, and for more after each failure."""
+        measured = _CONNECT_TIMEOUT_RATIO * self._pool.connect_seconds.get(self.url, 0)
+        return max(_CONNECT_TIMEOUT_SECONDS, measured) * (1 + self._failure_counts[self.url])
+
     @contextmanager
     def open_response(
         self,
@@ -156,8 +162,8 @@ class Call:
         headers = {"Authorization": f"Bearer {self.credential}", **(headers or {})}
         if is_long_poll:
             headers[INTERIM_HEADER] = INTERIM_VALUE
-        connect_timeout = min(_CONNECT_TIMEOUT_SECONDS, self.get_remaining_seconds())
-        with self._pool.open_connection(self.url, connect_timeout) as connection:
+        timeouts = self._get_connect_timeout(), self.get_remaining_seconds()
+        with self._pool.open_connection(self.url, *timeouts) as connection:
             connection.send_request(method, target, headers, iterate_body(), check_stall)
             monitor.probe_interval = PROBE_INTERVAL_SECONDS
             response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS

@@ -85,7 +85,8 @@ def select_ready_server(
             grace = _SELECTION_GRACE_SECONDS + 2 * min(probe.duration or 0 for probe in ready)
             if ready[0] is candidates[0] or elapsed > grace:
                 for probe in probes[: probes.index(ready[0])]:
-                    pool.mark_failed(probe.url)
+                    if probe.url != ready[0].url:
+                        pool.mark_failed(probe.url)
                 return ready[0].url
         elif not candidates or (
             len(candidates) < len(probes) and elapsed > _SELECTION_TIMEOUT_SECONDS

@@ -1,5 +1,6 @@
 """The known servers: their order of preference, idle connections and readiness probes."""
 
+import math
 import os
 import random
 import ssl
@@ -7,6 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
@@ -37,6 +39,11 @@ class Probe:
         return self.duration is not None and self.error is None
 
 
+def _close_abandoned_connection(future: Future[Connection]) -> None:
+    if future.exception() is None:
+        future.result().close()
+
+
 class ServerPool:
     """Thread-safe. `member_index` selects the first server, and the others are in random order.
 
@@ -56,6 +63,8 @@ class ServerPool:
         # Keyed by process ID too, because a forked child must not use its parent's TLS sessions.
         self._idle: dict[tuple[int, str], list[tuple[float, Connection]]] = defaultdict(list)
         self._is_closed = False
+        self.connect_seconds: dict[str, float] = {}
+        """By URL: how long the latest connection took to open."""
         self.probe_path = "/readyz"
         self.on_announced_urls: Callable[[Iterable[str]], None] | None = None
         self.probe_headers: dict[str, str] = {}
@@ -122,9 +131,14 @@ class ServerPool:
         probe.duration = time.monotonic() - probe.started_at
 
     @contextmanager
-    def open_connection(self, url: str, connect_timeout: float) -> Iterator[Connection]:
-        """Yield an idle or new connection, and keep it afterwards if it is reusable."""
-        connection = self._pop_idle(url) or Connection(url, self.context, connect_timeout)
+    def open_connection(
+        self, url: str, connect_timeout: float, total_timeout: float = math.inf
+    ) -> Iterator[Connection]:
+        """Yield an idle or new connection, and keep it afterwards if it is reusable.
+
+        `connect_timeout` limits each socket operation, and `total_timeout` also the name lookup.
+        """
+        connection = self._pop_idle(url) or self._connect(url, connect_timeout, total_timeout)
         if connection.serial in self.revoked_serials:
             connection.close()
             raise RetryableError("the server's certificate belongs to a replaced machine")
@@ -136,6 +150,29 @@ class ServerPool:
                     self._idle[os.getpid(), url].append((time.monotonic(), connection))
                 else:
                     connection.close()
+
+    def _connect(self, url: str, connect_timeout: float, total_timeout: float) -> Connection:
+        future: Future[Connection] = Future()
+
+        def connect() -> None:
+            started_at = time.monotonic()
+            try:
+                connection = Connection(url, self.context, connect_timeout)
+            except Exception as error:
+                future.set_exception(error)
+            else:
+                self.connect_seconds[url] = time.monotonic() - started_at
+                future.set_result(connection)
+
+        if total_timeout > threading.TIMEOUT_MAX:
+            connect()
+        else:
+            # A name lookup cannot be interrupted, and an executor's thread would delay the exit.
+            threading.Thread(target=connect, daemon=True).start()
+            if not wait([future], total_timeout).done:
+                future.add_done_callback(_close_abandoned_connection)
+                raise RetryableError("the name lookup or the connection timed out")
+        return future.result()
 
     def _pop_idle(self, url: str) -> Connection | None:
         with self._lock:

@@ -21,7 +21,7 @@ from layerfair.client.errors import (
     RetryableError,
 )
 from layerfair.client.failover import select_ready_server
-from layerfair.client.pool import ServerPool
+from layerfair.client.pool import Probe, ServerPool
 from layerfair.client.state import StateFile, get_state_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import load_kit
@@ -98,6 +98,7 @@ class Transport:
                     if self.kit.credential == call.credential:
                         raise
                     call.credential = self.kit.credential
+                    self.pool.probe_headers = {"Authorization": f"Bearer {call.credential}"}
                 except RetryableError as error:
                     self._prepare_retry(call, error, retry_timeout)
         except DeadlineExceededError:
@@ -121,13 +122,20 @@ class Transport:
             return
         self.failure_count += 1
         self.pool.mark_failed(call.url)
+        probes: list[Probe] = []
         while True:
             # The delay is proportional to the outage so far, so a short outage is not prolonged.
             backoff = min(0.05 + call.get_failing_seconds() / 10, _MAX_BACKOFF_SECONDS)
             sleep(0 if is_first_failure else backoff * jitter)
             is_first_failure = False
             call.warn_if_stalled()
-            probes = [self.pool.start_probe(url) for url in call.rank_urls()]
+            # On a slow link, a probe may outlast the selection that started it.
+            earlier = [probe for probe in probes if probe.error is None]
+            probes = [
+                probe
+                for url in call.rank_urls()
+                for probe in (*(p for p in earlier if p.url == url), self.pool.start_probe(url))
+            ]
             ready_url = select_ready_server(self.pool, probes, sleep)
             call.errors |= {probe.url: probe.error for probe in probes if probe.error}
             errors = [call.errors.get(probe.url) for probe in probes]
