@@ -15,10 +15,10 @@ from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
+from layerfair.rounds.members import get_revoked_ids
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     Checkpoint,
-    Member,
     Published,
     RoundRecord,
     Update,
@@ -86,10 +86,9 @@ def _apply_revocations(
     snapshot: Snapshot, record: RoundRecord, checkpoint: Checkpoint, updates: Sequence[Update]
 ) -> RoundRecord:
     """Remove the members revoked since the last round, also after the close or re-enrolled."""
-    members = list_records(snapshot, keys.MEMBERS, Member)
     removed_ids = {
         *record.removed_member_ids,
-        *(member.member_id for member in members if member.revoked_at is not None),
+        *get_revoked_ids(snapshot),
         *(update.member_id for update in updates if update.is_revoked),
     }
     record = replace(record, removed_member_ids=tuple(sorted(removed_ids)))

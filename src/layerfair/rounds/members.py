@@ -73,6 +73,9 @@ async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
 
 
 async def read_revoked_ids(metadata: MetadataStore) -> frozenset[str]:
-    snapshot = await metadata.read(keys.build_range(keys.MEMBERS))
+    return get_revoked_ids(await metadata.read(keys.build_range(keys.MEMBERS)))
+
+
+def get_revoked_ids(snapshot: Snapshot) -> frozenset[str]:
     members = list_records(snapshot, keys.MEMBERS, Member)
     return frozenset(member.member_id for member in members if member.revoked_at is not None)
