@@ -137,6 +137,8 @@ def export_model(
         size, expected_digest = entry["size_bytes"], entry["digest"]
         partial_path = path.with_name(f".{path.name}.{os.getpid()}")
         metadata = session.get(f"/v1/admin/versions/{entry['version']}/schema")["metadata"]
+        latest_version = session.transport.get_status()["published_version"]
+        latest_metadata = session.get(f"/v1/admin/versions/{latest_version}/schema")["metadata"]
         try:
             target = f"/v1/admin/{kind}s/{number}/model"
             if (digest := download_file(session, target, size, partial_path)) != expected_digest:
@@ -145,8 +147,8 @@ def export_model(
         finally:
             partial_path.unlink(missing_ok=True)
     typer.echo(f"Wrote {kind} {number} to {path} ({format_size(size)}, SHA-256 {digest}).")
-    if schema_path := save_missing_metadata(path, digest, metadata):
-        typer.echo(f"Keep {schema_path} beside it: `layerfair init` needs its layers and buffers.")
+    if schema_path := save_missing_metadata(path, digest, metadata, metadata != latest_metadata):
+        typer.echo(f"Keep {schema_path} beside it: it has the model's layers and buffers.")
 
 
 @app.command("release")

@@ -100,11 +100,19 @@ def write_model(
             file.write(np.ascontiguousarray(weights[name]).reshape(-1).view(np.uint8).data)
 
 
-def save_missing_metadata(model_path: Path, digest: str, metadata: dict[str, str]) -> Path | None:
-    """Write and return a schema file, unless the model file alone gives the same schema."""
+def save_missing_metadata(
+    model_path: Path, digest: str, metadata: dict[str, str], is_replaced: bool = False
+) -> Path | None:
+    """Write and return a schema file, unless the model file alone gives the same schema.
+
+    If the model `is_replaced` by one with another schema, `model replace` would give the file alone
+    the layers, buffers and frozen tensors of that one.
+    """
     weights, header = map_weights(model_path)
     with suppress(InvalidModelError):  # A diverged version can be exported, but not imported.
-        if _derive_schema(weights, header.metadata) != _derive_schema(weights, metadata):
+        if is_replaced or _derive_schema(weights, header.metadata) != _derive_schema(
+            weights, metadata
+        ):
             return write_schema_file(model_path, digest, metadata)
     get_schema_path(model_path).unlink(missing_ok=True)
     return None
