@@ -9,7 +9,7 @@ shifted together with the aggregator's state, so that every age and staleness st
 import json
 from dataclasses import dataclass, replace
 
-from layerfair._support.serialization import encode_json
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.aggregation import AggregatorState
 from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import RoundSettings
@@ -17,6 +17,7 @@ from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import merge_ranges
+from layerfair.rounds.last_known import collect_last_known, find_lineage_version
 from layerfair.rounds.records import (
     ArchiveSegment,
     Checkpoint,
@@ -78,6 +79,13 @@ def renumber_rounds(
         values.pop(keys.build_key(keys.REJECTIONS, first_version), None)
         values[keys.build_key(keys.ROUNDS, first_version)] = encode_json(
             _create_restore_round(snapshot, configured, checkpoint.state, restored)
+        )
+    elif find_lineage_version(snapshot, published.version) < published.version:
+        # The commit needs the scores of the previous round, which keeps its number.
+        key = keys.build_key(keys.ROUNDS, first_version)
+        scores = collect_last_known(snapshot, published)
+        values[key] = encode_json(
+            replace(decode_json(RoundRecord, values[key]), inherited_scores=scores)
         )
     open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
     values |= {

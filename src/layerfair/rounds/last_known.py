@@ -147,7 +147,8 @@ def collect_last_known(
         source = CommittedRound(previous, late_evaluations) if previous else None
         if lineage_version > published.lineage_version:  # `published` may lack what it discarded.
             min_trusted_version = lineage_version
-    inherited: LastKnown = {}
+    record = find_record(snapshot, keys.build_key(keys.ROUNDS, version), RoundRecord)
+    inherited: LastKnown = record.inherited_scores if record else {}
     if source and source.record.commitment:
         inherited = source.record.commitment.last_known
     evaluations = [

@@ -267,6 +267,8 @@ class RoundRecord:
     member_settings_digest: str | None = None
     current_release: ReleaseReference | None = None
     dropped_member_ids: tuple[str, ...] = ()
+    inherited_scores: dict[str, LastKnownScores] = field(default_factory=dict)
+    """Only in a round that a restore has renumbered, and thus separated from the previous one."""
 
 
 @dataclass(frozen=True)
