@@ -28,8 +28,10 @@ def test_backups_under_one_id_are_audited_unless_they_are_retries(cluster):
 def test_downloads_by_administrators_are_audited(cluster):
     admin, member = RawApi(cluster.admin_kit), connect_members(cluster)[0]
     second = RawApi(add_credential(cluster.admin_kit, "second", "administrator"))
+    path = "/v1/admin/versions/0/model?request_id=used"
+    assert [api.request("GET", path).status for api in (admin, admin, second)] == [200, 200, 409]
     assert admin.request("POST", "/v1/admin/releases", b'{"version": 0}').status == 200
     for path in ("/v1/model", "/v1/release"):
         assert [api.request("GET", path).status for api in (member, second)] == [200, 200]
     assert second.request("GET", "/v1/model?after_version=0").status == 204
-    assert list_names(admin, "model.export") == ["second", "second"]
+    assert list_names(admin, "model.export") == ["admin", "second", "second"]

@@ -124,3 +124,13 @@ def test_replacement_listens_where_its_new_address_is(tmp_path):
     with edit_file(path, lambda document: document.update(listen_host="192.0.2.1")):
         assert replace_host(None).listen_host == "192.0.2.1"
         assert replace_host("192.0.2.2").listen_host == "0.0.0.0"
+
+
+def test_replacement_gets_the_settings_of_the_running_machines(tmp_path):
+    cluster = start_cluster(tmp_path / "running", retained_versions=3)
+    deployment = copy_deployment(cluster, tmp_path / "operator")
+    values = {"retained_versions": 1000, "release_approval": "manual"}
+    path = cluster.servers[0].config.directory / "layerfair.toml"
+    with edit_file(path, lambda document: document["rounds"].update(values)), cluster:
+        run_command(cluster.admin_kit, "cluster", "set", "retained_versions=7")
+        assert replace_server(deployment, 0).rounds.model_dump(include=set(values)) == values

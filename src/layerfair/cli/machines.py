@@ -24,21 +24,23 @@ def replace_server(
 ) -> None:
     """Prepare a server directory for a new machine. Starting it retires the old one for good."""
     from layerfair.admin.health import fetch_status
+    from layerfair.admin.settings import fetch_configured_settings
     from layerfair.cluster.maintenance import replace_machine
     from layerfair.cluster.provisioning import Deployment
 
-    deployment, status = Deployment(directory), None
-    if len(deployment.load_server_configs()) > 1:
-        try:
-            with connect(deployment.admin_kit, timeout) as session:
-                status = fetch_status(session)
-        except LayerfairError as error:
-            typer.echo(
-                "The status is unavailable, so the directory does not get the addresses of servers "
-                f"that were replaced since it was written: {str(error).splitlines()[0]}",
-                err=True,
-            )
-    config = replace_machine(deployment, name, host, status)
+    deployment, status, round_settings = Deployment(directory), None, None
+    deployment.load_server_configs()  # Names a mistyped directory, instead of its missing kit.
+    try:
+        with connect(deployment.admin_kit, timeout) as session:
+            status = fetch_status(session)
+            round_settings = fetch_configured_settings(session)
+    except LayerfairError as error:
+        typer.echo(
+            "The deployment does not answer, so compare [rounds] and [[servers]] in the new "
+            f"directory's layerfair.toml with the machines' files: {str(error).splitlines()[0]}",
+            err=True,
+        )
+    config = replace_machine(deployment, name, host, status, round_settings)
     typer.echo(
         f"Copy {config.directory} to {config.address.host} "
         "and run `layerfair server DIRECTORY` there."

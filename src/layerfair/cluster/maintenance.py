@@ -3,9 +3,10 @@
 import ipaddress
 import logging
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 import tomlkit
 
@@ -80,14 +81,19 @@ def _choose_listen_host(config: ServerConfig, host: str) -> str:
     return listen_host
 
 
-def _render_with_addresses(config: ServerConfig, addresses: Sequence[ServerAddress]) -> bytes:
-    """Edit the changed `[[servers]]` entries, keeping the operator's settings and comments."""
+def _render_replacement(
+    config: ServerConfig, addresses: Sequence[ServerAddress], round_settings: Mapping[str, Any]
+) -> bytes:
+    """Edit the values that have changed, keeping the operator's other settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
     document = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
     names = {"host", "base_port", "generation", "revoked_serials"}
     for index, address in enumerate(addresses):
         if address != config.configured_servers[index]:
             document["servers"][index].update(address.model_dump(mode="json", include=names))
+    for name, value in config.rounds:
+        if round_settings.get(name, value) != value:
+            document.setdefault("rounds", {})[name] = round_settings[name]
     listen_host = _choose_listen_host(config, addresses[config.server_index].host)
     if listen_host != config.listen_host:
         document["listen_host"] = listen_host
@@ -162,7 +168,11 @@ def _record_replacement(
 
 
 def replace_machine(
-    deployment: Deployment, server_name: str, host: str | None, status: Status | None = None
+    deployment: Deployment,
+    server_name: str,
+    host: str | None,
+    status: Status | None = None,
+    round_settings: Mapping[str, Any] | None = None,
 ) -> ServerConfig:
     """Prepare the directory of `server_name` for a new machine, at HOST[:PORT] if given.
 
@@ -170,15 +180,22 @@ def replace_machine(
     higher generation and the serial numbers of the old machine's certificates. No other server's
     directory gets that generation, because starting it would retire the old machine. For the same
     reason, this directory gets only those of other servers that the running `status` confirms.
+
+    It also gets the deployment's `round_settings`, which may have been edited only on the machines.
+    Otherwise they would revert with the last replacement.
     """
     with _lock_deployment(deployment):
         if status:
             check_deployment_id(deployment, status)
-        return _replace_machine(deployment, server_name, host, status)
+        return _replace_machine(deployment, server_name, host, status, round_settings or {})
 
 
 def _replace_machine(
-    deployment: Deployment, server_name: str, host: str | None, status: Status | None
+    deployment: Deployment,
+    server_name: str,
+    host: str | None,
+    status: Status | None,
+    round_settings: Mapping[str, Any],
 ) -> ServerConfig:
     configs = deployment.load_server_configs()
     target = _find_server(configs, server_name)
@@ -193,7 +210,7 @@ def _replace_machine(
     addresses[index] = address = address.model_copy(
         update={"generation": generation, "revoked_serials": tuple(sorted(serials))}
     )
-    content = _render_with_addresses(target, addresses)
+    content = _render_replacement(target, addresses, round_settings)
 
     _record_serials(deployment, target)
     _record_replacement(deployment, target, address, {item.url for item in previous})

@@ -36,6 +36,7 @@ from layerfair.rounds.records import (
     RoundRecord,
     StoredEvaluation,
     find_record,
+    get_configured_settings,
     get_overrides,
     get_record,
     get_settings,
@@ -87,8 +88,13 @@ def _get_version(request: web.Request) -> int:
 @routes.get("/v1/admin/settings")
 async def get_live_settings(request: web.Request) -> web.Response:
     snapshot = await request.app[NODE].metadata.read(*keys.SETTINGS_KEYS)
-    settings = get_settings(snapshot).model_dump()
-    return web.json_response({"settings": settings, "overrides": get_overrides(snapshot)})
+    return web.json_response(
+        {
+            "settings": get_settings(snapshot).model_dump(),
+            "overrides": get_overrides(snapshot),
+            "configured": get_configured_settings(snapshot).model_dump(),
+        }
+    )
 
 
 @routes.patch("/v1/admin/settings")
@@ -281,7 +287,9 @@ async def _export_weights(
     if offset >= (size := source.model.reference.size):
         raise RequestError("invalid_range", f"offset is {offset}, and the model has {size} bytes")
     change = Change(Transaction(), details)
-    await _apply_action(request, Action("model.export", details, [], lambda _: change))
+    caller = request[CALLER].named_credential  # Another caller's request is no retry.
+    arguments = [details, caller.name if caller else None]
+    await _apply_action(request, Action("model.export", arguments, [], lambda _: change))
     selection = ModelSelection(source.version, source.model)
     return await send_model(request, selection, range(offset, size) if offset else None)
 

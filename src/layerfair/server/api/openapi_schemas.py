@@ -106,7 +106,11 @@ SCHEMAS: dict[str, Schema] = {
         {}, **{k: allow_null(schema) for k, schema in _SETTINGS.items()}
     ),
     "SettingsState": create_object(
-        {"settings": refer_to("Settings"), "overrides": create_object({}, **_SETTINGS)}
+        {
+            "settings": refer_to("Settings"),
+            "overrides": create_object({}, **_SETTINGS),
+            "configured": create_object({}, **_SETTINGS),
+        }
     ),
 }
 # The settings are defined in a higher layer than `protocol`.
