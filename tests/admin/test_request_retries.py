@@ -2,8 +2,10 @@
 
 import json
 
-from support.commands import read_json
+from support.commands import add_credential, read_json, run_command
 from support.raw_api import RawApi, connect_members
+
+from layerfair.protocol.kit import hash_credential, load_kit
 
 
 def test_duplicate_of_a_request_that_changed_nothing_is_not_applied(cluster):
@@ -35,3 +37,25 @@ def test_duplicate_of_a_refused_request_is_not_applied(cluster):
     assert read_json(cluster.admin_kit, "audit") == []
     assert request_rollback(0).status == 204  # A corrected request may have the same ID.
     assert request_rollback(1).problem == (409, "conflict")
+
+
+def test_retired_credential_never_becomes_valid_again(cluster):
+    def send_hash(path, credential, **fields):
+        body = json.dumps({"credential_hash": hash_credential(credential), **fields}).encode()
+        return admin.request("POST", f"/v1/admin/{path}", body).status
+
+    admin, kit = RawApi(cluster.admin_kit), cluster.member_kits["member-001"]
+    retired = [load_kit(kit).credential, load_kit(cluster.member_kits["member-002"]).credential]
+    retired.append(load_kit(add_credential(cluster.admin_kit, "former", "auditor")).credential)
+    run_command(cluster.admin_kit, "member", "rotate", "member-001")
+    run_command(cluster.admin_kit, "member", "revoke", "member-002")
+    run_command(cluster.admin_kit, "credential", "revoke", "former")
+    for credential in retired:
+        assert send_hash("members/rotate", credential, member_id="member-001") == 409
+        assert send_hash("credentials", credential, name="former", role="auditor") == 409
+    assert RawApi(kit).request("GET", "/v1/status").status == 200
+
+    (kit.parent / ".member-003.pending").write_text(retired[0])  # Of an interrupted command.
+    arguments = (cluster.admin_kit, "member", "rotate", "member-003")
+    assert "run this command again" in run_command(*arguments, expected_code=1)
+    run_command(*arguments)

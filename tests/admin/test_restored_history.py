@@ -1,9 +1,11 @@
 """A restored deployment describes the versions and scores of its backup as the source did."""
 
 from support.backups import restore_cluster
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
 from support.raw_api import RawApi, connect_members
+
+from layerfair.client import Transport
 
 
 def test_old_rollback_does_not_mark_later_versions_as_discarded(cluster, tmp_path):
@@ -34,3 +36,56 @@ def test_backup_and_restore_can_be_repeated_after_an_object_was_lost(tmp_path):
         output = run_command(restored.admin_kit, "backup", "create", tmp_path / "second")
         assert f"omitted: {shard_path.stem}." in output
         assert read_json(restored.admin_kit, "status")["published_version"] > 100
+
+
+def test_uncommitted_round_keeps_the_last_known_scores(cluster, tmp_path):
+    (member, absent, replaced), admin = connect_members(cluster), RawApi(cluster.admin_kit)
+    replaced.put_evaluation(member.complete_round(), accuracy=0.99)
+    run_command(cluster.admin_kit, "model", "replace", cluster.directory / "initial.safetensors")
+    good = wait_until(lambda: (model := member.fetch_model()).version == 2 and model)
+    absent.put_evaluation(good, accuracy=0.25)
+    absent.put_evaluation(member.complete_round(), accuracy=0.75)
+    run_command(cluster.admin_kit, "model", "rollback", good.version)
+    member.put_evaluation(member.fetch_model(3))
+    admin.wait_for_report(member.complete_round().version)
+    member.put_update("last", model := member.fetch_model())
+    member.fetch_model(model.version)  # Nobody evaluates it, so its round is not committed.
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
+        member.put_evaluation(member.fetch_model())
+        members = admin.wait_for_report(member.complete_round().version)["members"]
+    assert members["member-002"]["last_known_accuracy"] == 0.25
+    assert members["member-003"].get("last_known_accuracy") is None
+
+
+def test_restore_rejects_the_pending_update_of_a_member_that_was_added_again(cluster, tmp_path):
+    revoked, other, _ = connect_members(cluster)
+    run_command(cluster.admin_kit, "cluster", "pause")
+    for member in (revoked, other):
+        assert member.put_update("pending", member.fetch_model()).status == 200
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    for action in ("revoke", "add"):
+        run_command(cluster.admin_kit, "member", action, "member-001")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        version = other.fetch_model().version
+        other.put_evaluation(other.fetch_model())
+        run_command(restored.admin_kit, "cluster", "resume")
+        other.put_evaluation(other.fetch_model(version))
+        other.wait_for_report(version + 1)
+        states = [api.get_receipt("pending")["state"] for api in connect_members(restored)[:2]]
+    assert states == ["rejected", "committed"]
+
+
+def test_export_of_a_replaced_model_restores_its_schema(cluster, tmp_path):
+    kit, path = cluster.admin_kit, tmp_path / "exported.safetensors"
+    options = ("--frozen=fc1.*", "--buffer=fc2.bias")
+    run_command(kit, "model", "replace", cluster.directory / "initial.safetensors", *options)
+    run_command(kit, "model", "export", 0, "-o", path)
+    run_command(kit, "model", "replace", path)
+    with Transport(kit) as admin:
+        first, last = (admin.request_json("GET", f"/v1/admin/versions/{n}/schema") for n in (0, 2))
+    assert last == first
+    digests = [entry["digest"] for entry in read_json(kit, "model", "list")]
+    assert digests[0] == digests[2] != digests[1]

@@ -17,7 +17,7 @@ from layerfair.admin.access import CREDENTIALS_PATH, record_revocations, save_ac
 from layerfair.admin.kit_record import get_record_directory
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
-from layerfair.client.errors import AuthenticationError
+from layerfair.client.errors import ApiError, AuthenticationError
 from layerfair.cluster.locks import lock_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import (
@@ -160,7 +160,7 @@ class KitIssuer:
         ]
         for start in range(0, len(members), _BATCH_SIZE):
             body = {"members": members[start : start + _BATCH_SIZE]}
-            self.session.apply("POST", "/v1/admin/members", body)
+            self._register("/v1/admin/members", body, credentials)
         self._write_kits(credentials, first_index=len(member_list))
         return list(credentials)
 
@@ -176,9 +176,23 @@ class KitIssuer:
                 _read_replaced_hash(self.session, self.get_kit_directory(member_id), member_id),
             }
             body = {"member_id": member_id, "credential_hash": new_hash}
-            self.session.apply("POST", "/v1/admin/members/rotate", body)
+            self._register("/v1/admin/members/rotate", body, {member_id: credential})
             record_revocations(self.session, *filter(None, old_hashes - {new_hash}))
             self._write_kits({member_id: credential}, list(member_list).index(member_id))
+
+    def _register(self, path: str, body: object, credentials: dict[str, str]) -> None:
+        """Send new `credentials`, and drop one that was retired since an interrupted attempt."""
+        try:
+            self.session.apply("POST", path, body)
+        except ApiError as error:
+            for member_id, credential in credentials.items():
+                if f"{hash_credential(credential)} was rotated or revoked" in str(error):
+                    delete_file(self._get_pending_path(member_id))
+                    raise ConfigurationError(
+                        f"the credential that an interrupted command gave {member_id!r} has since "
+                        "been replaced; run this command again to issue a new one"
+                    ) from None
+            raise
 
     def _get_pending_path(self, member_id: str) -> Path:
         return self.output_directory / f".{derive_directory_name(member_id)}.pending"

@@ -17,7 +17,9 @@ from layerfair.admin.kit_record import (
     read_record,
 )
 from layerfair.admin.restored_access import (
+    AccessList,
     RestoredAccess,
+    apply_access_list,
     choose_access,
     find_latest_servers,
 )
@@ -77,7 +79,7 @@ def _write_renumbered_backup(
     backup: Backup,
     snapshot: Snapshot,
     first_version: int,
-    identities: dict[str, bytes],
+    access_list: AccessList,
 ) -> None:
     manifest, checkpoint = backup.manifest, Checkpoint()
     if reference := get_record(snapshot, keys.PUBLISHED, Published).checkpoint:
@@ -87,8 +89,7 @@ def _write_renumbered_backup(
     details = {"version": manifest.published_version, "new_version": first_version}
     change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
     values = {
-        **{k: v for k, v in renumbering.values.items() if not k.startswith(keys.CREDENTIALS)},
-        **identities,
+        **apply_access_list(snapshot, renumbering.values, access_list),
         **add_audit_entry(snapshot, "backup.restore", change, origin).puts,
     }
     digests = {}
@@ -136,7 +137,6 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         plan.last_version,
         now,
     )
-    identities = access.access_list.encode_records()
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     model_path = backup.directory / get_object_name(model.reference)
     bootstrap = BootstrapFile(1, "", {}, restoring_server=servers[0].name, nonce=uuid.uuid4().hex)
@@ -145,7 +145,7 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         copy_kits(staged, plan.source, manifest, access.kit_credential)
         replace_file(staged.admin_kit / ACCESS_LIST_FILE_NAME, encode_json(access.access_list))
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
-        _write_renumbered_backup(target, backup, snapshot, first_version, identities)
+        _write_renumbered_backup(target, backup, snapshot, first_version, access.access_list)
         mark = VersionMark(first_version, now, settings.round_seconds)
         extend_record(kit, KitRecord(version_marks=frozenset([mark])))
         link_successor(staged, deployment, plan.source)

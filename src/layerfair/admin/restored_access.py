@@ -27,10 +27,12 @@ from layerfair.rounds.credentials import (
     NamedCredential,
     create_initial_credential,
     encode_credentials,
+    encode_retired_hashes,
     list_named_credentials,
+    list_retired_hashes,
 )
 from layerfair.rounds.members import list_member_records
-from layerfair.rounds.records import Member, list_records
+from layerfair.rounds.records import Member, Update, find_record, list_records
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,12 @@ class AccessList:
 
     def has_credential(self, credential_hash: str) -> bool:
         return any(item.credential_hash == credential_hash for item in self.credentials)
+
+    def list_valid_hashes(self) -> set[str]:
+        members = (member for member in self.members if member.revoked_at is None)
+        return {member.credential_hash for member in members} | {
+            credential.credential_hash for credential in self.credentials
+        }
 
     def list_revoked_hashes(self) -> set[str]:
         return {member.credential_hash for member in self.members if member.revoked_at is not None}
@@ -103,17 +111,49 @@ def _read_saved_list(source: Deployment) -> AccessList:
         raise ConfigurationError(f"cannot read {path}: {error}") from None
 
 
-def choose_access(source: Deployment, snapshot: Snapshot, published_version: int) -> RestoredAccess:
-    """Take the later of the backup's access list and the kit's, less all recorded revocations."""
+def _get_backup_list(snapshot: Snapshot, published_version: int) -> AccessList:
     members = tuple(list_records(snapshot, keys.MEMBERS, Member))
     credentials = tuple(list_named_credentials(snapshot))
-    latest = AccessList(1, published_version, get_entry_count(snapshot), members, credentials)
+    return AccessList(1, published_version, get_entry_count(snapshot), members, credentials)
+
+
+def apply_access_list(
+    snapshot: Snapshot, values: dict[str, bytes], access_list: AccessList
+) -> dict[str, bytes]:
+    """Return the renumbered `values` of `snapshot` with `access_list` in force.
+
+    Members that were revoked after the backup lose their pending updates and their history, also
+    if they were enrolled again.
+    """
+    previous = _get_backup_list(snapshot, 0)
+    enrollments = {(m.member_id, m.enrolled_at) for m in access_list.members if not m.revoked_at}
+    revoked_ids = {
+        member.member_id
+        for member in previous.members
+        if not member.revoked_at and (member.member_id, member.enrolled_at) not in enrollments
+    }
+    values = {key: value for key, value in values.items() if not key.startswith(keys.CREDENTIALS)}
+    for key, value in values.items():
+        if key.startswith(keys.ADMISSIONS) and keys.parse_last_part(key) in revoked_ids:
+            values[key] = encode_json(replace(decode_json(Update, value), is_revoked=True))
+    if revoked_ids:
+        revoked_ids.update(find_record(snapshot, keys.REVOCATIONS, list[str]) or ())
+        values[keys.REVOCATIONS] = encode_json(sorted(revoked_ids))
+    retired_hashes = previous.list_valid_hashes() - access_list.list_valid_hashes()
+    return values | encode_retired_hashes(*retired_hashes) | access_list.encode_records()
+
+
+def choose_access(source: Deployment, snapshot: Snapshot, published_version: int) -> RestoredAccess:
+    """Take the later of the backup's access list and the kit's, less all recorded revocations."""
+    latest = _get_backup_list(snapshot, published_version)
     saved, kit = _read_saved_list(source), load_kit(source.admin_kit)
     revoked_hashes = read_record(kit).revoked_hashes.union(
-        latest.list_revoked_hashes(), saved.list_revoked_hashes()
+        list_retired_hashes(snapshot), latest.list_revoked_hashes(), saved.list_revoked_hashes()
     )
     if is_later := saved.is_later_than(latest):
-        latest = replace(saved, format_version=1, credentials=saved.credentials or credentials)
+        latest = replace(
+            saved, format_version=1, credentials=saved.credentials or latest.credentials
+        )
     kit_hash = hash_credential(kit.credential)
     if not (latest.has_credential(kit_hash) or saved.has_credential(kit_hash)):
         latest = _apply_unlisted_rotation(source, snapshot, latest, kit_hash)

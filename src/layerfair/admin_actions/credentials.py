@@ -7,19 +7,31 @@ from layerfair.admin_actions.audit import Action, Change
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.credentials import NamedCredential, encode_credentials, list_named_credentials
+from layerfair.rounds.credentials import (
+    NamedCredential,
+    encode_credentials,
+    encode_retired_hashes,
+    list_named_credentials,
+    list_retired_hashes,
+)
 from layerfair.rounds.records import get_record
 
 MAX_CREDENTIAL_COUNT = 200
 ROTATION_ACTION = "administrator.rotate"
 REVOCATION_ACTION = "credential.revoke"
-# Only audited actions write this range, so the audit log's comparison covers it.
-_RANGES = (keys.build_range(keys.CREDENTIALS),)
+# Only audited actions write these ranges, so the audit log's comparison covers them.
+RETIRED_RANGE = keys.build_range(keys.RETIRED_HASHES, keys_only=True)
+_RANGES = (keys.build_range(keys.CREDENTIALS), RETIRED_RANGE)
 
 
 def check_hashes_unused(snapshot: Snapshot, credential_hashes: Iterable[str]) -> None:
     used_hashes = {keys.parse_last_part(entry.key) for entry in snapshot.list(keys.CREDENTIALS)}
+    retired_hashes = list_retired_hashes(snapshot)
     for credential_hash in credential_hashes:
+        if credential_hash in retired_hashes:
+            raise RequestError(
+                "conflict", f"credential_hash {credential_hash} was rotated or revoked"
+            )
         if credential_hash in used_hashes:
             raise RequestError("conflict", f"credential_hash {credential_hash} is already in use")
         used_hashes.add(credential_hash)
@@ -47,6 +59,7 @@ def rotate_own_credential(caller_key: str, credential_hash: str) -> Action:
             return None
         check_hashes_unused(snapshot, [credential_hash])
         puts = encode_credentials(replace(credential, credential_hash=credential_hash))
+        puts |= encode_retired_hashes(credential.credential_hash)
         return Change(Transaction(puts=puts, deletes=[caller_key]), {})
 
     return Action(ROTATION_ACTION, credential_hash, _RANGES, plan_change)
@@ -66,6 +79,7 @@ def revoke_credential(caller_key: str, name: str) -> Action:
                 "replace it with `layerfair cluster rotate-admin`",
             )
         details = {"name": name, "role": credential.role}
-        return Change(Transaction(deletes=[credential.key]), details)
+        puts = encode_retired_hashes(credential.credential_hash)
+        return Change(Transaction(puts=puts, deletes=[credential.key]), details)
 
     return Action(REVOCATION_ACTION, name, _RANGES, plan_change)

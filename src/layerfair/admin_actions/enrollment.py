@@ -6,11 +6,12 @@ from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.admin_actions.audit import Action, Change
-from layerfair.admin_actions.credentials import check_hashes_unused
+from layerfair.admin_actions.credentials import RETIRED_RANGE, check_hashes_unused
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.kit import MAX_MEMBER_COUNT
 from layerfair.rounds import keys
+from layerfair.rounds.credentials import encode_retired_hashes
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import (
     Member,
@@ -22,7 +23,11 @@ from layerfair.rounds.records import (
 )
 
 # Only audited actions write these ranges, so the audit log's comparison covers them.
-_RANGES = (keys.build_range(keys.MEMBERS), keys.build_range(keys.CREDENTIALS, keys_only=True))
+_RANGES = (
+    keys.build_range(keys.MEMBERS),
+    keys.build_range(keys.CREDENTIALS, keys_only=True),
+    RETIRED_RANGE,
+)
 
 
 def _find_member(snapshot: Snapshot, member_id: str) -> Member | None:
@@ -79,7 +84,8 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
             return None
         check_hashes_unused(snapshot, [credential_hash])
         transaction = Transaction(
-            puts=list_member_records(replace(member, credential_hash=credential_hash)),
+            puts=list_member_records(replace(member, credential_hash=credential_hash))
+            | encode_retired_hashes(member.credential_hash),
             deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
         )
         return Change(transaction, {"member_ids": [member_id]})
@@ -103,6 +109,7 @@ def revoke_member(member_id: str) -> Action:
         puts = {
             keys.build_key(keys.MEMBERS, member_id): encode_json(revoked),
             keys.REVOCATIONS: encode_json(sorted({*revoked_ids, member_id})),
+            **encode_retired_hashes(member.credential_hash),
         }
         # Only the open round and the one before it can be unpublished.
         number = get_record(snapshot, keys.OPEN_ROUND, OpenRound).number

@@ -31,6 +31,7 @@ AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 MEMBERS = "member/"  # Member
 CREDENTIALS = "credential-hash/"  # A member's Identity, by credential hash
 NAMED_CREDENTIALS = "credential-hash/named/"  # credentials.NamedCredential, by credential hash
+RETIRED_HASHES = "retired-hash/"  # Empty, by the hash of a rotated or revoked credential
 CERTIFICATES = "certificate/"  # Empty, by the serial number of a certificate that a server has used
 SERVED_VERSIONS = "served/"  # The newest version that a member has been given
 LATEST_EVALUATIONS = "latest-evaluation/"  # StoredEvaluation, by member
