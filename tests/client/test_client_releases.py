@@ -211,3 +211,16 @@ def test_a_candidate_is_held_in_a_new_state_directory(client, kit_directory, tmp
     with Client(kit_directory, state_directory=tmp_path / "new") as other:
         assert other.fetch_candidate()
     assert list((tmp_path / "new").rglob("held-candidate-v1"))
+
+
+def test_a_member_that_has_deployed_does_not_skip_its_first_comparison(
+    cluster, client, kit_directory, tmp_path
+):
+    with Client(kit_directory, state_directory=tmp_path) as newcomer:
+        for number in (1, 2):
+            release_candidate(client, fetch_next_candidate(client))
+            assert newcomer.fetch_release().number == number
+        run_command(cluster.admin_kit, "model", "release", client.fetch_model().version)
+        (newcomer.transport.state_directory / "held-release-v1").unlink()
+        candidate = fetch_next_candidate(client)
+        assert newcomer.fetch_candidate().digest == candidate.digest

@@ -243,7 +243,8 @@ class Client:
 
     def fetch_release(self, timeout: float | None = None) -> Release | None:
         """Download the current release, which is the model to deploy. None before the first."""
-        attempt = self._create_release_downloads().receive_release
+        # These bytes are not added to the totals, which limit only the downloads for comparisons.
+        attempt = self._create_release_downloads(self.on_progress).receive_release
         return self.transport.execute("fetch_release()", attempt, timeout or None)
 
     def fetch_candidate(self, timeout: float | None = None) -> Candidate | None:
@@ -251,7 +252,7 @@ class Client:
 
         Also returns None while catching up would add over 20% to this member's transferred bytes.
         """
-        attempt = self._create_release_downloads().receive_candidate
+        attempt = self._create_release_downloads(self._report_progress).receive_candidate
         return self.transport.execute("fetch_candidate()", attempt, timeout or None)
 
     def submit_candidate_evaluation(
@@ -323,10 +324,10 @@ class Client:
         if self.on_progress:
             self.on_progress(progress)
 
-    def _create_release_downloads(self) -> ReleaseDownloads:
+    def _create_release_downloads(self, on_progress: ProgressCallback | None) -> ReleaseDownloads:
         self._refresh_urls_if_due()
         directory = self.transport.state_directory
-        return ReleaseDownloads(directory, self._report_progress, self._partial_releases)
+        return ReleaseDownloads(directory, on_progress, self._partial_releases)
 
     def _get_optional(
         self, path: str, query: Mapping[str, Any] | None, timeout: float | None

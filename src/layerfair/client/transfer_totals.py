@@ -18,7 +18,7 @@ class TransferTotals(NamedTuple):
     training_bytes: float = 0
     """Downloads of versions, and uploads."""
     release_bytes: float = 0
-    """Downloads of releases and candidates."""
+    """Downloads of releases and candidates for comparisons."""
 
 
 def read_totals(state_directory: Path) -> TransferTotals:
