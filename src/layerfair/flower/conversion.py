@@ -19,9 +19,10 @@ MEAN_SUFFIX, VARIANCE_SUFFIX = "_running_mean", "_running_var"
 _BFLOAT16 = DTYPE_BY_CODE["BF16"]
 _SERIALIZED_MODEL_HINT = "a serialized model, such as XGBoost's, cannot be aggregated"
 _POSITIONAL_NAME = re.compile(rf"layer\d+\.array(\d+)({MEAN_SUFFIX}|{VARIANCE_SUFFIX})?")
-# A run of equally long vectors, where P is non-negative and x is any other, has no variance if it
-# is an optional bias and (scale, shift) pairs, or if only its first vector is non-negative.
-_RUN_WITHOUT_VARIANCE = re.compile(r".?(Px)*|.x*")
+# A run of equally long vectors, where P is non-negative and x is any other, has no variance if only
+# its first vector is non-negative. A later one may be a variance, or the scale of a LayerNorm.
+_RUN_WITHOUT_VARIANCE = re.compile(r".?x*")
+_BIAS_AND_LAYER_NORMS = re.compile(r".(Px)+")
 
 
 def generate_positional_names(shapes: Iterable[Sequence[int]]) -> list[str]:
@@ -60,9 +61,16 @@ def _find_variance_indexes(arrays: Sequence[NDArray[Any]], indexes: list[int]) -
         for index in indexes[3:]
         if all((arrays[index - offset] == value).all() for offset, value in enumerate((1, 0, 0, 1)))
     ]
-    unknown = [index for index in indexes if {index, index + 1}.isdisjoint(variance_indexes)]
+    known_indexes = {index - offset for index in variance_indexes for offset in range(4)}
+    unknown = [index for index in indexes if index not in known_indexes]
     signs = "".join("P" if arrays[i].any() and (arrays[i] >= 0).all() else "x" for i in unknown)
-    if not _RUN_WITHOUT_VARIANCE.fullmatch(signs):
+    # Keras starts biases and means at zero, and a variance is 1 only until it is trained.
+    has_new_layer_norms = (
+        _BIAS_AND_LAYER_NORMS.fullmatch(signs)
+        and arrays[unknown[0]].any()
+        and all((arrays[index] == 1).all() for index in unknown[1::2])
+    )
+    if not (has_new_layer_norms or _RUN_WITHOUT_VARIANCE.fullmatch(signs)):
         raise InvalidModelError(
             f"cannot determine whether array {unknown[signs.rindex('P')]} is a BatchNorm variance "
             "or a trainable weight. Pass the Keras model to save_initial_model, or pass "
@@ -101,7 +109,15 @@ def decode_parameters(parameters: Parameters) -> list[NDArray[Any]]:
 
 
 def decode_records(records: Iterable[ArrayRecord]) -> Weights:
-    return {name: _restore_bfloat16(a.numpy()) for record in records for name, a in record.items()}
+    weights: Weights = {}
+    for record in records:
+        if shared_keys := weights.keys() & record.keys():
+            raise InvalidUpdateError(
+                f"several ArrayRecords of the reply have the key {min(shared_keys)!r}; return only "
+                "the trained weights, and keep other arrays in context.state"
+            )
+        weights |= {name: _restore_bfloat16(array.numpy()) for name, array in record.items()}
+    return weights
 
 
 def _restore_bfloat16(array: NDArray[Any]) -> NDArray[Any]:

@@ -8,6 +8,7 @@ from typing import Any, Protocol
 
 from numpy.typing import NDArray
 
+from layerfair.errors import InvalidModelError
 from layerfair.flower.conversion import (
     MEAN_SUFFIX,
     VARIANCE_SUFFIX,
@@ -16,7 +17,13 @@ from layerfair.flower.conversion import (
     generate_tensor_names,
     name_arrays,
 )
-from layerfair.tensors.model_file import BUFFERS_METADATA_KEY, FROZEN_METADATA_KEY, write_model
+from layerfair.tensors.grouping import find_shared_arrays
+from layerfair.tensors.model_file import (
+    BUFFERS_METADATA_KEY,
+    FROZEN_METADATA_KEY,
+    TIED_METADATA_KEY,
+    write_model,
+)
 
 _SUFFIX_BY_VARIABLE_NAME = {"moving_mean": MEAN_SUFFIX, "moving_variance": VARIANCE_SUFFIX}
 
@@ -29,18 +36,26 @@ def save_initial_model(
     arrays: Sequence[NDArray[Any]] | KerasModel,
     path: str | PathLike[str],
     tensor_names: Sequence[str] | None = None,
+    *,
+    tied_names: Sequence[Sequence[str]] | None = None,
 ) -> None:
     """Write the file for `layerfair init --model`.
 
     `arrays` is the result of `get_parameters`, or a Keras model, whose non-trainable weights are
-    marked as buffers and whose non-trainable layers are marked as frozen.
+    marked as buffers and whose non-trainable layers are marked as frozen. `tied_names` lists the
+    groups of arrays that are one parameter, and defaults to those that share their memory.
     """
     if hasattr(arrays, "get_weights"):
         _save_keras_model(arrays, Path(path), tensor_names)
     else:
         weights = name_arrays(arrays, tensor_names or generate_tensor_names(arrays))
         check_numeric_model(weights)
-        write_model(weights, Path(path))
+        if tied_names is None:  # Without shared memory, the arrays may be copies of tied ones.
+            tied_names = find_shared_arrays(weights) or None
+        elif unknown_names := {name for group in tied_names for name in group} - weights.keys():
+            raise InvalidModelError(f"tied_names lists the unknown tensor {min(unknown_names)!r}")
+        metadata = {} if tied_names is None else {TIED_METADATA_KEY: json.dumps(tied_names)}
+        write_model(weights, Path(path), metadata)
 
 
 def _save_keras_model(model: Any, path: Path, tensor_names: Sequence[str] | None) -> None:
@@ -54,6 +69,7 @@ def _save_keras_model(model: Any, path: Path, tensor_names: Sequence[str] | None
     buffers = {name: v for name, v in zip(weights, variables, strict=True) if not v.trainable}
     frozen_ids = set(map(id, _iterate_frozen_variables(model)))
     metadata = {
+        TIED_METADATA_KEY: "[]",  # Keras lists a shared variable once.
         BUFFERS_METADATA_KEY: json.dumps(list(buffers)),
         FROZEN_METADATA_KEY: json.dumps([n for n, v in buffers.items() if id(v) in frozen_ids]),
     }

@@ -10,6 +10,7 @@ import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
+import numpy as np
 from flwr.app import (
     Array,
     ArrayRecord,
@@ -36,7 +37,7 @@ from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg as MessageFedAvg
 from flwr.serverapp.strategy import Result
 
-from layerfair.errors import InvalidUpdateError
+from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.flower.clients import has_positional_keys
 from layerfair.flower.conversion import (
     check_numeric_model,
@@ -49,7 +50,7 @@ from layerfair.flower.conversion import (
 )
 from layerfair.flower.metrics import EvaluateResult, create_evaluation, read_evaluate_reply
 from layerfair.in_process import FairAggregator, MemberUpdate
-from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout, compute_delta
 from layerfair.tensors.load_rounding import remove_load_rounding
 
@@ -75,26 +76,43 @@ class _FairRounds:
         read_reply: Callable[[Reply], EvaluateResult],
         accuracy_key: str | None,
     ) -> None:
-        """Log each reply that lacks a required metric, and raise if all of version 0 lack one."""
+        """Log each reply that is no valid evaluation, and raise if none of version 0 is one."""
         errors = []
         for client_id, reply in replies.items():
             try:
-                self.evaluations[client_id] = create_evaluation(read_reply(reply), accuracy_key)
+                evaluation = create_evaluation(read_reply(reply), accuracy_key)
+                self.evaluations[client_id] = validate_evaluation(evaluation)
             except InvalidUpdateError as error:
                 logger.warning("ignored the evaluation of client %s: %s", client_id, error)
                 errors.append(error)
         if errors and not self.evaluations and self.aggregator.version == 0:
             raise errors[0]
 
+    def check_base(self, arrays: Sequence[Any]) -> None:
+        """Raise ConfigurationError unless the clients are about to receive the latest version."""
+        weights = widen_bfloat16(self.aggregator.weights)
+        if len(arrays) != len(weights) or not all(
+            np.array_equal(array, weights[name], equal_nan=True)
+            for name, array in zip(self.tensor_names, arrays, strict=True)
+        ):
+            raise ConfigurationError(
+                "the weights of this round differ from those that the strategy returned. A wrapper "
+                "that changes them, as for central differential privacy, is unsupported: the "
+                "strategy may restore its own weights. Add noise on the clients instead"
+            )
+
     def aggregate(
-        self, server_round: int, results: Iterable[tuple[str, Weights | Parameters]]
+        self,
+        server_round: int,
+        replies: Mapping[str, Reply],
+        read_reply: Callable[[Reply], Weights],
     ) -> tuple[Weights | None, dict[str, int]]:
         """Return the next weights, or None if no result is usable, and the round's metrics."""
         base = self.aggregator.weights
         updates, rejections = [], {}
-        for client_id, trained in results:
+        for client_id, reply in replies.items():
             try:
-                updates.append(self._create_update(client_id, trained, base))
+                updates.append(self._create_update(client_id, read_reply(reply), base))
             except InvalidUpdateError as error:
                 rejections[client_id] = str(error)
         weights = None
@@ -104,15 +122,13 @@ class _FairRounds:
             weights = widen_bfloat16({name: result.weights[name] for name in self.tensor_names})
             rejections |= result.rejections
             self.evaluations = {}
+            for client_id, reason in result.evaluation_rejections.items():
+                logger.warning("ignored the evaluation of client %s: %s", client_id, reason)
         for client_id, reason in rejections.items():
             logger.warning("round %d: rejected client %s: %s", server_round, client_id, reason)
         return weights, {"rejected_count": len(rejections)}
 
-    def _create_update(
-        self, client_id: str, trained: Weights | Parameters, base: Weights
-    ) -> MemberUpdate:
-        if isinstance(trained, Parameters):
-            trained = name_arrays(decode_parameters(trained), self.tensor_names)
+    def _create_update(self, client_id: str, trained: Weights, base: Weights) -> MemberUpdate:
         check_numeric_update(trained, base)
         check_delta_layout(self.aggregator.schema, {n: a.shape for n, a in trained.items()})
         evaluation = self.evaluations.get(client_id)
@@ -156,6 +172,8 @@ class FairStrategy(FedAvg):
             weights = name_arrays(arrays, self._tensor_names or generate_tensor_names(arrays))
             self._rounds = _FairRounds(weights, self._aggregator_options)
             parameters = ndarrays_to_parameters(list(widen_bfloat16(weights).values()))
+        else:
+            self._rounds.check_base(decode_parameters(parameters))
         instructions = super().configure_fit(server_round, parameters, client_manager)
         create_config = self.on_evaluate_config_fn
         request = EvaluateIns(parameters, create_config(server_round) if create_config else {})
@@ -173,7 +191,9 @@ class FairStrategy(FedAvg):
         if not results or (failures and not self.accept_failures):
             return None, {}
         weights, counts = self._rounds.aggregate(
-            server_round, ((c.cid, r.parameters) for c, r in results)
+            server_round,
+            {client.cid: result.parameters for client, result in results},
+            lambda trained: name_arrays(decode_parameters(trained), self._rounds.tensor_names),
         )
         metrics: dict[str, Scalar] = dict(counts)
         if self.fit_metrics_aggregation_fn:
@@ -240,6 +260,8 @@ class FairMessageStrategy(MessageFedAvg):
                 values = list(weights.values())
                 weights = name_arrays(values, self._tensor_names or generate_tensor_names(values))
             self._rounds = _FairRounds(weights, self._aggregator_options)
+        else:
+            self._rounds.check_base(list(decode_records([arrays]).values()))
         messages = list(super().configure_train(server_round, arrays, config, grid))
         evaluate_config = ConfigRecord({**self._evaluate_config, "server-round": server_round})
         content = RecordDict({self.arrayrecord_key: arrays, self.configrecord_key: evaluate_config})
@@ -257,9 +279,7 @@ class FairMessageStrategy(MessageFedAvg):
         self, server_round: int, replies: Iterable[Message]
     ) -> tuple[ArrayRecord | None, MetricRecord | None]:
         contents = _get_contents(replies)
-        weights, counts = self._rounds.aggregate(
-            server_round, ((node_id, self._read_weights(c)) for node_id, c in contents.items())
-        )
+        weights, counts = self._rounds.aggregate(server_round, contents, self._read_weights)
         if weights is None:
             return None, MetricRecord(dict(counts))
         metrics = self.train_metrics_aggr_fn(list(contents.values()), self.weighted_by_key)

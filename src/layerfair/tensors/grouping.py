@@ -38,7 +38,8 @@ def build_schema(
     """Group tensors by module, except those matched by a glob pattern in `layers` or `buffers`.
 
     Each group in `tied_names` shares a layer, so that equal tensors stay equal. By default,
-    tensors with identical, non-constant contents share one, but updates may separate them.
+    tensors with identical, non-constant contents share one, unless they are in equal blocks.
+    Updates may separate those.
 
     Buffers are bounded by layer, so each has its own, except that a module's statistics share one,
     and all batch counters another.
@@ -200,14 +201,34 @@ def match_names(names: Collection[str], patterns: Sequence[str]) -> set[str]:
     return matched
 
 
-def _find_tied_names(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
-    names_by_content = defaultdict(list)
+def find_shared_arrays(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
+    """Return the groups of arrays that read the same memory in the same way."""
+    names_by_layout = defaultdict(list)
     for name, array in weights.items():
-        values = np.ascontiguousarray(array).reshape(-1)
+        if isinstance(array, np.ndarray) and array.size and all(array.strides):
+            names_by_layout[array.ctypes.data, array.shape, array.strides, array.dtype].append(name)
+    return [names for names in names_by_layout.values() if len(names) > 1]
+
+
+def _find_tied_names(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
+    """Return the groups of equal tensors, except those of modules that are copies of one block.
+
+    If such modules are tied after all, their layers get equal updates, and so equal steps.
+    """
+    names_by_content, contents_by_module = defaultdict(list), defaultdict(list)
+    for name in sorted(weights, key=_get_natural_sort_key):
+        values = np.ascontiguousarray(array := weights[name]).reshape(-1)
+        content = array.dtype, array.shape, xxhash.xxh3_128_digest(values.view(np.uint8).data)
+        contents_by_module[_get_module_name(name)].append((re.sub(r"\d+", "", name), content))
         if values.size and (values != values[0]).any():
-            content_hash = xxhash.xxh3_128_digest(values.view(np.uint8).data)
-            names_by_content[array.dtype, array.shape, content_hash].append(name)
-    return [names for names in names_by_content.values() if len(names) > 1]
+            names_by_content[content].append(name)
+
+    def has_equal_blocks(names: list[str]) -> bool:
+        modules = set(map(_get_module_name, names))
+        return len({tuple(contents_by_module[module]) for module in modules}) < len(modules)
+
+    groups = [n for n in names_by_content.values() if len(n) > 1 and not has_equal_blocks(n)]
+    return groups + find_shared_arrays(weights)
 
 
 def _get_natural_sort_key(name: str) -> list[int | str]:
