@@ -169,7 +169,7 @@ def test_a_compiled_step_with_a_schedule_is_recorded():
         for batch in BATCHES:
             optimizer.zero_grad()
             compute_loss(model, batch).backward()
-            reference.add_gradients()
+            reference.add_gradients(float(optimizer.param_groups[0]["lr"]))
             run_step()
     reference.check_gradient(update.delta)
 

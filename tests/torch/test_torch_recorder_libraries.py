@@ -34,7 +34,9 @@ def create_trainer(**options):
 def add_gradients_after_steps(reference):
     """AdamW leaves `grad` as it read it."""
     hooks = pytest.importorskip("torch.optim.optimizer")
-    return hooks.register_optimizer_step_post_hook(lambda *_: reference.add_gradients())
+    return hooks.register_optimizer_step_post_hook(
+        lambda optimizer, *_: reference.add_gradients(optimizer.param_groups[0]["lr"])
+    )
 
 
 @pytest.mark.parametrize("precision", ["32-true", "bf16-mixed"])

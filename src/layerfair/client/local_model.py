@@ -30,9 +30,21 @@ class LocalModel(Protocol):
         """Return the tensors that stay with the member, as they were evaluated."""
         return {}
 
-    def commit_training(self) -> None:
-        """Persist local state, after the trained update has been saved."""
+    def stage_training(self) -> None:
+        """Durably write the trained local state, before the update is saved."""
         return
+
+    def commit_training(self) -> None:
+        """Make the staged local state the current one, after the update has been saved."""
+        return
+
+    def recover_training(self, is_update_saved: bool) -> None:
+        """Commit what an interrupted loop staged if its update is saved, and else delete it."""
+        return
+
+    def has_privacy_budget(self) -> bool:
+        """Return whether every update that is sent spends a budget, even if it is refused."""
+        return False
 
     def discard_training(self) -> None:
         """Revert the local state that a diverged training changed."""

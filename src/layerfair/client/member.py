@@ -6,9 +6,9 @@ version from this loop, however often it restarts.
 
 import logging
 import math
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
@@ -29,6 +29,7 @@ from layerfair.client.loop_lock import iterate_exclusively
 from layerfair.client.outbox import load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
+from layerfair.client.update_counter import UpdateCounter
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
@@ -59,7 +60,8 @@ class MemberOptions(TypedDict, total=False):
     keep_best_of: int | None
     """Keep on disk the version with the lowest loss among this many latest versions."""
     settings: dict[str, Any]
-    """Default values. Before each version, the operator's settings are merged into this dict."""
+    """Default values. Before each version, the operator's settings are merged into this dict.
+    The defaults return when the loop ends."""
     show_progress: bool
     state_directory: str | PathLike[str] | None
     update_direction: UpdateDirection
@@ -94,8 +96,7 @@ def iterate_versions(
             raise ConfigurationError(
                 f"{kit_directory} is the administrator kit; training needs a member's kit"
             )
-        settings = options.get("settings", {})
-        loop = _MemberLoop(client, local_model, reporter, keep_best_of, settings, dict(settings))
+        loop = _MemberLoop(client, local_model, reporter, keep_best_of, options.get("settings", {}))
         versions = loop.run(round_count, once, options.get("evaluate_candidates", True))
         yield from iterate_exclusively(client.transport.state_directory, versions, once)
 
@@ -111,11 +112,22 @@ class _MemberLoop:
     reporter: ConsoleReporter
     keep_best_of: int | None
     settings: dict[str, Any]
-    default_settings: Mapping[str, Any]
+    default_settings: dict[str, Any] = field(default_factory=dict)
 
     def run(
         self, round_count: int | None, once: bool, evaluate_candidates: bool
     ) -> Generator[int, None, None]:
+        self.default_settings.update(self.settings)
+        try:
+            yield from self._run_rounds(round_count, once, evaluate_candidates)
+        finally:  # A later loop with this dict would take the operator's values for defaults.
+            self.settings.clear()
+            self.settings.update(self.default_settings)
+
+    def _run_rounds(
+        self, round_count: int | None, once: bool, evaluate_candidates: bool
+    ) -> Generator[int, None, None]:
+        self.local_model.recover_training(self._outbox_path.exists())
         self._send_saved_update()
         status = self.client.get_status()
         version = status["published_version"]
@@ -125,24 +137,27 @@ class _MemberLoop:
             self.reporter.print_message(f"version {version}: this member has already contributed")
             if once:
                 return
-        update_count, last_round_number = 0, 0
-        while update_count != round_count or version < last_round_number:
+        counter, is_first = UpdateCounter(self.client, round_count), True
+        while not counter.is_complete(version):
             # Without after_version, once=True fails during an outage instead of waiting.
             base = self.client.fetch_model(None if once else version)
             version = base.version
             with self._explain_replacement(version):
                 base = self._load_model(base)
             evaluation = self._evaluate(base)
-            if update_count == round_count:
-                if evaluate_candidates and version >= last_round_number:
+            counter.remove_rejected_updates(version)
+            if counter.is_complete(version):
+                if evaluate_candidates:
                     self._compare_last_candidate(base)
+                return
+            if counter.has_pending_update(version):  # Another update would supersede it.
                 continue
             if evaluation.loss is None and evaluation.sample_count:
                 self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
             else:
                 yield version
                 try:
-                    self._save_update(base, evaluation, is_first=update_count == 0)
+                    self._save_update(base, evaluation, is_first)
                 except TrainingCancelledError:
                     logger.warning(
                         "version %d: the training was discarded, because a new iteration began "
@@ -152,8 +167,9 @@ class _MemberLoop:
                     version -= 1
                     continue
             del base
-            if receipt := self._send_saved_update():
-                update_count, last_round_number = update_count + 1, receipt.round_number
+            receipt = self._send_saved_update()
+            counter.add_update(receipt, self.local_model.has_privacy_budget())
+            is_first = is_first and not receipt
             if evaluate_candidates:
                 with self._explain_replacement(math.inf):
                     compare_candidate(self.client, self.local_model, self.reporter)
@@ -216,13 +232,9 @@ class _MemberLoop:
         Divergence in the loop's first update raises, because it indicates an error in the program.
         """
         try:
-            save_update(
-                self._outbox_path,
-                base,
-                self.local_model.get_weights(),
-                evaluation,
-                self.client.upload_dtype,
-            )
+            trained = self.local_model.get_weights()
+            self.local_model.stage_training()
+            save_update(self._outbox_path, base, trained, evaluation, self.client.upload_dtype)
         except DivergedUpdateError as error:
             if is_first:
                 raise

@@ -21,7 +21,7 @@ from layerfair.flower.conversion import (
     widen_bfloat16,
 )
 from layerfair.flower.metrics import create_evaluation
-from layerfair.flower.recording import record_fit
+from layerfair.flower.recording import OptimizerTracker, record_fit
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
 
@@ -61,11 +61,30 @@ def run_member(
         return create_evaluation(result, accuracy_key)
 
     model = _FlowerModel(
-        lambda names: tensor_names or _infer_tensor_names(client, trainer, names), evaluate
+        lambda names: tensor_names or _infer_tensor_names(client, trainer, names), evaluate, client
     )
     for version in iterate_versions(kit_directory, model, **options):
         config = create_config(on_fit_config_fn, version + 1)
         model.train_weights(trainer, config, options.get("update_direction") != "weights")
+
+
+def _find_modules(client: object) -> dict[str, Any]:
+    """Return the client's attributes that are PyTorch modules."""
+    attributes = getattr(getattr(client, "numpy_client", client), "__dict__", {})
+    return {
+        name: value
+        for name, value in attributes.items()
+        if hasattr(type(value), "named_buffers") and hasattr(value, "state_dict")
+    }
+
+
+def _list_possible_parameters(client: object, weights: Weights) -> set[str]:
+    """Return the names of the tensors that are not known to be buffers."""
+    names = {name for name, array in weights.items() if array.dtype.kind == "f"}
+    names -= {name for name in names if name.endswith(("running_mean", "running_var"))}
+    for module in _find_modules(client).values():
+        names -= {name for name, _ in module.named_buffers(remove_duplicate=False)}
+    return names
 
 
 def _infer_tensor_names(
@@ -76,16 +95,15 @@ def _infer_tensor_names(
     if isinstance(trainer, MessageTrainer):
         return list(published_names)  # Its records are keyed by name.
     mismatch = ""
-    for attribute_name, attribute in vars(getattr(client, "numpy_client", client)).items():
-        if hasattr(attribute, "named_parameters") and hasattr(attribute, "state_dict"):
-            names = list(attribute.state_dict())
-            if not (different_names := set(names) ^ set(published_names)):
-                return names
-            mismatch = (
-                f". The state_dict of client.{attribute_name} differs from them in "
-                f"{sorted(different_names)!s:.300}; layerfair.torch.save_initial_model writes a "
-                "model file with every name, tied weights included"
-            )
+    for attribute_name, module in _find_modules(client).items():
+        names = list(module.state_dict())
+        if not (different_names := set(names) ^ set(published_names)):
+            return names
+        mismatch = (
+            f". The state_dict of client.{attribute_name} differs from them in "
+            f"{sorted(different_names)!s:.300}; layerfair.torch.save_initial_model writes a "
+            "model file with every name, tied weights included"
+        )
     raise InvalidModelError(
         "the order of the client's arrays is unknown; pass tensor_names, the published names in "
         f"that order: {sorted(published_names)!s:.300}{mismatch}"
@@ -96,11 +114,13 @@ def _infer_tensor_names(
 class _FlowerModel(LocalModel):
     sort_names: Callable[[Collection[str]], Sequence[str]]
     evaluate: Callable[[Weights, int], Evaluation]
+    client: object
     version: int = field(init=False)
     published: Weights = field(init=False)
     model: Model = field(init=False)
     result: tuple[Weights, Callable[[], Weights] | None] = field(init=False)
     builder: UpdateBuilder = field(default_factory=UpdateBuilder)
+    tracker: OptimizerTracker = field(default_factory=OptimizerTracker)
 
     def load_weights(self, model: Model) -> Model:
         published = model.published_weights
@@ -126,10 +146,22 @@ class _FlowerModel(LocalModel):
             check_numeric_update(trained, self.published)
             return trained
 
-        if should_record:  # The servers quantize only trainable tensors.
-            self.result = record_fit(call_fit, self.published, self.model.quantized_names)
-        else:
-            self.result = call_fit(), None
+        with self.tracker.track_steps():
+            if should_record:  # The servers quantize only trainable tensors, but no small ones.
+                names = _list_possible_parameters(self.client, self.published)
+                self.result = record_fit(
+                    call_fit, self.published, names | self.model.quantized_names
+                )
+            else:
+                self.result = call_fit(), None
+
+    def has_privacy_budget(self) -> bool:
+        return self.tracker.has_privacy_budget
+
+    def discard_training(self) -> None:
+        if self.tracker.optimizers:
+            self.evaluate_weights()  # The client receives finite weights only in a call.
+            self.tracker.reset_optimizers()
 
     def get_weights(self) -> Arrays:
         update = self.builder.build_update(self.published, *self.result)

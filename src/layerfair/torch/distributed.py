@@ -33,6 +33,7 @@ class DistributedModel(TorchModel):
             )
         super().__init__(state, evaluate)
         self._settings = settings
+        self._received_arrays: Arrays = {}
         self.is_sender = distributed.get_rank() == 0
         self._group = distributed.new_group(backend="gloo", timeout=_COMMAND_TIMEOUT)
 
@@ -58,6 +59,9 @@ class DistributedModel(TorchModel):
         self._send_command("evaluate_other", dict(model.published_weights), local_weights)
         return super().evaluate_other_weights(model, local_weights)
 
+    def get_base_arrays(self) -> Arrays:
+        return super().get_base_arrays() if self.is_sender else self._received_arrays
+
     def discard_training(self) -> None:
         self._send_command("discard")
         super().discard_training()
@@ -72,6 +76,7 @@ class DistributedModel(TorchModel):
             match messages[0]:
                 case ("evaluate", arrays, settings):
                     load_arrays(self.state.module, arrays)
+                    self._received_arrays = arrays
                     self._settings.clear()
                     self._settings.update(settings)
                     self.call_evaluate()

@@ -6,9 +6,15 @@ Another step may clip, mask or noise internally, and leave the private gradient 
 import inspect
 import sys
 import traceback
-from typing import Any
+from collections.abc import Mapping
+from functools import cache
+from typing import Any, cast
 
-from torch.optim.optimizer import Optimizer
+from torch.optim.optimizer import (
+    Optimizer,
+    _global_optimizer_post_hooks,
+    _global_optimizer_pre_hooks,
+)
 
 CONSENT_ATTRIBUTE = "layerfair_record_gradients"
 # None of these packages has a privacy mechanism. See journal/gradient-recorder.md.
@@ -24,6 +30,23 @@ _KNOWN_PACKAGES = (
     "torchao.optim.",
     "transformers.optimization",
 )
+# These apply a mask inside their step.
+_MASKING_MODULES = {f"pytorch_optimizer.optimizer.{name}" for name in ("magma", "sara", "spam")}
+_DECOUPLING_KEYS = (
+    "decouple",
+    "decouple_weight_decay",
+    "decoupled_decay",
+    "decoupled_weight_decay",
+    "weight_decouple",
+)
+# The modules of torch-optimizer that have an L2 penalty and none of those keys.
+_L2_MODULES = {
+    f"torch_optimizer.{name}"
+    for name in (
+        "accsgd", "adabound", "aggmo", "apollo", "diffgrad", "lars", "madgrad", "novograd", "pid",
+        "shampoo", "swats", "yogi",
+    )
+}  # fmt: skip
 _DECORATOR_PACKAGES = ("torch.utils.", "torch._dynamo.")
 # The code of PyTorch's wrapper that calls the hooks around a step function `func`.
 _HOOK_WRAPPER_CODE = Optimizer.profile_hook_step(print).__code__
@@ -40,7 +63,40 @@ def has_known_step(optimizer: Optimizer) -> bool:
         _is_known_method(type(optimizer).step)
         and not _overrides_helper(optimizer)
         and all(is_sharded and has_known_step(inner) for inner in inner_optimizers)
+        and not has_observed_inner_step(optimizer)
     )
+
+
+def has_observed_inner_step(optimizer: Optimizer) -> bool:
+    """Return whether the member's code runs around an inner optimizer's step, inside this one's."""
+    return not getattr(optimizer, CONSENT_ATTRIBUTE, False) and any(
+        "step" in vars(inner) or _has_member_hooks(inner)
+        for inner in list_inner_optimizers(optimizer)
+    )
+
+
+def _has_member_hooks(optimizer: Optimizer) -> bool:
+    hooks = [getattr(optimizer, f"_optimizer_step_{kind}_hooks", ()) for kind in ("pre", "post")]
+    # One global hook is the recorder's.
+    return any(hooks) or len(_global_optimizer_pre_hooks) + len(_global_optimizer_post_hooks) > 1
+
+
+@cache
+def find_algorithm(optimizer_class: type) -> type:
+    """Return the nearest class from a known package, whose learning rates a subclass shares."""
+    bases = (b for b in optimizer_class.__mro__ if b is not Optimizer and not inspect.isabstract(b))
+    return next((b for b in bases if b.__module__.startswith(_KNOWN_PACKAGES)), optimizer_class)
+
+
+def has_l2_penalty(optimizer: Optimizer, group: Mapping[str, Any]) -> bool:
+    """Return whether the group's `weight_decay` is known to be part of the gradient."""
+    algorithm = find_algorithm(cast(type, type(optimizer)))
+    names = {b.__name__ for b in algorithm.__mro__ if b.__module__.startswith("torch.optim.")}
+    if not names.isdisjoint({"Adafactor", "AdamW", "Muon"}):
+        return False
+    if (keys := group.keys() & _DECOUPLING_KEYS) or names != {"Optimizer"}:
+        return not any(group[key] for key in keys)
+    return group.get("weight_decay_type") == "grad" or algorithm.__module__ in _L2_MODULES
 
 
 def hook_inherited_step(optimizer: Optimizer) -> bool:
@@ -51,7 +107,7 @@ def hook_inherited_step(optimizer: Optimizer) -> bool:
     if is_abstract or _overrides_helper(optimizer) or list_inner_optimizers(optimizer):
         return False
     # PyTorch does this for a class's first instance. It would run the member's own hooks twice.
-    if not optimizer._optimizer_step_pre_hooks and not optimizer._optimizer_step_post_hooks:
+    if not _has_member_hooks(optimizer):
         object.__new__(base)._patch_step_function()
     return hasattr(base.step, "hooked")
 
@@ -84,7 +140,8 @@ def _overrides_helper(optimizer: Optimizer) -> bool:
 def _is_known_method(method: Any) -> bool:
     def is_in_packages(function: object, packages: tuple[str, ...]) -> bool:
         # functools.wraps copies __module__ to a replacement, but not __globals__.
-        return str(getattr(function, "__globals__", {}).get("__name__")).startswith(packages)
+        name = str(getattr(function, "__globals__", {}).get("__name__"))
+        return name.startswith(packages) and name not in _MASKING_MODULES
 
     packages = _KNOWN_PACKAGES + _DECORATOR_PACKAGES
     function = inspect.unwrap(method, stop=lambda wrapper: not is_in_packages(wrapper, packages))

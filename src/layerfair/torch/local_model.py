@@ -1,5 +1,6 @@
 """A PyTorch module as the member loop's `LocalModel`."""
 
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
@@ -13,9 +14,9 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import nn
-from torch.optim import Adagrad, Optimizer
+from torch.optim import Optimizer
 
-from layerfair._support.files import stage_file
+from layerfair._support.files import delete_file, stage_file, sync_path
 from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
 from layerfair.client.local_model import TrainingCancelledError
@@ -26,7 +27,13 @@ from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.model_file import map_weights, write_model
 from layerfair.torch.modes import revert_evaluation_state, use_evaluation_mode, use_training_mode
-from layerfair.torch.recorder import OVERWRITE_TEMPLATE, GradientRecorder, has_any_parameter
+from layerfair.torch.optimizer_reset import reset_optimizers
+from layerfair.torch.recorder import (
+    OVERWRITE_TEMPLATE,
+    GradientRecorder,
+    has_any_parameter,
+    has_private_parameter,
+)
 from layerfair.torch.state_dict import (
     convert_to_array,
     find_parameters,
@@ -50,6 +57,7 @@ class ModuleState:
         self.local_names = match_local_names(get_tensors(module), local_tensors)
         self.directory = state_directory
         self._local_path = state_directory / "local.safetensors"
+        self._staged_path = state_directory / "local-trained.safetensors"
 
     def check_shared_layout(self, published: Arrays) -> None:
         """Raise InvalidModelError unless `published` has the module's names and shapes."""
@@ -142,10 +150,18 @@ class ModuleState:
         tensors = get_tensors(self.module)
         return {name: convert_to_array(name, tensors[name]).copy() for name in self.local_names}
 
-    def save_local_weights(self) -> None:
+    def stage_local_weights(self) -> None:
         if self.local_names:
-            with stage_file(self._local_path) as temporary_path:
+            with stage_file(self._staged_path) as temporary_path:
                 write_model(self.get_local_weights(), temporary_path)
+
+    def commit_staged_weights(self) -> None:
+        if self._staged_path.exists():
+            self._staged_path.replace(self._local_path)
+            sync_path(self._local_path if sys.platform == "win32" else self.directory)
+
+    def delete_staged_weights(self) -> None:
+        delete_file(self._staged_path)
 
     def load_local_weights(self, arrays: Arrays) -> None:
         try:
@@ -157,7 +173,7 @@ class ModuleState:
             ) from error
 
     def restore_local_weights(self) -> set[str]:
-        """Load what `save_local_weights` wrote, and return the local names that it lacks."""
+        """Load the committed local tensors, and return the local names that it lacks."""
         if not self.local_names or not self._local_path.exists():
             return self.local_names
         try:
@@ -198,7 +214,7 @@ class TorchModel:
         self.state.restore_tensors(self.get_base_arrays())
         return self._mark_local_tensors(evaluation)
 
-    def get_base_arrays(self) -> Weights:
+    def get_base_arrays(self) -> Arrays:
         """Return the values that training starts from, by normalized name."""
         shared = {normalize_name(name): array for name, array in self._published_weights.items()}
         return shared | self._local_weights
@@ -242,9 +258,21 @@ class TorchModel:
     def get_local_weights(self) -> Weights:
         return self._local_weights
 
+    def stage_training(self) -> None:
+        self.state.stage_local_weights()
+
     def commit_training(self) -> None:
-        self.state.save_local_weights()
+        self.state.commit_staged_weights()
         self._local_weights = self.state.get_local_weights()
+
+    def recover_training(self, is_update_saved: bool) -> None:
+        if is_update_saved:
+            self.state.commit_staged_weights()
+        else:
+            self.state.delete_staged_weights()
+
+    def has_privacy_budget(self) -> bool:
+        return has_private_parameter(self.state.module.parameters())
 
     def cancel_training(self) -> None:
         """Revert a training that a `break` or an exception ended. `get_weights` then raises."""
@@ -253,11 +281,12 @@ class TorchModel:
         self.state.module.zero_grad()
 
     def discard_training(self) -> None:
-        """Restore the local tensors, and reset the optimizers, whose moments would stay NaN."""
-        load_arrays(self.state.module, self._local_weights)
+        """Restore the tensors, and reset the optimizers, whose moments would stay NaN."""
+        self.state.restore_tensors(self.get_base_arrays())
         self.state.module.zero_grad()
-        for optimizer in self._optimizers:
-            _reset_optimizer(optimizer)
+        if self.is_sender:
+            self.state.delete_staged_weights()
+        reset_optimizers(self._optimizers)
 
     def _get_shared_parameters(self) -> dict[str, torch.Tensor]:
         """Return the parameters that are not local, by published name."""
@@ -291,11 +320,3 @@ class TorchModel:
             self._recorder.record_steps() if self._recorder else nullcontext(),
         ):
             yield
-
-
-def _reset_optimizer(optimizer: Optimizer) -> None:
-    optimizer.state.clear()
-    if isinstance(optimizer, Adagrad):  # Before PyTorch 2.12, only its constructor creates state.
-        groups = [dict(group) for group in optimizer.param_groups]
-        initial_value = optimizer.defaults["initial_accumulator_value"]
-        optimizer.state.update(Adagrad(groups, initial_accumulator_value=initial_value).state)

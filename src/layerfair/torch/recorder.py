@@ -8,7 +8,6 @@ import threading
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache
 from typing import Any, cast
 
 import numpy as np
@@ -20,8 +19,14 @@ from layerfair.client.buffers import allocate_buffer
 from layerfair.client.update_builder import CHECKPOINT_HINT, Arrays, NoGradientError
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import compute_norm, scale_gradient_sums, split_into_runs
+from layerfair.tensors.load_rounding import remove_load_rounding
 from layerfair.torch.checksums import compute_checksum
-from layerfair.torch.known_steps import CONSENT_ATTRIBUTE, classify_running_steps
+from layerfair.torch.known_steps import (
+    CONSENT_ATTRIBUTE,
+    classify_running_steps,
+    find_algorithm,
+    has_l2_penalty,
+)
 from layerfair.torch.state_dict import convert_to_array, find_tied_names, view_as_tensor
 from layerfair.torch.step_hooks import StepHooks, watch_optimizers
 from layerfair.torch.write_detector import ChecksumDetector
@@ -39,12 +44,10 @@ class _ParameterRecord:
         parameter: torch.Tensor,
         gradient_sum: torch.Tensor,
         detector: ChecksumDetector,
-        optimizer_class: type,
     ) -> None:
         self.parameter, self.dtype, self.device = parameter, parameter.dtype, parameter.device
         self.gradient_sum, self.detector = gradient_sum, detector
-        self.optimizer_class = optimizer_class
-        self.peak_rate = 0.0
+        self.peak_rates: dict[type, float] = {}  # By algorithm, of the steps that were applied.
 
 
 class _TrainedTensor:
@@ -70,7 +73,9 @@ class _TrainedTensor:
         return last_checksum is not None and self._trained_checksums[key] == int(last_checksum)
 
     def is_changed(self) -> bool:
-        return not torch.equal(self.base.to(self.trained.dtype), self.trained)
+        base, trained = (convert_to_array(self.name, t) for t in (self.base, self.trained))
+        unrounded = view_as_tensor(remove_load_rounding(trained, base))
+        return not torch.equal(self.base.to(unrounded.dtype), unrounded)
 
     def compute_change_norm(self, dtype: torch.dtype) -> float:
         """Return the norm of the change in a parameter of `dtype`, without rounding on load."""
@@ -132,36 +137,37 @@ class GradientRecorder:
         # GradScaler leaves skipping and unscaling to a fused optimizer, through two attributes.
         is_applied = not is_repeated and not getattr(optimizer, "found_inf", False)
         records_in_step = self._records_in_step[id(optimizer)] = []
+        algorithm = find_algorithm(cast(type, type(optimizer)))
         for group in optimizer.param_groups:
             rate = 1.0 if group.get("lr") is None else float(group["lr"])
             records, gradients = [], []
             for parameter in group["params"]:
                 if (gradient := parameter.grad) is None:
                     continue
-                record = self._records.get(id(parameter)) or self._add_record(parameter, optimizer)
+                record = self._records.get(id(parameter)) or self._add_record(parameter)
                 if record is None:
                     continue
                 record.detector.begin_step()
-                if rate > record.peak_rate:
-                    record.peak_rate = rate
+                if is_applied and rate > record.peak_rates.get(algorithm, 0):
+                    record.peak_rates[algorithm] = rate
                 records.append(record)
                 gradients.append(gradient.detach() if gradient.requires_grad else gradient)
             if records and rate and is_applied:
-                _add_gradients(records, gradients, optimizer, group)
+                _add_gradients(records, gradients, optimizer, group, rate)
             records_in_step += records
 
     def end_step(self, optimizer: Optimizer) -> None:
         for record in self._records_in_step.pop(id(optimizer), ()):
             record.detector.end_step()
 
-    def _add_record(self, parameter: Any, optimizer: Optimizer) -> _ParameterRecord | None:
+    def _add_record(self, parameter: Any) -> _ParameterRecord | None:
         is_shared = id(parameter) in self._parameter_ids or parameter.shape in self._shapes
         if not is_shared or self._remaining_count < 0 or not _is_dense_float(parameter):
             return None
         with torch.inference_mode(False):  # The sum is also written after the step.
             gradient_sum = self._allocate_sum(parameter)
         self._records[id(parameter)] = record = _ParameterRecord(
-            parameter, gradient_sum, ChecksumDetector(parameter), type(optimizer)
+            parameter, gradient_sum, ChecksumDetector(parameter)
         )
         return record
 
@@ -208,7 +214,7 @@ class GradientRecorder:
             if len({self._records.get(id(parameters[name])) for name in names}) > 1:
                 raise NoGradientError("{} are separate parameters that share memory", names)
         records = [record for record, norm in change_norms.items() if norm != 0]
-        _apply_rate_ratios(records)
+        _normalize_rates(records)
         sums = {record: record.gradient_sum.numpy(force=True) for record in records}
         if sums and not scale_gradient_sums(sums.values(), math.hypot(*change_norms.values())):
             raise NoGradientError("the gradients' sum is zero, or the training is not finite")
@@ -264,6 +270,11 @@ def has_any_parameter(optimizer: Optimizer, parameter_ids: set[int]) -> bool:
     return any(not parameter_ids.isdisjoint(map(id, g["params"])) for g in optimizer.param_groups)
 
 
+def has_private_parameter(parameters: Iterable[torch.Tensor]) -> bool:
+    """Return whether an optimizer of Opacus trains one of `parameters`."""
+    return any(hasattr(parameter, "summed_grad") for parameter in parameters)
+
+
 def _is_dense_float(parameter: torch.Tensor) -> bool:
     return (
         type(parameter.data) is torch.Tensor
@@ -273,21 +284,15 @@ def _is_dense_float(parameter: torch.Tensor) -> bool:
     )
 
 
-@cache
-def _has_l2_penalty(optimizer_class: type) -> bool:
-    """Return whether `weight_decay` is known to be part of the gradient by default."""
-    names = {b.__name__ for b in optimizer_class.__mro__ if b.__module__.startswith("torch.optim")}
-    return names != {"Optimizer"} and names.isdisjoint({"Adafactor", "AdamW", "Muon"})
-
-
 def _add_gradients(
     records: list[_ParameterRecord],
     gradients: list[torch.Tensor],
     optimizer: Optimizer,
     group: Mapping[str, Any],
+    rate: float,
 ) -> None:
-    """Add the gradient of the objective that `group` minimizes, with its L2 penalty."""
-    factor = -1.0 if group.get("maximize") else 1.0
+    """Add `rate` times the gradient of the objective that `group` minimizes, L2 term included."""
+    factor = -rate if group.get("maximize") else rate
     if (loss_scale := getattr(optimizer, "grad_scale", None)) is not None:
         factor /= float(loss_scale)
     sums = [record.gradient_sum for record in records]
@@ -297,18 +302,22 @@ def _add_gradients(
         for record in records:
             record.detector.is_modified = True
         return
-    decay = 0 if group.get("decoupled_weight_decay") else group.get("weight_decay")
-    if decay and _has_l2_penalty(cast(type, type(optimizer))):
-        torch._foreach_add_(sums, [r.parameter.detach() for r in records], alpha=float(decay))
+    if (decay := group.get("weight_decay")) and has_l2_penalty(optimizer, group):
+        parameters = [record.parameter.detach() for record in records]
+        torch._foreach_add_(sums, parameters, alpha=rate * float(decay))
 
 
-def _apply_rate_ratios(records: Collection[_ParameterRecord]) -> None:
-    """Keep the ratios between learning rates, which are comparable within an optimizer class."""
+def _normalize_rates(records: Collection[_ParameterRecord]) -> None:
+    """Divide the sums by their algorithm's highest rate: rates have different units in each."""
     peak_rates: dict[type, float] = defaultdict(float)
     for record in records:
-        peak_rates[record.optimizer_class] = max(
-            peak_rates[record.optimizer_class], record.peak_rate
-        )
+        if len(record.peak_rates) > 1:
+            names = " and ".join(sorted(algorithm.__name__ for algorithm in record.peak_rates))
+            raise NoGradientError(
+                "{} stepped one parameter, at rates that are not comparable", names
+            )
+        for algorithm, rate in record.peak_rates.items():
+            peak_rates[algorithm] = max(peak_rates[algorithm], rate)
     for record in records:
-        if record.peak_rate < (peak_rate := peak_rates[record.optimizer_class]):
-            record.gradient_sum *= record.peak_rate / peak_rate
+        for algorithm in record.peak_rates:
+            record.gradient_sum /= peak_rates[algorithm]

@@ -16,6 +16,7 @@ from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 from layerfair.torch.known_steps import (
     classify_running_steps,
     has_known_step,
+    has_observed_inner_step,
     hook_inherited_step,
     list_inner_optimizers,
 )
@@ -66,6 +67,10 @@ def _run_eagerly(function: Callable[..., Any]) -> Any:
     return torch.compiler.disable(function)  # type: ignore[no-untyped-call]
 
 
+def _is_function(value: object) -> bool:
+    return callable(value) and not isinstance(value, torch.nn.Module | type)
+
+
 def _restrict_to_known_step(hook: Callable[..., Any]) -> Callable[..., Any]:
     def call_hook(optimizer: Optimizer, *arguments: object) -> Any:
         return hook(optimizer, *arguments) if any(classify_running_steps(optimizer)[:1]) else None
@@ -84,6 +89,10 @@ class StepHooks(ExitStack):
 
     def attach_optimizer(self, optimizer: Optimizer) -> bool:
         """Make these hooks the optimizer's innermost, or return False if its step is unknown."""
+        if optimizer in self._hook_ids and has_observed_inner_step(optimizer):
+            pre_hook_id, post_hook_id = self._hook_ids.pop(optimizer)
+            del optimizer._optimizer_step_pre_hooks[pre_hook_id]
+            del optimizer._optimizer_step_post_hooks[post_hook_id]
         if (hook_ids := self._hook_ids.get(optimizer)) is None:
             if optimizer in self._inner_optimizers:
                 return True
@@ -106,22 +115,26 @@ class StepHooks(ExitStack):
     def _begin_step(
         self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> _Arguments | None:
-        closure = args[1] if len(args) > 1 else kwargs.get("closure")
+        # A step may take other arguments, such as FedProx's global parameters or a module.
+        index = next((i for i, value in enumerate(args) if i and _is_function(value)), None)
+        closure = kwargs.get("closure") or (args[index] if index else None)
         if closure is None:
             self._observer.begin_step(optimizer, False)
             return None
         is_repeated = False
 
-        def call_closure() -> Any:
+        def call_closure(*arguments: Any, **keywords: Any) -> Any:
             nonlocal is_repeated
             if is_repeated:
                 self._observer.end_step(optimizer)
-            loss = closure()
+            loss = closure(*arguments, **keywords)
             self._observer.begin_step(optimizer, is_repeated)
             is_repeated = True
             return loss
 
-        return args[:1], kwargs | {"closure": call_closure}
+        if index and not kwargs.get("closure"):
+            return (*args[:index], call_closure, *args[index + 1 :]), kwargs
+        return args, kwargs | {"closure": call_closure}
 
     def _end_step(self, optimizer: Optimizer, *_: object) -> None:
         self._observer.end_step(optimizer)

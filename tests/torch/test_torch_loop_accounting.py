@@ -1,0 +1,105 @@
+"""What the member loop counts, saves and restores, through late updates and interruptions."""
+
+import pytest
+from support.commands import run_command
+from support.gradients import capture_uploads, create_model
+from support.members import list_committed_updates, publish_next_version
+from support.torch_models import adapter, create_cluster, evaluate, torch
+
+from layerfair import Client
+from layerfair.client import member
+
+
+@pytest.mark.parametrize("outcome", ["late", "rejected"])
+def test_round_count_counts_only_updates_that_are_in_a_version(tmp_path, monkeypatch, outcome):
+    model, fetch_model = create_model(), Client.fetch_model
+
+    def set_min_updates(count):
+        run_command(cluster.admin_kit, "cluster", "set", f"min_updates={count}")
+
+    def close_round_and_fetch(client, after_version=None, timeout=None):
+        """Keep round 2 open until the loop waits for it."""
+        if client.member_id == "a" and after_version == 1:
+            if outcome == "rejected":
+                run_command(cluster.admin_kit, "model", "rollback", 0)
+            set_min_updates(1)
+        return fetch_model(client, after_version, timeout)
+
+    monkeypatch.setattr(Client, "fetch_model", close_round_and_fetch)
+    with create_cluster(tmp_path, model) as cluster, Client(cluster.member_kits["a"]) as client:
+        for version in adapter.iterate_rounds(
+            cluster.member_kits["a"], model, evaluate, round_count=2
+        ):
+            model[0].bias.data += 0.01
+            if version == 0:
+                with Client(cluster.member_kits["b"]) as other_client:
+                    publish_next_version(other_client)
+                set_min_updates(2)
+        assert len(list_committed_updates(client, client.fetch_model().version)) == 2
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_with_opacus_a_refused_update_counts(tmp_path, monkeypatch):
+    opacus, model, uploads = (
+        pytest.importorskip("opacus"),
+        create_model(),
+        capture_uploads(monkeypatch),
+    )
+    opacus.optimizers.DPOptimizer(
+        torch.optim.SGD(model.parameters()),
+        noise_multiplier=1,
+        max_grad_norm=1,
+        expected_batch_size=8,
+    )
+    versions = []
+    with (
+        create_cluster(tmp_path, model, max_staleness=1) as cluster,
+        Client(cluster.member_kits["b"]) as other_client,
+    ):
+        for version in adapter.iterate_rounds(
+            cluster.member_kits["a"], model, evaluate, round_count=2
+        ):
+            versions.append(version)
+            for _ in range(3 if version == 0 else 0):
+                publish_next_version(other_client)
+    assert (versions, len(uploads)) == ([0, 3], 2 + 3)
+
+
+@pytest.mark.parametrize("is_update_saved", [False, True])
+def test_an_interrupted_round_is_kept_or_repeated_whole(tmp_path, monkeypatch, is_update_saved):
+    def run_round():
+        model = create_model()
+        for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **options):
+            model[0].bias.data += 1
+            model[2].bias.data += 1
+
+    def interrupt_saving(*arguments):
+        if is_update_saved:
+            save_update(*arguments)
+        raise KeyboardInterrupt
+
+    options, save_update = {"local_tensors": ["2.*"]}, member.save_update
+    # The round stays open, so that the second run cannot train another version.
+    with create_cluster(tmp_path, create_model(), min_updates=2) as cluster:
+        kit_directory = cluster.member_kits["a"]
+        monkeypatch.setattr(member, "save_update", interrupt_saving)
+        with pytest.raises(KeyboardInterrupt):
+            run_round()
+        monkeypatch.undo()
+        run_round()
+        adapter.load_latest_model(kit_directory, model := create_model(), **options)
+    assert torch.equal(model[2].bias, create_model()[2].bias + 1)
+
+
+def test_a_removed_setting_returns_to_its_default_in_a_later_loop(tmp_path):
+    model, settings, rates = create_model(), {"rate": 0.05}, []
+    with create_cluster(tmp_path, model) as cluster:
+        for value in ("5.0", "default"):
+            run_command(cluster.admin_kit, "member", "settings", f"rate={value}")
+            rounds = adapter.iterate_rounds(
+                cluster.member_kits["a"], model, evaluate, settings=settings
+            )
+            next(rounds)  # The next loop replaces this suspended one.
+            rates.append(settings["rate"])
+        rounds.close()
+    assert rates == [5.0, 0.05]
