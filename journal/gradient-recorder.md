@@ -30,26 +30,14 @@ Its inner optimizer is recorded.
 
 `Tensor._version` misses writes through `.data`, the usual way to add noise. Sampled values miss a
 write to one embedding row. A copy of the parameters would exceed the memory limit. The first version
-therefore took an XXH3 checksum before and after each step. Accelerators still do so with an integer sum,
-which misses a pure permutation; that path was tested only on a CPU.
+therefore took an XXH3 checksum before and after each step, and so does the current one. Accelerators use an
+integer sum in which each word is multiplied by a key for its index. Without the keys it missed permutations.
 
-Copy-on-write storage was rejected on paper, because it would move memory under NumPy views. That was half
-wrong. A storage's reference count shows such views, and a snapshot that is dropped before the next write
-moves nothing. CPU tensors from 256 KiB now get one after each step, for 2 µs. If the address is the same
-at the next step, no code has requested a mutable pointer. Otherwise the two copies are compared, so a
-checkpoint, an idle clamp or a swapped-in average causes no fallback.
-
-| Hazard | Handling |
-|---|---|
-| A storage from `torch.load` crashed the process when it was copied on write. | A storage that is not resizable is replaced by a clone first. |
-| Compiled kernels and the CPU's LSTM request mutable pointers in every batch. | A tensor gets checksums unless the previous batch only read it. |
-| A Flower client ends with `Tensor.numpy`, which would copy every tensor. | It gets snapshots only for sparse gradients. |
-| The functions are private, and conda-forge's PyTorch 2.4.1 lacks one. | A self-test selects checksums. |
-| After a step that raised, neither a snapshot nor a checksum covered later noise. | The weight change is sent. |
-| Native code that keeps a raw pointer without its tensor | Not detected. |
-
-Twenty-two kinds of layer in three precisions trained bit-identically with snapshots, as did Inductor,
-accelerate, PEFT, SAM, weight averages, steps inside the backward pass and checkpoints in a thread.
+In between, CPU tensors from 256 KiB got a copy-on-write snapshot after each step, for 2 µs, and a storage's
+reference count was taken to show that no view existed. Twenty-two kinds of layer in three precisions trained
+bit-identically with that. It was still wrong twice, and is removed: a DLPack view or a raw pointer
+[wrote past the snapshot](bugs/retained-pointer-leak.md), and two threads that requested a mutable pointer
+[aborted PyTorch](bugs/snapshot-thread-crash.md). After a step that raised, the weight change is sent.
 
 Checksums also connect a Flower client's parameters to its arrays, so the module may be created
 inside `fit`. Equal values caused two needless fallbacks: a personal model's zero biases against the shared
@@ -78,8 +66,8 @@ measured.
 
 The ratios tie, and are kept by argument: without them, a backbone that a member trains at 1% of the
 head's rate would move as fast as the head. Rates of different optimizer classes have different units
-and are not compared. An L2 penalty is part of the objective and is kept. Plain SGD at a constant rate
-therefore sends its weight change, up to rounding.
+and are not compared. An L2 penalty is part of the objective and is kept. Each gradient is
+[weighted by its step's rate](bugs/shared-parameter-rates-ignored.md), so plain SGD sends its weight change, up to rounding.
 
 ## Cost
 
@@ -108,6 +96,21 @@ have no tensor that is worth a snapshot. So do sparse embeddings, whose addition
 Reusing lists of checksum functions between steps, with no Python code for each tensor, took the
 100,866-parameter step from 8.5% to 6.7% with AdamW, and from 12.1% to 11.7% with SGD. That was not worth
 its 60 lines and its second copy of the detectors' state.
+
+**Removing the snapshots.** `benchmarks/recorder.py rounds --repeats 3` ran alternately with and without them, three times
+each, on a machine that other tests kept busy. Cells are each run's median of the added CPU time. Only the sparse
+embedding's differences exceed the noise; the checksums-only column above is the better estimate for dense training.
+
+| Model | With snapshots | Checksums only |
+|---|---|---|
+| Perceptron, 25M, AdamW | 19, -9, 17% | 6, 17, 7% |
+| Perceptron, 25M, SGD | 4, 4, -8% | 2, -11, 2% |
+| Transformer, 3.2M, AdamW | 0, -22, 4% | 0, -5, -4% |
+| Transformer, 3.2M, SGD | -6, 5, 2% | -2, 22, -1% |
+| Perceptron, 100,866, AdamW | -8, 19, -3% | -12, 9, -5% |
+| Perceptron, 100,866, SGD | 2, 9, 11% | 48, 34, 3% |
+| Sparse embedding, 25M, Adagrad | 25, 22, 23% | 103, 154, 167% |
+| Sparse embedding, 25M, SGD | 84, 102, 94% | 344, 450, 491% |
 
 **Memory.** `record_update` needs the base for the norm and for a fallback, and now keeps its large tensors in a
 temporary file. Writing 100 MB there took 36 ms, and a new NumPy copy 76 ms. Its added peak fell from 202 to

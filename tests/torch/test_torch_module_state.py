@@ -12,6 +12,7 @@ from support.members import EVALUATION
 from support.torch_models import (
     FEATURES,
     LABELS,
+    Network,
     adapter,
     create_cluster,
     evaluate,
@@ -173,3 +174,12 @@ def test_iterating_again_discards_the_interrupted_training(tmp_path, monkeypatch
             model[0].bias.data += 1
     assert (versions, len(uploads)) == ([0], 1)
     assert not uploads[0]["0.weight"].any()
+
+
+@pytest.mark.parametrize("is_separated", [False, True])
+def test_a_tie_that_the_published_model_lacks_is_reported(tmp_path, caplog, is_separated):
+    published = Network()
+    published.decoder.weight = nn.Parameter(published.encoder.weight + is_separated)
+    with create_cluster(tmp_path, published) as cluster:
+        next(adapter.iterate_rounds(cluster.member_kits["a"], Network().bfloat16(), evaluate))
+    assert ("'encoder.weight' is tied to another tensor" in caplog.text) == is_separated

@@ -43,8 +43,15 @@ from layerfair.torch.state_dict import (
     load_arrays,
     match_local_names,
     normalize_name,
+    view_as_tensor,
 )
 from layerfair.torch.step_hooks import watch_optimizers
+
+_SEPARATED_TEMPLATE = (
+    "{!r} is tied to another tensor in this module, but they differ in the published model, so the "
+    "scores are not those of that file. Ask the operator to replace it with one from "
+    "layerfair.torch.save_initial_model, which declares the tie"
+)
 
 
 class ModuleState:
@@ -206,6 +213,10 @@ class TorchModel:
                 self.on_unsaved_tensors(names)
             self._published_weights = self.state.load_shared_weights(model.published_weights)
             self._local_weights = self.state.get_local_weights()
+        for name, array in self._published_weights.items():
+            published = model.published_weights[name]
+            if array is not published and not has_values(view_as_tensor(array), published):
+                self._builder.warn_once(_SEPARATED_TEMPLATE.format(name), _SEPARATED_TEMPLATE)
         return replace(model, published_weights=self._published_weights)
 
     def evaluate_weights(self) -> Evaluation:
