@@ -29,6 +29,7 @@ def check_scores(model, batches, logits):
         (1, lambda x: x.sigmoid().clamp(1e-6, 1 - 1e-6)),
         (1, lambda x: x.sigmoid().clamp(min=1e-6).clamp_(max=1 - 1e-6)),
         (1, lambda x: x.sigmoid().double()),
+        (1, lambda x: torch.where(x.isnan(), 0.5, x.sigmoid())),
         (1, lambda x: x.sigmoid() * (1 - 2e-7) + 1e-7),
         (1, lambda x: 1 - (-x).sigmoid()),
         (1, lambda x: ((x / 2).tanh() + 1) / 2),
@@ -57,6 +58,7 @@ def test_transformed_probabilities_are_scored_as_probabilities(class_count, conv
         lambda x: 0.5 + x / 100,
         lambda x: 0.5 + x * x.sigmoid() / 100,
         lambda x: (x / 100).relu(),
+        lambda x: 0.5 + nn.functional.leaky_relu(x / 100).max(1).values,
         lambda x: 0.5 + (x / 100).tanh() * 5,
     ],
 )

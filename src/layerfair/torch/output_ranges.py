@@ -39,10 +39,13 @@ _RANGE_BY_ACTIVATION = {
 }
 # These return some of their first argument's values, or averages of them.
 _SELECTIONS = {
-    "adaptive_avg_pool2d", "amax", "amin", "avg_pool2d", "cat", "clone", "contiguous", "flip",
-    "gather", "index", "index_select", "max_pool2d_with_indices", "mean", "nan_to_num", "repeat",
-    "reshape", "stack", "to", "to_copy", "upsample_bilinear2d", "upsample_nearest2d",
+    "adaptive_avg_pool2d", "adaptive_max_pool2d", "amax", "amin", "avg_pool2d", "cat", "clone",
+    "contiguous", "flip", "gather", "index", "index_select", "max", "max_pool2d_with_indices",
+    "mean", "min", "nan_to_num", "repeat", "reshape", "stack", "to", "to_copy",
+    "upsample_bilinear2d", "upsample_nearest2d",
 }  # fmt: skip
+# These turn logits into logits.
+_UNBOUNDED_FUNCTIONS = {"elu", "gelu", "leaky_relu", "logsumexp", "neg", "relu", "silu"}
 _ARITHMETIC = {"add", "div", "mul", "rsub", "sub"}
 _PRODUCTS = {"addmm", "bmm", "conv1d", "conv2d", "convolution", "linear", "matmul", "mm", "mv"}
 # How far a guard such as `clamp(0.01, 0.99)` may narrow [0, 1].
@@ -128,8 +131,10 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         first = _merge_ranges(
             [self._get_operand_range(value) for value in tree_leaves(args[0])] or [None]
         )
-        if name in _SELECTIONS or (name in ("relu", "neg") and first == _UNBOUNDED):
+        if name in _SELECTIONS or (name in _UNBOUNDED_FUNCTIONS and first == _UNBOUNDED):
             return first
+        if name == "where" and len(args) == 3:
+            return _merge_ranges([self._get_operand_range(value) for value in args[1:]])
         if name in _ARITHMETIC and len(args) == 2 and not kwargs:
             second = self._get_operand_range(args[1])
             if first and second:
