@@ -31,8 +31,7 @@ def convert_evaluation(entry: StoredEvaluation) -> LastKnownScores:
         return LastKnownScores(
             entry.version, None, entry.sample_count, failed_version=entry.version
         )
-    names = (name for name in LastKnownScores._fields if name != "failed_version")
-    return LastKnownScores(**{name: getattr(entry, name) for name in names})
+    return LastKnownScores(*(getattr(entry, name) for name in LastKnownScores._fields))
 
 
 def _overlay_scores(older: LastKnownScores, newer: LastKnownScores) -> LastKnownScores:

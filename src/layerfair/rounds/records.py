@@ -166,6 +166,10 @@ class StoredEvaluation:
             return "no_rows"
         return "failed" if self.loss is None else "evaluated"
 
+    @property
+    def failed_version(self) -> int | None:
+        return self.version if self.state == "failed" else None
+
     def summarize(self) -> EvaluationSummary:
         """Return the scores by which the guard and the releases compare models."""
         scores = Evaluation(self.loss, self.accuracy, self.sample_count, metrics=self.metrics)
