@@ -7,6 +7,7 @@
 - **Fix:** A restore records its first version, the time and `round_seconds` in the old and the new administrator kit,
   under a lock. The next one applies its formula to these marks too. `cluster set round_seconds` adds a mark as well.
 - **Rejected:** Raising `published_version` in `roster.json` would let a stale list count as the later one.
-- **Cost:** Numbers jump further. Restores by 0.3 left no mark.
+- **Cost:** Numbers jump further. A restore by 0.3 left no mark, and counts only if it wrote the `--from` directory,
+  whose renumbered backup then stands in.
 - **Test:** `tests/admin/test_restore_records.py::test_each_restore_continues_above_all_earlier_ones` and
   `test_restore_allows_for_rounds_that_were_shortened_after_the_backup`

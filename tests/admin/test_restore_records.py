@@ -151,6 +151,14 @@ def test_each_restore_continues_above_all_earlier_ones(cluster, tmp_path):
         versions.append(result.first_version)
 
 
+def test_restore_continues_above_one_that_left_no_record(cluster, tmp_path):
+    saved = take_backup(cluster, tmp_path / "backup")
+    first = provision(saved, cluster.directory, tmp_path / "first", last_version=5000)
+    (first.deployment.admin_kit / "record.json").unlink(missing_ok=True)
+    second = provision(saved, first.deployment.directory, tmp_path / "second")
+    assert second.first_version >= first.first_version + 100
+
+
 def test_restore_allows_for_rounds_that_were_shortened_after_the_backup(
     cluster, tmp_path, monkeypatch
 ):

@@ -118,9 +118,9 @@ def rotate_administrator_credential(session: AdminSession) -> None:
             session.apply("PUT", "/v1/admin/credential", body)
         if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
             raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
-        record_revocations(session, *{old_hash} - {hash_credential(credential)})
         pending_path.replace(directory / "credential")
         sync_path(directory)
+        record_revocations(session, *{old_hash} - {hash_credential(credential)})
         save_access_list(session)  # The transport reloads the kit when its credential is refused.
 
 

@@ -3,6 +3,7 @@
 import time
 import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -27,10 +28,13 @@ from layerfair.admin.successor import copy_kits, link_successor, write_successor
 from layerfair.admin.version_estimate import choose_first_version
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
 from layerfair.backup.manifest import (
+    MANIFEST_NAME,
     Backup,
+    Manifest,
     complete_backup,
     compute_file_digest,
     get_object_name,
+    open_backup,
 )
 from layerfair.backup.renumbering import renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
@@ -44,7 +48,7 @@ from layerfair.config import RoundSettings, ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot, Transaction
-from layerfair.protocol.kit import is_same_certificate, load_kit
+from layerfair.protocol.kit import Kit, is_same_certificate, load_kit
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -72,6 +76,24 @@ class RestoreResult:
     access: RestoredAccess
     has_new_addresses: bool
     """Members' kits list no server of the new deployment."""
+
+
+def _create_mark(manifest: Manifest) -> VersionMark:
+    configured = RoundSettings(**manifest.configured_settings)
+    round_seconds = apply_overrides(manifest.build_snapshot(), configured).round_seconds
+    return VersionMark(manifest.published_version, manifest.created_at, round_seconds)
+
+
+def _list_version_marks(source: Deployment, kit: Kit) -> frozenset[VersionMark]:
+    """Without a recorded mark, use the renumbered backup that an earlier release's restore left."""
+    paths = source.servers_directory.glob(f"*/{RESTORE_DIRECTORY_NAME}/{MANIFEST_NAME}")
+    marks = read_record(kit).version_marks
+    for path in paths:
+        with suppress(ConfigurationError):  # A server that runs from `source` deletes it.
+            mark = _create_mark(open_backup(path.parent).manifest)
+            if all(other.version != mark.version for other in marks):
+                marks |= {mark}
+    return marks
 
 
 def _write_renumbered_backup(
@@ -129,10 +151,9 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
     snapshot, old_servers = manifest.build_snapshot(), find_latest_servers(plan.source, manifest)
     servers = plan.servers or old_servers
     access = choose_access(plan.source, snapshot, manifest.published_version)
-    settings = apply_overrides(snapshot, RoundSettings(**manifest.configured_settings))
     first_version = choose_first_version(
-        VersionMark(manifest.published_version, manifest.created_at, settings.round_seconds),
-        read_record(kit).version_marks,
+        backup_mark := _create_mark(manifest),
+        _list_version_marks(plan.source, kit),
         access.access_list.published_version,
         plan.last_version,
         now,
@@ -146,7 +167,7 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         replace_file(staged.admin_kit / ACCESS_LIST_FILE_NAME, encode_json(access.access_list))
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, access.access_list)
-        mark = VersionMark(first_version, now, settings.round_seconds)
+        mark = VersionMark(first_version, now, backup_mark.round_seconds)
         extend_record(kit, KitRecord(version_marks=frozenset([mark])))
         link_successor(staged, deployment, plan.source)
     has_new_addresses = not {server.url for server in servers} & {

@@ -42,9 +42,10 @@ _COPIED_SETTINGS = (
 def _copy_settings(
     source: Deployment, manifest: Manifest, servers: Sequence[ServerAddress]
 ) -> dict[str, Any]:
-    config = source.load_server_configs()[0]
+    config, *others = source.load_server_configs()
     settings = {name: getattr(config, name) for name in _COPIED_SETTINGS}
-    if {server.host for server in servers} == {server.host for server in source.list_addresses()}:
+    has_same_hosts = {s.host for s in servers} == {s.host for s in source.list_addresses()}
+    if has_same_hosts and all(other.listen_host == config.listen_host for other in others):
         settings["listen_host"] = config.listen_host
     return settings | {"rounds": manifest.configured_settings}
 
