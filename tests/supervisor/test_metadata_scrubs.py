@@ -1,5 +1,6 @@
 """Damage that etcd itself does not notice gives no answer, and does not spread."""
 
+import asyncio
 import os
 
 import pytest
@@ -9,6 +10,7 @@ from support.injection import wait_until_healthy
 from support.metadata_cluster import (
     connect,
     read_member_id,
+    read_record,
     read_value,
     retry_until,
     start_servers,
@@ -23,14 +25,14 @@ from layerfair.config import Limits
 from layerfair.metadata import Transaction
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.file_scrub import find_damaged_file
 
-RUN_WITH_SHORT_SCRUB_INTERVAL = """
+SHORTEN_SCRUB_INTERVAL = """
 import runpy, sys
 from layerfair.supervisor import scrub
 scrub.SCRUB_INTERVAL_SECONDS = 1.0
-sys.argv.pop(0)
-runpy.run_path(sys.argv[0], run_name="__main__")
 """
+RUN_SCRIPT = "sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')"
 
 
 def get_database_path(server):
@@ -121,6 +123,49 @@ async def test_damaged_log_is_replaced_once_the_others_have_a_quorum(
     assert not any("rejoining" in server.log_path.read_text() for server in (b, c))
 
 
+@parametrize_etcd
+async def test_scrub_follows_segments_and_snapshots(start_metadata_cluster, etcd_executable):
+    a, _ = (await start_metadata_cluster(2, etcd_executable=etcd_executable)).servers
+    directory = get_etcd_directory(a.config)
+    while len(list(directory.glob("member/wal/*.wal"))) < 2:
+        await write_value(a, b"x" * 2**20, "padding")
+    async with connect(a) as store:
+        body = {"key": "/w=="}  # Each request is an entry in the log.
+        while not list(directory.glob("member/snap/*.snap")):
+            requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
+            await asyncio.gather(*requests, return_exceptions=True)
+    for _ in range(2):
+        await wait_until_recorded(a, [a])
+    a.stop()
+    log_index = read_record(a).log_index
+    assert read_applied_index(get_database_path(a)) > 5000
+    assert await find_damaged_file(a.config, log_index) is None
+
+    for pattern, text in (("snap/*.snap", ".snap is damaged"), ("wal/*.wal", "log is damaged")):
+        with min(directory.glob(f"member/{pattern}")).open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 300)[0] ^ 1]), 300)
+        assert text in await find_damaged_file(a.config, log_index)
+
+
+def test_workers_are_restarted_after_a_damaged_database_is_discarded(tmp_path):
+    """Their caches may hold its values, which have no checksum if an earlier release wrote them."""
+    cluster = start_cluster(tmp_path, server_count=3)
+    server = cluster.servers[0]
+    script = SHORTEN_SCRUB_INTERVAL + "runpy.run_module('layerfair.cli', run_name='__main__')"
+    server.command[1:3] = ["-c", script]
+    with cluster:
+        asyncio.run(write_value(server, b"original value", "score"))
+        # Later keys fill its page, which etcd then no longer copies.
+        for _ in range(8):
+            asyncio.run(write_value(server, b"x" * 4096, "padding"))
+        asyncio.run(write_value(server, b"last value", "padding"))
+        wait_until(lambda: b"last value" in get_database_path(server).read_bytes())
+        overwrite_text(get_database_path(server), b"original value", b"modified value")
+        wait_until(lambda: "restarting the workers" in server.log_path.read_text(), timeout=120)
+        wait_until(server.is_ready, timeout=120)
+        assert asyncio.run(read_value(server, "score")) == b"original value"
+
+
 @pytest.mark.parametrize("damaged_count", [1, 2])
 async def test_corrupt_value_never_replaces_the_intact_one(start_metadata_cluster, damaged_count):
     """With two damaged servers, one has received the other's database as a snapshot."""
@@ -137,7 +182,7 @@ async def test_corrupt_value_never_replaces_the_intact_one(start_metadata_cluste
     for server in damaged:
         overwrite_text(get_database_path(server), b"original value", b"modified value")
         # A server that has the same damage as its peer notices it only in a later comparison.
-        server.command[1:2] = ["-c", RUN_WITH_SHORT_SCRUB_INTERVAL]
+        server.command[1:2] = ["-c", SHORTEN_SCRUB_INTERVAL + RUN_SCRIPT]
     for server in (intact, *damaged):
         server.start()
     for server in damaged:
