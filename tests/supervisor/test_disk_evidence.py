@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import shutil
+import time
 
 import psutil
 import pytest
@@ -23,6 +24,7 @@ from support.metadata_cluster import (
     write_value,
 )
 from support.raw_api import RawApi
+from support.released import open_released_cluster
 
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.disk_proof import PositionCopies
@@ -141,6 +143,19 @@ async def test_evidence_of_a_peer_outlasts_that_peer(start_metadata_cluster):
     assert "server-2 has recorded" in error
     a.log_path.unlink()
     await assert_waits_for_second_server(cluster, "server-2 has recorded", b"2")
+
+
+def test_disk_of_an_earlier_release_is_not_exempt(tmp_path, monkeypatch):
+    cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
+    cluster.close()
+    config = cluster.servers[0].config
+    copies, record = PositionCopies(config), read_record(cluster.servers[0])
+    assert copies.is_proven(record)
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() + 1)
+    assert not copies.is_proven(record)
+    copies.save_position(record.position._replace(sequence=record.position.sequence + 1))
+    copies.directory_path.unlink()
+    assert "old copy" in copies.find_rollback(record)
 
 
 async def test_all_servers_resume_after_a_reboot(start_metadata_cluster):

@@ -3,6 +3,7 @@
 import asyncio
 import os
 
+import psutil
 import pytest
 from support.cluster import start_cluster, wait_until
 from support.etcd_versions import parametrize_etcd
@@ -23,9 +24,12 @@ from support.raw_api import RawApi, connect_members
 from layerfair.cluster.local import stop_servers
 from layerfair.config import Limits
 from layerfair.metadata import Transaction
+from layerfair.metadata.checksums import add_checksum
+from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.file_scrub import find_damaged_file
+from layerfair.supervisor.peers import Peers
 
 SHORTEN_SCRUB_INTERVAL = """
 import runpy, sys
@@ -46,6 +50,11 @@ def overwrite_text(path, old, new):
         assert old in content
         while (offset := content.find(old, offset + 1)) >= 0:
             os.pwrite(file.fileno(), new, offset)
+
+
+def is_paused(server):
+    children = psutil.Process(server.pid).children()
+    return all(child.status() == psutil.STATUS_STOPPED for child in children)
 
 
 def skip_entries(server, old_database):
@@ -164,6 +173,50 @@ def test_workers_are_restarted_after_a_damaged_database_is_discarded(tmp_path):
         wait_until(lambda: "restarting the workers" in server.log_path.read_text(), timeout=120)
         wait_until(server.is_ready, timeout=120)
         assert asyncio.run(read_value(server, "score")) == b"original value"
+
+
+@pytest.mark.parametrize("subject", ["position", "address"])
+async def test_corrupt_cluster_value_harms_no_other_server(start_metadata_cluster, subject):
+    cluster = await start_metadata_cluster(3)
+    a, b, c = cluster.servers
+    b.kill()
+    async with connect(c) as store:
+
+        async def publish_address():
+            state = await etcd_cluster.read_cluster_state(store)
+            await etcd_cluster.publish_address(store, state, c.config.address, ["server-3"], True)
+            return True
+
+        await retry_until(publish_address)
+        state = await retry_until(lambda: etcd_cluster.read_cluster_state(store))
+    await read_value(a)
+    a.stop()
+    if subject == "position":
+        old = b"[0,%d]" % state.positions["server-2"].sequence
+        key = etcd_cluster.POSITIONS_PREFIX + "server-2"
+        stored = add_checksum(key, old)
+        overwrite_text(get_database_path(a), stored, stored.removesuffix(old) + b"[1" + old[2:])
+    else:
+        overwrite_text(get_database_path(a), b'"generation":0', b'"generation":2')
+    a.start()
+    await wait_for_log(a, "the etcd database is corrupt")
+    await start_servers([b])
+    await wait_for_log(a, "promoted to voter")
+    assert c.is_running()
+    assert not any("must not vote" in server.log_path.read_text() for server in (b, c))
+
+
+async def test_hash_of_a_paused_peer_is_not_awaited(start_metadata_cluster):
+    a, b, _ = (await start_metadata_cluster(3)).servers
+    peers = Peers(a.config)
+    try:
+        await retry_until(lambda: peers.fetch_database_hash(b.config.address, 0))
+        b.pause()  # The next request reuses the connection, so it has no handshake to time out.
+        await asyncio.to_thread(wait_until, lambda: is_paused(b))
+        async with asyncio.timeout(60):
+            assert await peers.fetch_database_hash(b.config.address, 0) is None
+    finally:
+        await peers.close()
 
 
 @pytest.mark.parametrize("damaged_count", [1, 2])

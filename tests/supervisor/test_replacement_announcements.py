@@ -23,6 +23,9 @@ from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.config import CONFIG_FILE_NAME
 from layerfair.errors import UnavailableError
+from layerfair.protocol.status import ServerProblem
+from layerfair.rpc import PeerTable, ServerHealth
+from layerfair.server.heartbeats import list_machines
 from layerfair.supervisor import etcd_cluster
 
 
@@ -80,6 +83,15 @@ def test_running_machine_is_retired_only_once_the_others_are_healthy(tmp_path, c
         wait_until(lambda: not old.is_running())
 
 
+@pytest.mark.parametrize(("code", "is_complete"), [("disk_full", True), ("disk_failing", False)])
+def test_only_a_problem_with_stored_shards_delays_a_replacement(tmp_path, code, is_complete):
+    cluster, table = start_cluster(tmp_path), PeerTable(1)
+    cluster.close()
+    problems = (ServerProblem(code=code, detail=""),)
+    table.set_health(0, ServerHealth(is_ready=True, is_complete=True, problems=problems))
+    assert list_machines(cluster.servers[0].config, table)["server-1"].is_complete == is_complete
+
+
 async def test_two_machines_are_not_retired_on_the_same_observation(start_metadata_cluster):
     cluster = await start_metadata_cluster(3)
     servers = cluster.servers[0].config.servers
@@ -92,7 +104,7 @@ async def test_two_machines_are_not_retired_on_the_same_observation(start_metada
             etcd_cluster.ADDRESSES_PREFIX + names[1],
         )
         with pytest.raises(UnavailableError):
-            await etcd_cluster.publish_address(store, state, servers[2], names)
+            await etcd_cluster.publish_address(store, state, servers[2], names, True)
         state = await retry_until(lambda: etcd_cluster.read_cluster_state(store))
     assert state.addresses == [servers[1]]
 

@@ -13,6 +13,7 @@ from layerfair.cluster.local import LocalCluster
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment
 from layerfair.config import PORT_NAMES
+from layerfair.supervisor.disk_proof import PositionCopies
 
 REPOSITORY = Path(__file__).parents[2]
 COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1", "0.3.0": "ce98c64"}
@@ -52,6 +53,8 @@ def open_released_cluster(release, directory, server_count):
         content, count = pattern.subn(lambda match: replacements[match[0]], path.read_bytes())
         if count:
             path.write_bytes(_update_wal_checksums(content) if path.suffix == ".wal" else content)
+    for config in deployment.load_server_configs():  # An earlier run may have used this path.
+        PositionCopies(config).memory_path.unlink(missing_ok=True)
     expected = json.loads((directory / "expected.json").read_bytes())
     return LocalCluster(deployment, reservations.values()), expected
 

@@ -37,7 +37,7 @@ def list_machines(config: ServerConfig, table: PeerTable) -> dict[str, Machine]:
             generation=(health := table.get_health(index)).generation,
             is_complete=health.is_ready
             and health.is_complete
-            and not (health.missing_shard_count or health.problems),
+            and not (health.missing_shard_count or health.has_problem("disk_failing")),
         )
         for index in table.list_up()
     }

@@ -54,13 +54,19 @@ async def _compare_members(
     async with peers.connect_to_server(second) as second_store:
         # Each read is an entry in the Raft log, so equal histories give increasing revisions.
         min_revision = (await second_store.read()).revision
-        snapshot = await first_store.read(_POSITIONS)
+        try:
+            snapshot = await first_store.read(_POSITIONS)
+        except CorruptValueError:
+            return _Relation.OTHER_HASH
         if snapshot.revision < min_revision:
             return _Relation.LOWER_REVISIONS
         if snapshot.revision > (await second_store.read()).revision:
             return _Relation.OTHER_REVISIONS
         # Concurrent writes widen those bounds, and also renew these keys and their revisions.
-        other = await second_store.read_at_revision(snapshot.revision, _POSITIONS)
+        try:
+            other = await second_store.read_at_revision(snapshot.revision, _POSITIONS)
+        except CorruptValueError:
+            return _Relation.OTHER_HASH
     if snapshot.list("") != other.list(""):
         return _Relation.OTHER_REVISIONS
     first_hash = await peers.fetch_database_hash(first, snapshot.revision)

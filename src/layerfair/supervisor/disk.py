@@ -74,6 +74,10 @@ def save_record(config: ServerConfig, record: DiskRecord) -> None:
     replace_file(_get_record_path(config), add_checksum(record.model_dump_json().encode()))
 
 
+def read_change_time(config: ServerConfig) -> float:
+    return _get_record_path(config).stat().st_ctime
+
+
 def read_record(config: ServerConfig) -> DiskRecord | None:
     """Return None if the record is missing or damaged.
 

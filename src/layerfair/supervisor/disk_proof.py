@@ -11,6 +11,7 @@ import stat
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
@@ -18,7 +19,7 @@ from layerfair._support.files import replace_file
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
-from layerfair.supervisor.disk import DiskRecord, Position, read_record
+from layerfair.supervisor.disk import DiskRecord, Position, read_change_time, read_record
 from layerfair.supervisor.etcd_process import has_raft_log
 
 _MEMORY_ROOT = Path("/dev/shm")
@@ -69,8 +70,7 @@ class PositionCopies:
         path.chmod(0o644)
 
     def find_rollback(self, record: DiskRecord) -> str | None:
-        # A record of an earlier release does not identify the deployment that it belongs to.
-        for path in self._list_paths() if record.deployment_id else [self.directory_path]:
+        for path in self._list_paths():
             if (copy := self._read_copy(path)) and copy.position > record.position:
                 return (
                     f"the disk is an old copy: it is at {record.position}, "
@@ -80,7 +80,10 @@ class PositionCopies:
 
     def is_proven(self, record: DiskRecord) -> bool:
         """Return whether the disk is current, given that `find_rollback` has found nothing."""
-        if record.deployment_id is None or (record.is_founding and not has_raft_log(self._config)):
+        if record.is_founding and not has_raft_log(self._config):
+            return True
+        # An earlier release kept no copies. A snapshot of the machine has an older change time.
+        if record.deployment_id is None and read_change_time(self._config) > psutil.boot_time():
             return True
         if self.memory_path in self._list_paths() and self._read_copy(self.memory_path):
             return True

@@ -53,21 +53,31 @@ async def read_cluster_state(store: EtcdStore, revision: int | None = None) -> C
     return ClusterState(snapshot.revision, key_revisions, positions, addresses)
 
 
-async def publish_position(store: EtcdStore, state: ClusterState, record: DiskRecord) -> None:
+async def publish_position(
+    store: EtcdStore, state: ClusterState, record: DiskRecord, is_checksummed: bool
+) -> None:
     """Write the disk's position to etcd. A delayed request cannot move it backward."""
     key = POSITIONS_PREFIX + record.server_name
+    revisions = {key: state.key_revisions.get(key, 0)}
     puts = {key: _POSITION_ADAPTER.dump_json(record.position)}
-    await store.commit(Transaction({key: state.key_revisions.get(key, 0)}, puts))
+    await store.commit(
+        Transaction(revisions, puts, checksummed_keys=puts if is_checksummed else ())
+    )
 
 
 async def publish_address(
-    store: EtcdStore, state: ClusterState, address: ServerAddress, server_names: Iterable[str]
+    store: EtcdStore,
+    state: ClusterState,
+    address: ServerAddress,
+    server_names: Iterable[str],
+    is_checksummed: bool,
 ) -> None:
     """Record `address`. Raises UnavailableError if any machine was replaced since `state`."""
     keys = [ADDRESSES_PREFIX + name for name in server_names]
     revisions = {key: state.key_revisions.get(key, 0) for key in keys}
     puts = {ADDRESSES_PREFIX + address.name: address.model_dump_json().encode()}
-    if await store.commit(Transaction(revisions, puts)) is None:
+    transaction = Transaction(revisions, puts, checksummed_keys=puts if is_checksummed else ())
+    if await store.commit(transaction) is None:
         raise UnavailableError("another machine was replaced concurrently")
 
 

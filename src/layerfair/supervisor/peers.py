@@ -11,7 +11,7 @@ from aiohttp import web
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum
-from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.concurrency import gather_or_cancel, get_first_result
 from layerfair._support.files import replace_file
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import (
@@ -39,6 +39,7 @@ from layerfair.tls.revocation import extend_revocation_list
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
 HASH_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5)
+_PROBE_INTERVAL_SECONDS = 1.0
 
 
 DatabaseState = Literal["unverified", "verified", "disputed"]
@@ -49,7 +50,7 @@ class Machine(BaseModel):
 
     generation: int
     is_complete: bool
-    """It is ready, has no problem, and holds all of its shards."""
+    """It is ready, and holds all of its shards on a disk that works."""
 
 
 class _PeerMessage(BaseModel):
@@ -67,6 +68,7 @@ class PeerReport(_PeerMessage):
     server_name: str
     record: DiskRecord | None
     is_etcd_running: bool
+    is_migrated: bool = False
     is_disk_proven: bool = True
     database_state: DatabaseState = "verified"
     running_machines: dict[str, Machine] = {}
@@ -128,6 +130,7 @@ class Peers:
         self.servers = config.servers
         self.deployment_id = read_deployment_id(config)
         self._config = config
+        self._is_migrated = False
         self._committed_addresses = {item.name: item for item in config.read_learned_addresses()}
         self._context = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
@@ -147,9 +150,14 @@ class Peers:
         """Omit what only `layerfair.toml` lists, since that machine may never have started."""
         return list(self._committed_addresses.values())
 
+    def is_migrated(self) -> bool:
+        """Return whether no server of an earlier release, without IDs and checksums, can remain."""
+        self._is_migrated = self._is_migrated or not may_peers_lack_id(self._config)
+        return self._is_migrated
+
     def is_foreign(self, message: _PeerMessage) -> bool:
         if message.deployment_id is None:
-            return not may_peers_lack_id(self._config)
+            return self.is_migrated()
         return message.deployment_id != self.deployment_id
 
     def learn_addresses(self, addresses: Iterable[ServerAddress]) -> None:
@@ -231,7 +239,22 @@ class Peers:
     async def fetch_database_hash(
         self, server: ServerAddress, revision: int
     ) -> tuple[int, int] | None:
-        """Return the hash of the keys up to `revision`, with the compaction that it starts at."""
+        """Return the hash of the keys up to `revision`, with the compaction that it starts at.
+
+        A large database takes long, so this waits as long as the member answers other requests.
+        """
+        return await get_first_result(
+            [self._request_hash(server, revision), self._wait_until_unresponsive(server)]
+        )
+
+    async def _wait_until_unresponsive(self, server: ServerAddress) -> None:
+        with suppress(aiohttp.ClientError, OSError):
+            while True:
+                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+                async with self._session.get(f"{server.etcd_peer_url}/version") as response:
+                    await response.read()
+
+    async def _request_hash(self, server: ServerAddress, revision: int) -> tuple[int, int] | None:
         url, body = f"{server.etcd_peer_url}/members/hashkv", {"revision": revision}
         try:
             async with self._session.get(url, json=body, timeout=HASH_TIMEOUT) as response:

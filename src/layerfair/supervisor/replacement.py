@@ -22,7 +22,7 @@ def _check_redundancy(
         if not (machine and machine.is_complete and machine.generation >= server.generation):
             raise UnavailableError(
                 f"the previous machine of {address.name} still runs, and is retired only once "
-                f"{server.name} is healthy"
+                f"{server.name} is healthy. Stopping it ends this wait, and gives up its shards"
             )
 
 
@@ -45,7 +45,9 @@ async def announce_machine(address: ServerAddress, peers: Peers, store: EtcdStor
     committed = {item.name: item.generation for item in state.addresses}
     if address.generation > committed.get(address.name, 0):
         _check_other_generations(peers, committed)
-        _check_redundancy(address, peers, await peers.fetch_reports())
+        _check_redundancy(address, peers, reports := await peers.fetch_reports())
         server_names = [server.name for server in peers.servers]
-        await etcd_cluster.publish_address(store, state, address, server_names)
+        # This machine's empty disk may not show that the deployment has been migrated.
+        is_migrated = peers.is_migrated() or any(r.is_migrated for r in reports.values())
+        await etcd_cluster.publish_address(store, state, address, server_names, is_migrated)
         peers.learn_addresses([address])

@@ -87,6 +87,7 @@ class _Supervisor:
             server_name=self._config.address.name,
             record=self._disk.record,
             is_etcd_running=self._scrubber is not None,
+            is_migrated=self._peers.is_migrated(),
             is_disk_proven=self._disk.is_proven,
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
             replaced_addresses=self._peers.list_replaced_addresses(),
@@ -278,7 +279,9 @@ class _Supervisor:
                     await self._disk.save_record(record)
                 if is_due:
                     raft_term, advanced_at = status.get("raftTerm"), time.monotonic()
-                    await etcd_cluster.publish_position(store, state, record)
+                    await etcd_cluster.publish_position(
+                        store, state, record, self._peers.is_migrated()
+                    )
                     # etcd has synced the entries that were committed before that request.
                     log_index = int(status["raftIndex"])
                 if previous is None:  # A disk that was moved to a new machine needs no rejoin.
