@@ -112,13 +112,21 @@ class Spool:
 
     async def receive_buffered(self) -> None:
         """Write a bounded part of the buffered body, without waiting for more."""
-        await asyncio.to_thread(self._write_pieces, [self.body.read_nowait(_QUEUED_READ_BYTES)])
+        await asyncio.to_thread(self._write_pieces, [self._read_buffered(_QUEUED_READ_BYTES)])
+
+    def _read_buffered(self, max_size: int) -> bytes:
+        """Also return what arrived before the connection was lost, which aiohttp withholds."""
+        if isinstance(self.body.exception(), OSError) and (
+            piece := self.body._read_nowait(max_size)
+        ):
+            return piece
+        return self.body.read_nowait(max_size)
 
     async def _read_pieces(self, pieces: list[bytes], byte_count: int) -> None:
         while byte_count > 0 and len(pieces) < _MAX_WRITE_PIECES:
             try:
                 async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-                    piece = await self.body.readany()
+                    piece = self._read_buffered(-1) or await self.body.readany()
             except TimeoutError:
                 raise RequestError("request_timeout", "the body stopped arriving") from None
             if not piece:
