@@ -197,8 +197,12 @@ def test_the_best_version_is_never_a_discarded_one(cluster, client, kit_director
     assert load_best_version(kit_directory).version == 4
     run_command(cluster.admin_kit, "model", "rollback", 1)
     restored = client.fetch_model(after_version=4, timeout=60)
+    stopped_kit = shutil.copytree(kit_directory, tmp_path / "stopped")
+    assert load_best_version(stopped_kit).version == 1
+    for path in stopped_kit.glob("state/*/best-[01].safetensors"):
+        path.unlink()
     with pytest.raises(ConfigurationError, match="a rollback discarded them"):
-        load_best_version(shutil.copytree(kit_directory, tmp_path / "stopped"))
+        load_best_version(stopped_kit)
     assert list(iterate_versions(kit_directory, model, once=True, **options)) == [5]
     cluster.servers[0].kill()
     best = load_best_version(kit_directory)

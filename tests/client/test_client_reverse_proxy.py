@@ -150,6 +150,15 @@ def test_an_update_that_a_proxy_blocks_is_kept_and_sent_later(
         assert client.fetch_model(model.version).digest != model.digest
 
 
+@pytest.mark.parametrize("update_id", ["2027/01/08", "x/../y", "/a//b+c/"])
+def test_an_update_id_with_slashes_is_kept(cluster, nginx_url, create_kit, update_id):
+    with Client(create_kit(f"{nginx_url}/alliance/fraud")) as client:
+        model = client.fetch_model()
+        receipt = client.submit_update(model, model.weights, EVALUATION, update_id)
+        assert receipt.update_id == client.get_receipt(update_id).update_id == update_id
+        client.fetch_model(receipt.round_number - 1, timeout=60)
+
+
 def test_a_timeout_of_the_proxy_is_retried(nginx_url, create_kit):
     with Client(create_kit(f"{nginx_url}/timeout")) as client:
         model = client.fetch_model()

@@ -1,5 +1,6 @@
 """Members behind links and proxies that are slow, or that drop connections silently."""
 
+import select
 import socket
 import threading
 import time
@@ -55,3 +56,28 @@ def test_a_call_times_out_during_a_name_lookup(cluster, monkeypatch):
             client.fetch_model(timeout=2)
         assert not finished_lookups
         is_released.set()
+
+
+class StallingProxy(TcpProxy):
+    """Silently drops each connection after it has downloaded 300 kB."""
+
+    def _forward(self, downstream, upstream, connection_number):
+        remaining_bytes = 300_000
+        while not self._is_stopped:
+            sources = [downstream, upstream] if remaining_bytes > 0 else [downstream]
+            for source in select.select(sources, [], [], 0.05)[0]:
+                if not (data := source.recv(16384)):
+                    return
+                remaining_bytes -= len(data)
+                (upstream if source is downstream else downstream).sendall(data)
+
+
+def test_dropped_connections_do_not_slow_a_download_that_advances(cluster, tmp_path, monkeypatch):
+    # Doubled for each of the 13 drops, this would add up to half an hour.
+    monkeypatch.setattr("layerfair.client.call._DOWNLOAD_STALL_SECONDS", 0.25)
+    with (
+        StallingProxy(cluster.servers[0].url) as proxy,
+        Client(copy_kit(cluster.member_kits["member-001"], tmp_path, [proxy.url])) as client,
+    ):
+        assert client.fetch_model(timeout=90).version == 0
+        assert proxy.connection_count > 13

@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from os import PathLike
@@ -29,10 +29,11 @@ from layerfair.client.releases import Candidate, PartialDownloads, Release, Rele
 from layerfair.client.transfer_totals import add_transfer
 from layerfair.client.transport import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
+    Result,
     Transport,
     quote_path_segment,
 )
-from layerfair.client.upload import Upload
+from layerfair.client.upload import RECEIPT_KEYS, Upload, get_update_target
 from layerfair.errors import InvalidUpdateError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING, ENCODING_METADATA_KEY
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
@@ -68,13 +69,18 @@ def _encode_fields(digest: str, evaluation: Evaluation) -> dict[str, Any]:
 
 
 @contextmanager
-def _translate_refusals() -> Iterator[None]:
-    """Raise InvalidUpdateError for the refusals that are not specific to updates."""
+def _translate_refusals(is_unresolved: bool = False) -> Iterator[None]:
+    """Raise InvalidUpdateError for the refusals that are not specific to updates.
+
+    After an attempt or a call with an unknown outcome, they do not prove that nothing was saved.
+    """
     try:
         yield
-    except AuthenticationError as error:
-        raise UnauthorizedUpdateError(str(error), error.status, error.code) from None
     except ApiError as error:
+        if (is_unresolved or error.follows_unanswered_write) and error.code != "body_too_large":
+            raise
+        if isinstance(error, AuthenticationError):
+            raise UnauthorizedUpdateError(str(error), error.status, error.code) from None
         if type(error) is not ApiError:
             raise
         raise UpdateRefusedError(str(error), error.status, error.code) from None
@@ -112,13 +118,15 @@ class Client:
         self._lock = threading.Lock()
         self._partial_download: PartialDownload | None = None
         self._partial_releases: PartialDownloads = {}
+        self._unresolved_update_ids: set[str] = set()
         self._urls_refreshed_at = time.monotonic()
 
     def fetch_model(self, after_version: int | None = None, timeout: float | None = None) -> Model:
         """Download the latest published version, after waiting for one above `after_version`.
 
-        With `timeout=None` that wait is unlimited. `timeout=0` does not wait, and does not limit
-        the download. A download that times out is resumed by the next call.
+        With `timeout=None` that wait is unlimited. `timeout=0` waits neither for a version nor
+        for a server's recovery, and does not limit the download. A download that times out is
+        resumed by the next call.
         """
         if after_version is not None:
             after_version = operator.index(after_version)
@@ -146,9 +154,7 @@ class Client:
         description = "fetch_model" + ("()" if after_version is None else f"({after_version=})")
         is_waiting = after_version is not None and timeout is None
         try:
-            model = self.transport.execute(
-                description, attempt, timeout or None, math.inf if is_waiting else None
-            )
+            model = self._execute_download(description, attempt, timeout, is_waiting)
         except RequestTimeoutError:
             self._partial_download = download.partial or previous
             raise
@@ -164,7 +170,7 @@ class Client:
         body = _encode_evaluation(model, evaluation)
         with _translate_refusals():
             path = f"/v1/evaluations/{model.version}"
-            self.transport.request_json("PUT", path, body=body, timeout=timeout)
+            self.transport.put_json(path, body, timeout)
 
     def submit_update(
         self,
@@ -234,18 +240,22 @@ class Client:
         encoded_evaluation = _encode_evaluation(model, evaluation)
         upload = Upload(update_id, model.version, encoded_evaluation, file, self._report_progress)
         try:
-            with _translate_refusals():
+            with _translate_refusals(update_id in self._unresolved_update_ids):
                 description = f"submit_update({update_id=})"
-                return _parse_receipt(self.transport.execute(description, upload.attempt, timeout))
-        except RequestTimeoutError as error:
+                receipt = self.transport.execute(description, upload.attempt, timeout)
+        except (RequestTimeoutError, ApiError) as error:
             error.update_id = update_id
+            if not isinstance(error, InvalidUpdateError):
+                self._unresolved_update_ids.add(update_id)
             raise
+        self._unresolved_update_ids.discard(update_id)
+        return _parse_receipt(receipt)
 
     def fetch_release(self, timeout: float | None = None) -> Release | None:
         """Download the current release, which is the model to deploy. None before the first."""
         # These bytes are not added to the totals, which limit only the downloads for comparisons.
         attempt = self._create_release_downloads(self.on_progress).receive_release
-        return self.transport.execute("fetch_release()", attempt, timeout or None)
+        return self._execute_download("fetch_release()", attempt, timeout)
 
     def fetch_candidate(self, timeout: float | None = None) -> Candidate | None:
         """Download the candidate that awaits this member's evaluation, if any, and its release.
@@ -253,7 +263,7 @@ class Client:
         Also returns None while catching up would add over 20% to this member's transferred bytes.
         """
         attempt = self._create_release_downloads(self._report_progress).receive_candidate
-        return self.transport.execute("fetch_candidate()", attempt, timeout or None)
+        return self._execute_download("fetch_candidate()", attempt, timeout)
 
     def submit_candidate_evaluation(
         self,
@@ -281,26 +291,27 @@ class Client:
             body["release"] = _encode_fields(candidate.release.digest, release_evaluation)
         with _translate_refusals():
             path = f"/v1/candidates/{candidate.number}/evaluation"
-            self.transport.request_json("PUT", path, body=body, timeout=timeout)
+            self.transport.put_json(path, body, timeout)
 
     def get_release_report(
         self, number: int | Literal["latest"] = "latest", timeout: float | None = None
     ) -> dict[str, Any] | None:
         """Return the members' scores of a release, or None if there is no such release."""
-        return self._get_optional(f"/v1/releases/{quote_path_segment(str(number))}", None, timeout)
+        path = f"/v1/releases/{quote_path_segment(str(number))}"
+        return self._get_optional(path, ["digest"], timeout)
 
     def get_candidate_report(
         self, number: int | Literal["latest"] = "latest", timeout: float | None = None
     ) -> dict[str, Any] | None:
         """Return why a recent candidate won or lost, or None until it is decided."""
         path = f"/v1/candidates/{quote_path_segment(str(number))}"
-        return self._get_optional(path, None, timeout)
+        return self._get_optional(path, ["outcome"], timeout)
 
     def get_receipt(self, update_id: str, timeout: float | None = None) -> Receipt | None:
         """Return the update's current receipt, or None if it was never admitted."""
         if isinstance(update_id, str) and not is_valid_update_id(update_id):
             return None
-        document = self._get_optional(f"/v1/updates/{quote_path_segment(update_id)}", None, timeout)
+        document = self._get_optional(get_update_target(update_id), RECEIPT_KEYS, timeout)
         return None if document is None else _parse_receipt(document)
 
     def get_report(
@@ -312,11 +323,21 @@ class Client:
     ) -> dict[str, Any] | None:
         """Return the round's report, or None until the round is committed."""
         path = f"/v1/reports/{quote_path_segment(str(round_number))}"
-        return self._get_optional(path, {"revision": revision}, timeout)
+        return self._get_optional(path, ["round_number"], timeout, {"revision": revision})
 
     def get_status(self, timeout: float | None = None) -> dict[str, Any]:
         """Return the published version, the open round and the state of the servers."""
         return self.transport.get_status(timeout)
+
+    def _execute_download(
+        self,
+        description: str,
+        attempt: Callable[[Call], Result],
+        timeout: float | None,
+        is_waiting: bool = False,
+    ) -> Result:
+        retry_timeout = 0 if timeout == 0 else math.inf if is_waiting else None
+        return self.transport.execute(description, attempt, timeout or None, retry_timeout)
 
     def _report_progress(self, progress: TransferProgress) -> None:
         if progress.transferred_bytes == progress.total_bytes:
@@ -330,11 +351,15 @@ class Client:
         return ReleaseDownloads(directory, on_progress, self._partial_releases)
 
     def _get_optional(
-        self, path: str, query: Mapping[str, Any] | None, timeout: float | None
+        self,
+        path: str,
+        required_keys: Sequence[str],
+        timeout: float | None,
+        query: Mapping[str, Any] | None = None,
     ) -> dict[str, Any] | None:
         try:
             document: dict[str, Any] = self.transport.request_json(
-                "GET", path, query=query, timeout=timeout
+                "GET", path, query=query, timeout=timeout, required_keys=required_keys
             )
         except ApiError as error:
             if error.code in ("update_not_found", "report_not_found"):

@@ -1,20 +1,21 @@
 """The recent version with the lowest loss on a member's own rows, kept in its state directory.
 
-A version is deleted once a later one is at least as good. The kept files therefore have increasing
-losses, the oldest is the best, and its successor is on disk when it leaves the window.
+Every version of the window is kept, because a rollback can discard any later and better one.
 """
 
 import logging
+import os
 from collections.abc import Mapping
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from numpy.typing import NDArray
 
 from layerfair.client.saved_weights import read_saved_weights, save_weights
-from layerfair.client.state import get_state_directory, lock_file
+from layerfair.client.state import get_state_directory, lock_state
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.kit import load_kit
@@ -36,12 +37,6 @@ class BestVersion:
     weights: Weights = field(repr=False)
 
 
-class _KeptFile(NamedTuple):
-    loss: float
-    version: int
-    path: Path
-
-
 def keep_version(
     state_directory: Path,
     version: int,
@@ -49,27 +44,30 @@ def keep_version(
     weights: Mapping[str, NDArray[Any]],
     window_size: int,
 ) -> None:
-    """Save a version, and delete those that cannot be the best of `window_size` versions."""
-    with lock_file(state_directory / _LOCK_NAME):
+    """Save a version, and delete those before the latest `window_size` versions."""
+    with lock_state(state_directory / _LOCK_NAME):
         path = state_directory / f"best-{version}.safetensors"
         save_weights(path, weights, _FORMAT_VERSION, {"version": str(version), "loss": repr(loss)})
-        for kept in _list_kept_files(state_directory):
-            is_eligible = kept.version > version - window_size and kept.loss < loss
-            if kept.version != version and not is_eligible:
-                kept.path.unlink()
+        for kept_version, kept_path in _list_kept_files(state_directory).items():
+            if kept_version <= version - window_size:
+                kept_path.unlink()
 
 
-def delete_discarded_versions(state_directory: Path, status: Mapping[str, Any]) -> None:
-    """Delete the kept versions that a restore, a rollback or a replacement has discarded."""
+def _is_discarded(version: int, status: Mapping[str, Any]) -> bool:
     ranges = list(status.get("discarded_versions", ()))
     if rollback := status.get("pending_rollback"):
         ranges.append((rollback["version"] + 1, rollback["new_version"] - 1))
     if (first_version := status.get("replacement_version") or 0) <= status["published_version"]:
         ranges.append((0, first_version - 1))
-    with lock_file(state_directory / _LOCK_NAME):
-        for kept in _list_kept_files(state_directory):
-            if any(first <= kept.version <= last for first, last in ranges):
-                kept.path.unlink()
+    return any(first <= version <= last for first, last in ranges)
+
+
+def delete_discarded_versions(state_directory: Path, status: Mapping[str, Any]) -> None:
+    """Delete the kept versions that a restore, a rollback or a replacement has discarded."""
+    with lock_state(state_directory / _LOCK_NAME):
+        for version, path in _list_kept_files(state_directory).items():
+            if _is_discarded(version, status):
+                path.unlink()
 
 
 def load_best_version(
@@ -80,26 +78,36 @@ def load_best_version(
     If no server answers within 5 s, only the rollbacks that this member already knows count.
     """
     with Transport(kit_directory, state_directory=state_directory) as transport:
-        directory = transport.state_directory
+        directory, status = transport.state_directory, None
         try:
             status = transport.get_status(_STATUS_TIMEOUT_SECONDS)
         except LayerfairError as error:
             logger.warning("cannot check whether a kept version has been discarded: %s", error)
-        else:
-            delete_discarded_versions(directory, status)
-    return read_best_version(directory)
+    if status and os.access(directory, os.W_OK):
+        delete_discarded_versions(directory, status)
+    return read_best_version(directory, status)
 
 
-def read_best_version(state_directory: Path) -> BestVersion:
-    with lock_file(state_directory / _LOCK_NAME):
-        if not (kept_files := _list_kept_files(state_directory)):
+def read_best_version(
+    state_directory: Path, status: Mapping[str, Any] | None = None
+) -> BestVersion:
+    """Return the version with the lowest loss, and of equal ones the latest."""
+    is_writable = os.access(state_directory, os.W_OK)
+    with lock_state(state_directory / _LOCK_NAME) if is_writable else nullcontext():
+        paths = _list_kept_files(state_directory)
+        losses = {
+            version: float(read_saved_weights(path, _FORMAT_VERSION)[1]["loss"])
+            for version, path in sorted(paths.items(), reverse=True)
+            if not (status and _is_discarded(version, status))
+        }
+        if not losses:
             raise ConfigurationError(
                 f"{state_directory} holds no evaluated version, or a rollback discarded them; run "
                 "the member loop with keep_best_of and this state_directory, or load the release"
             )
-        best = min(kept_files)
-        weights = read_saved_weights(best.path, _FORMAT_VERSION)[0]
-        return BestVersion(best.version, best.loss, {n: a.copy() for n, a in weights.items()})
+        best = min(losses, key=losses.__getitem__)
+        weights = read_saved_weights(paths[best], _FORMAT_VERSION)[0]
+        return BestVersion(best, losses[best], {n: a.copy() for n, a in weights.items()})
 
 
 def find_state_directory(
@@ -110,7 +118,7 @@ def find_state_directory(
     return get_state_directory(load_kit(kit_directory), parent_directory)
 
 
-def _list_kept_files(directory: Path) -> list[_KeptFile]:
-    paths = directory.glob("best-*.safetensors")
-    metadata = {path: read_saved_weights(path, _FORMAT_VERSION)[1] for path in paths}
-    return [_KeptFile(float(m["loss"]), int(m["version"]), path) for path, m in metadata.items()]
+def _list_kept_files(directory: Path) -> dict[int, Path]:
+    """Return the paths by version. No file is read, so a damaged one stops no member loop."""
+    paths = {path.stem.removeprefix("best-"): path for path in directory.glob("best-*.safetensors")}
+    return {int(name): path for name, path in paths.items() if name.isdecimal()}

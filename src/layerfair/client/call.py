@@ -2,6 +2,7 @@
 
 import logging
 import math
+import random
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -9,6 +10,7 @@ from contextlib import contextmanager
 
 from layerfair.client.connection import Buffer, Connection
 from layerfair.client.errors import (
+    PersistentFailureError,
     RateLimitedError,
     RetryableError,
     ServerFailedError,
@@ -34,6 +36,10 @@ _DOWNLOAD_STALL_SECONDS = 4.0
 _UPLOAD_STALL_SECONDS = 10.0
 _FAILURES_PER_SERVER = 3
 _LONG_TRANSFER_SECONDS = 30.0
+_MAX_RETRY_AFTER_SECONDS = 60.0
+# A longer Retry-After is spent on another server.
+_SHORT_RETRY_AFTER_SECONDS = 5.0
+_MIN_LOCK_TIMEOUT_SECONDS = 5.0
 _FIRST_WARNING_SECONDS = 10.0  # Longer than a failover.
 _WARNING_INTERVAL_SECONDS = 60.0
 
@@ -41,16 +47,23 @@ _WARNING_INTERVAL_SECONDS = 60.0
 class Call:
     """The deadline and retry state of one operation. `url` is the current attempt's server."""
 
-    def __init__(self, pool: ServerPool, credential: str, timeout: float | None) -> None:
+    def __init__(
+        self, pool: ServerPool, credential: str, timeout: float | None, retry_timeout: float
+    ) -> None:
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout must be None or at least 0, received {timeout!r}")
         self._pool = pool
         self.credential = credential
+        self.retry_timeout = retry_timeout
         self._started_at = time.monotonic()
         self._deadline = math.inf if timeout is None else self._started_at + timeout
         self.url = pool.get_preferred_url()
         self._failing_since: float | None = None
         self.errors: dict[str, RetryableError] = {}
+        self.refusals: dict[str, PersistentFailureError] = {}
+        """The servers whose latest attempt failed persistently. Probes do not change this."""
+        self.has_unanswered_write = False
+        self._retry_times: dict[str, float] = {}
         self._failure_counts: Counter[str] = Counter()
         self._offsets: Counter[str] = Counter()
         self._stall_factor = 1
@@ -70,6 +83,20 @@ class Call:
     def sleep(self, seconds: float) -> None:
         time.sleep(min(seconds, self.get_remaining_seconds()))
 
+    def get_lock_timeout(self) -> float:
+        timeout = max(self.retry_timeout, _MIN_LOCK_TIMEOUT_SECONDS)
+        return max(0, min(timeout, self._deadline - time.monotonic()))
+
+    def get_retry_delay(self) -> float:
+        """Return what remains of the Retry-After of the call's server."""
+        return max(0, self._retry_times.get(self.url, 0) - time.monotonic())
+
+    def has_failed_repeatedly(self, url: str) -> bool:
+        return self._failure_counts[url] >= _FAILURES_PER_SERVER
+
+    def reset_stall_timeout(self) -> None:
+        self._stall_factor = 1
+
     def record_offset(self, offset: int) -> None:
         """Record a transfer's byte offset. Bytes that are transferred again are not progress."""
         if offset > self._offsets[self.url]:
@@ -80,6 +107,8 @@ class Call:
         self._failure_counts[self.url] = 0
         self._failing_since = None
         self.errors.clear()
+        self.refusals.clear()
+        self.reset_stall_timeout()
 
     def get_failing_seconds(self) -> float:
         """Return the time since the first failure that no progress has followed."""
@@ -89,14 +118,20 @@ class Call:
         logger.debug("request to %s failed: %s", self.url, error)
         self.errors[self.url] = error
         self._failing_since = self._failing_since or time.monotonic()
-        if isinstance(error, RateLimitedError):
-            return
+        self.refusals.pop(self.url, None)
+        if isinstance(error, PersistentFailureError):
+            self.refusals[self.url] = error
         # A long upload stays on a server that has its bytes through a brief 503, such as during
         # an election, because another server would need all of them again.
         is_long_transfer = self._offsets[self.url] > 0 and (
             time.monotonic() - self._started_at > _LONG_TRANSFER_SECONDS
         )
         should_switch = isinstance(error, ServerFailedError) and not is_long_transfer
+        if isinstance(error, RateLimitedError):
+            delay = min(max(1, error.retry_after), _MAX_RETRY_AFTER_SECONDS)
+            jitter = random.SystemRandom().uniform(1, 1.5)
+            self._retry_times[self.url] = time.monotonic() + delay * jitter
+            should_switch = delay > min(_SHORT_RETRY_AFTER_SECONDS, self.retry_timeout)
         self._failure_counts[self.url] += _FAILURES_PER_SERVER if should_switch else 1
 
     def describe_errors(self) -> str:
@@ -112,10 +147,10 @@ class Call:
                 self.describe_errors(),
             )
 
-    def rank_urls(self) -> list[str]:
+    def rank_urls(self, urls: Iterable[str]) -> list[str]:
         """Prefer servers that have failed least, then the one with the longest partial upload."""
         return sorted(
-            self._pool.urls,
+            urls,
             key=lambda url: (
                 self._failure_counts[url] // _FAILURES_PER_SERVER,
                 -self._offsets[url],
@@ -126,6 +161,14 @@ class Call:
         """Allow for this server's latest connection, and for more after each failure."""
         measured = _CONNECT_TIMEOUT_RATIO * self._pool.connect_seconds.get(self.url, 0)
         return max(_CONNECT_TIMEOUT_SECONDS, measured) * (1 + self._failure_counts[self.url])
+
+    @contextmanager
+    def _record_unanswered_write(self, method: str) -> Iterator[None]:
+        try:
+            yield
+        except (RetryableError, DeadlineExceededError) as error:
+            self.has_unanswered_write |= method != "GET" and not isinstance(error, RateLimitedError)
+            raise
 
     @contextmanager
     def open_response(
@@ -141,7 +184,7 @@ class Call:
 
         `stall_timeout` detects a connection that was silently dropped although the server is
         ready. It applies while the response is awaited; a body that stops moving is resumed on a
-        new connection sooner. Each expiry doubles them, so that a slow server has enough time.
+        new connection sooner. Each expiry without progress doubles them, for a slow server.
         """
         interval = LONG_POLL_PROBE_INTERVAL_SECONDS if is_long_poll else PROBE_INTERVAL_SECONDS
         monitor = StallMonitor(self._pool, self.url, interval)
@@ -163,7 +206,10 @@ class Call:
         if is_long_poll:
             headers[INTERIM_HEADER] = INTERIM_VALUE
         timeouts = self._get_connect_timeout(), self.get_remaining_seconds()
-        with self._pool.open_connection(self.url, *timeouts) as connection:
+        with (
+            self._pool.open_connection(self.url, *timeouts) as connection,
+            self._record_unanswered_write(method),
+        ):
             connection.send_request(method, target, headers, iterate_body(), check_stall)
             monitor.probe_interval = PROBE_INTERVAL_SECONDS
             response, phase_timeout = connection.response, _DOWNLOAD_STALL_SECONDS

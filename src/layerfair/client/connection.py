@@ -8,6 +8,7 @@ import base64
 import http.client
 import io
 import ipaddress
+import re
 import selectors
 import socket
 import ssl
@@ -25,8 +26,15 @@ from layerfair._support.sockets import (
     limit_unsent_bytes,
     replace_bbr_on_short_path,
 )
-from layerfair.client.errors import PersistentFailureError, RetryableError, parse_json
+from layerfair.client.errors import (
+    PersistentFailureError,
+    RetryableError,
+    create_proxy_failure,
+    parse_json,
+    parse_problem,
+)
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.kit import has_valid_address
 
 Buffer = bytes | memoryview
 # Called before each wait with the monotonic time of the last transferred byte. Raises to abort.
@@ -62,6 +70,8 @@ def _translate_network_errors() -> Iterator[None]:
         if cause.startswith(f"{_TUNNEL_FAILURE}403"):
             message = f"the proxy in HTTPS_PROXY does not allow the servers' addresses: {cause}"
             raise PersistentFailureError(ConfigurationError(message)) from error
+        if match := re.match(rf"{_TUNNEL_FAILURE}(\d+)", cause):
+            raise parse_problem(int(match[1]), cause.encode(), "") from error
         raise RetryableError(cause) from error
 
 
@@ -174,7 +184,12 @@ def select_proxy(server: SplitResult) -> SplitResult | None:
     proxy_url = urllib.request.getproxies().get("https")
     if not proxy_url or urllib.request.proxy_bypass(server.netloc):
         return None
-    proxy = urlsplit(proxy_url if "://" in proxy_url else f"http://{proxy_url}")
+    proxy_url = proxy_url.strip() if "://" in proxy_url else f"http://{proxy_url.strip()}"
+    if not has_valid_address(proxy_url):  # The value is not quoted, since it may hold a password.
+        raise ConfigurationError(
+            "HTTPS_PROXY must have the form http://HOST:PORT, received an invalid host or port"
+        )
+    proxy = urlsplit(proxy_url)
     # A proxy on another machine cannot reach this machine's loopback addresses.
     return None if _is_loopback(server.hostname) and not _is_loopback(proxy.hostname) else proxy
 
@@ -258,8 +273,15 @@ class Connection:
         with _translate_network_errors():
             return self.response.read()
 
-    def read_json(self) -> Any:
-        return parse_json(self.response.status, self.read_body())
+    def read_json(self, *required_keys: str) -> Any:
+        """Parse the body. One that lacks any of `required_keys` is a proxy's."""
+        return parse_json(self.response.status, self.read_body(), required_keys)
+
+    def read_no_content(self) -> None:
+        """Require status 204. Another successful response is a proxy's."""
+        body = self.read_body()
+        if self.response.status != 204:
+            raise create_proxy_failure(self.response.status, body)
 
     def read_into(self, buffer: memoryview) -> int:
         """Read at least one byte of the response body."""

@@ -114,7 +114,7 @@ class Download:
     def resume_if_latest(self, call: Call, partial: PartialDownload) -> None:
         """Continue an earlier call's download, unless a newer version has been published."""
         with call.open_response("GET", "/v1/status") as connection:
-            if connection.read_json()["published_version"] == partial.version:
+            if connection.read_json("published_version")["published_version"] == partial.version:
                 self.partial = partial
 
     def receive_model(self, call: Call) -> tuple[int, Model] | None:
@@ -142,13 +142,15 @@ class Download:
                     f"{self.kind} {partial.number}: expected SHA-256 {partial.digest}, "
                     f"received {partial.hasher.hexdigest()}"
                 )
-            mark = self.high_water_mark
-            if mark and not mark.record_number(partial.number, partial.digest):
-                continue  # Another user of this kit received a newer one meanwhile.
             held_model = HeldModel(self.state_directory, self.kind)
             if len(partial.content) or held_model.read_digest() != partial.digest:
                 held_model.save_content(partial.digest, content)
-            return partial.number, _create_model(partial, content)
+            model, mark = _create_model(partial, content), self.high_water_mark
+            # Last, because another user of this kit can receive a newer one during any step.
+            if not mark or mark.record_number(
+                partial.number, model.digest, call.get_lock_timeout()
+            ):
+                return partial.number, model
 
     def _find_held_models(self) -> dict[str, HeldModel]:
         """Return the held copies by digest. Of equal ones, the first of `held_kinds` is used."""
@@ -192,12 +194,13 @@ class Download:
             query["held_digest"] = ",".join(held_digests)
         target = f"{self.path}?{urlencode(query)}".removesuffix("?")
         # Read before the request, whose response may be older than what others record meanwhile.
-        state = self.high_water_mark.state_file.read() if self.high_water_mark else {}
+        mark = self.high_water_mark
+        state = mark.state_file.read(call.get_lock_timeout()) if mark else {}
         with call.open_response(
             "GET", target, headers, stall_timeout=wait + 10, is_long_poll=wait > 1
         ) as connection:
             response = connection.response
-            if response.status == 204:
+            if response.status == 204 and "after_version" in query:
                 connection.read_body()
                 return None
             if "Layerfair-Version" not in response.headers:
@@ -225,6 +228,8 @@ class Download:
                 partial.hasher.update(block[:count])
             partial.offset += count
             call.record_offset(partial.offset)
+            if connection.response.status == 206:  # Also below the offset of an earlier download.
+                call.reset_stall_timeout()
             if self.on_progress:
                 self.on_progress(
                     TransferProgress(

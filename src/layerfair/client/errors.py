@@ -1,9 +1,10 @@
 """The client's exceptions, and their mapping from the API's problem details."""
 
 import json
+from collections.abc import Collection
 from typing import Any
 
-from layerfair.errors import InvalidUpdateError, LayerfairError
+from layerfair.errors import ConfigurationError, InvalidUpdateError, LayerfairError
 from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode
 
 
@@ -21,8 +22,17 @@ class NoReleaseError(LayerfairError):
     """The deployment has no release yet."""
 
 
+class DamagedFileError(ConfigurationError):
+    """A file in the state directory does not have the content that was written."""
+
+
 class ApiError(LayerfairError):
     """A server refused the request. `code` is the stable code of its problem details."""
+
+    update_id: str | None = None
+    """Set by `submit_update`."""
+    follows_unanswered_write: bool = False
+    """Whether an earlier attempt may have taken effect."""
 
     def __init__(self, detail: str, status: int = 0, code: str = "") -> None:
         super().__init__(detail)
@@ -100,12 +110,15 @@ def create_proxy_failure(status: int, body: bytes) -> PersistentFailureError:
     return PersistentFailureError(ProxyError(_describe_proxy_response(status, body), status))
 
 
-def parse_json(status: int, body: bytes) -> Any:
+def parse_json(status: int, body: bytes, required_keys: Collection[str] = ()) -> Any:
     """Parse the body of a successful response. An empty one is None after status 204."""
     try:
-        return None if status == 204 else json.loads(body)
+        document = None if status == 204 else json.loads(body)
     except ValueError:
         raise create_proxy_failure(status, body) from None
+    if not all(isinstance(document, dict) and key in document for key in required_keys):
+        raise create_proxy_failure(status, body)
+    return document
 
 
 def parse_problem(status: int, body: bytes, retry_after: str) -> ApiError | RetryableError:

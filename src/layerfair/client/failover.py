@@ -2,7 +2,8 @@
 
 Silence alone does not distinguish a paused server from a busy one or from a saturated uplink. A
 server is therefore abandoned only when it fails a readiness probe, another server passes one, and
-that server does not report it as reachable. See journal/client-failover.md.
+that server does not report it as reachable, or when its disk is failing and another's is not.
+See journal/client-failover.md.
 """
 
 import time
@@ -18,6 +19,7 @@ _COMPARISON_DELAY_SECONDS = 1.0
 _MIN_FAILED_PROBE_SECONDS = 1.8
 # On a congested link every probe is slow, so the limit scales with the other servers' latency.
 _LATENCY_RATIO = 4
+_FAILING_DISK_STALL_SECONDS = 3.0
 _SELECTION_GRACE_SECONDS = 0.2
 _SELECTION_TIMEOUT_SECONDS = 2.0
 _SELECTION_POLL_SECONDS = 0.01
@@ -34,12 +36,17 @@ class StallMonitor:
         self._probe: Probe | None = None
         self._probe_error: RetryableError | None = None
         self._other_probes: list[Probe] = []
+        self._disk_probes: dict[str, Probe] = {}
 
     def check(self, active_at: float) -> None:
         """Raise RetryableError if the request should be abandoned."""
         now = time.monotonic()
         if self._probe and self._probe.is_ready:
             self._ready_at = self._probe.started_at + (self._probe.duration or 0)
+            is_long_poll = self.probe_interval == LONG_POLL_PROBE_INTERVAL_SECONDS
+            is_stalled = not is_long_poll and now - active_at > _FAILING_DISK_STALL_SECONDS
+            if is_stalled and self._probe.is_disk_failing:
+                self._compare_with_other_disks()
         alive_at = max(active_at, self._ready_at)
         if now - alive_at < self.probe_interval:
             self._probe, self._probe_error, self._other_probes = None, None, []
@@ -52,6 +59,14 @@ class StallMonitor:
             raise RetryableError(f"no response for {now - active_at:.0f} s")
         if failing_seconds > _COMPARISON_DELAY_SECONDS:
             self._compare_with_other_servers(failing_seconds)
+
+    def _compare_with_other_disks(self) -> None:
+        for url in set(self._pool.urls) - {self._url}:
+            probe = self._disk_probes.get(url)
+            if probe and probe.is_ready and not probe.is_disk_failing:
+                raise ServerFailedError("the request stalled, and the server's disk is failing")
+            if probe is None or probe.duration is not None:
+                self._disk_probes[url] = self._pool.start_probe(url)
 
     def _compare_with_other_servers(self, failing_seconds: float) -> None:
         ready_probes = [probe for probe in self._other_probes if probe.is_ready]
@@ -88,8 +103,6 @@ def select_ready_server(
                     if probe.url != ready[0].url:
                         pool.mark_failed(probe.url)
                 return ready[0].url
-        elif not candidates or (
-            len(candidates) < len(probes) and elapsed > _SELECTION_TIMEOUT_SECONDS
-        ):
+        elif not candidates or elapsed > _SELECTION_TIMEOUT_SECONDS:
             return None
         sleep(_SELECTION_POLL_SECONDS)

@@ -28,9 +28,12 @@ class HighWaterMark:
                 )
             )
 
-    def record_number(self, number: int, digest: str) -> bool:
+    def record_number(self, number: int, digest: str, timeout: float) -> bool:
         """Raise the mark durably. Return False if it is already higher."""
-        with self.state_file.edit() as state:
+        state = self.state_file.read(timeout)
+        if (state.get(self.kind), state.get("digest")) == (number, digest):
+            return True  # Without the lock, which a paused process may hold.
+        with self.state_file.edit(timeout) as state:
             if number < state.get(self.kind, 0):
                 return False
             self.check_number(state, number, digest)

@@ -5,6 +5,7 @@ A winner's are kept after later releases, because an approval or a restore can s
 """
 
 import logging
+import math
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 from layerfair.client.api import Client
 from layerfair.client.releases import Candidate, Release
 from layerfair.client.saved_weights import read_saved_weights, save_weights
-from layerfair.client.state import lock_file
+from layerfair.client.state import lock_state
 from layerfair.tensors import Weights
 
 logger = logging.getLogger("layerfair.client")
@@ -31,7 +32,7 @@ def save_candidate_tensors(
 ) -> None:
     if local_weights:
         directory = client.transport.state_directory
-        with lock_file(directory / _LOCK_NAME):
+        with lock_state(directory / _LOCK_NAME):
             path = directory / f"local-candidate-{candidate.number}-{candidate.digest}.safetensors"
             save_weights(path, local_weights, _FORMAT_VERSION, {})
 
@@ -41,7 +42,7 @@ def delete_unused_tensors(client: Client) -> None:
     directory = client.transport.state_directory
     for path in _list_paths(directory, "candidate")[:-_RECENT_CANDIDATE_COUNT]:
         report = client.get_candidate_report(_get_candidate_number(path))
-        with lock_file(directory / _LOCK_NAME):
+        with lock_state(directory / _LOCK_NAME):
             if report is None or report["outcome"] == "won":  # Old reports expire.
                 path.replace(path.with_name(path.name.replace("candidate", "winner")))
             else:
@@ -56,7 +57,7 @@ def delete_unused_tensors(client: Client) -> None:
     # In this order, an approval between the two requests leaves the candidate in one of them.
     recommended_number = client.get_status()["releases"]["recommended_candidate"]
     release = client.get_release_report() or {}
-    with lock_file(directory / _LOCK_NAME):
+    with lock_state(directory / _LOCK_NAME):
         for path in excess_paths:
             is_recommended = _get_candidate_number(path) == recommended_number
             if not (is_recommended or (release and _is_source_of(path, release))):
@@ -70,7 +71,7 @@ def find_release_tensors(
     if not names or not (report := client.get_release_report(release.number, timeout)):
         return None
     directory = client.transport.state_directory
-    with lock_file(directory / _LOCK_NAME):
+    with lock_state(directory / _LOCK_NAME, timeout or math.inf):
         if paths := [path for path in _list_paths(directory, "*") if _is_source_of(path, report)]:
             saved = read_saved_weights(paths[-1], _FORMAT_VERSION)[0]
             if saved.keys() == set(names):

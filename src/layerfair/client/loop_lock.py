@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 
-from layerfair.client.state import lock_file
+from layerfair.client.state import lock_file, translate_write_errors
 
 logger = logging.getLogger("layerfair.client")
 
@@ -43,14 +43,15 @@ def iterate_exclusively(
             _suspended_loops.pop(key, None)
             previous.resources.close()
     with ExitStack() as resources:
-        try:
-            resources.enter_context(lock_file(lock_path, blocking=False))
-        except BlockingIOError:
-            action = "exiting" if once else "waiting for it to exit"
-            logger.warning("another member loop is using %s; %s", state_directory, action)
-            if once:
-                return
-            resources.enter_context(lock_file(lock_path))
+        with translate_write_errors(state_directory):
+            try:
+                resources.enter_context(lock_file(lock_path, blocking=False))
+            except BlockingIOError:
+                action = "exiting" if once else "waiting for it to exit"
+                logger.warning("another member loop is using %s; %s", state_directory, action)
+                if once:
+                    return
+                resources.enter_context(lock_file(lock_path))
         for version in resources.enter_context(closing(versions)):
             loop = _SuspendedLoop(threading.current_thread(), once, resources)
             _suspended_loops[key] = loop

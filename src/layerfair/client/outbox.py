@@ -12,9 +12,17 @@ import numpy as np
 from layerfair._support.files import stage_file
 from layerfair.client.delta_file import DeltaFile, UploadDtype, create_delta_file
 from layerfair.client.download import Model
-from layerfair.errors import ConfigurationError
+from layerfair.client.errors import DamagedFileError
+from layerfair.client.file_checksums import (
+    CHECKSUM_KEY,
+    CHECKSUM_PLACEHOLDER,
+    verify_checksum,
+    write_checksum,
+)
+from layerfair.client.state import translate_write_errors
+from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
-from layerfair.tensors.model_file import map_weights, view_weights
+from layerfair.tensors.model_file import view_weights
 
 FORMAT_VERSION = "2"
 
@@ -41,22 +49,30 @@ def save_update(
         "version": str(base.version),
         "digest": base.digest,
         "evaluation": json.dumps(asdict(validate_evaluation(evaluation))),
+        **CHECKSUM_PLACEHOLDER,
     }
     blocks = create_delta_file(base, trained, upload_dtype, metadata).iterate_blocks()
-    with stage_file(path) as temporary_path, temporary_path.open("wb") as file:
-        file.writelines(blocks)
+    with translate_write_errors(path), stage_file(path) as temporary_path:
+        with temporary_path.open("wb") as file:
+            file.writelines(blocks)
+        write_checksum(temporary_path)
 
 
 def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
     """Return the update with the values that any earlier attempt sent."""
     try:
         if sys.platform == "win32":  # It cannot delete a file that is mapped.
-            delta, header = view_weights(np.fromfile(path, np.uint8))
+            content = np.fromfile(path, np.uint8)
         else:
-            delta, header = map_weights(path)
+            content = np.asarray(np.memmap(path, np.uint8, mode="r"))
+        verify_checksum(content)
+        delta, header = view_weights(content)
         metadata = header.metadata
         if (format_version := metadata["format_version"]) not in ("1", FORMAT_VERSION):
-            raise ValueError(f"format_version is {format_version}, expected 1 or {FORMAT_VERSION}")
+            raise ConfigurationError(
+                f"cannot read the saved update {path}: format_version is {format_version}, "
+                f"expected 1 or {FORMAT_VERSION}; delete the file to train again"
+            )
         # Format 1 holds float32 values, which were rounded to bfloat16 only while being sent.
         is_bfloat16 = (format_version == "1" and upload_dtype == "bfloat16") or any(
             location.dtype_code == "BF16" for location in header.locations.values()
@@ -69,9 +85,13 @@ def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
             {key: value for key, value in metadata.items() if key.startswith("layerfair.")},
             "bfloat16" if is_bfloat16 else "float32",
         )
+        if CHECKSUM_KEY not in metadata:
+            file.validate()
         base = Model(int(metadata["version"]), metadata["digest"], {})
         return SavedUpdate(base, file, Evaluation(**json.loads(metadata["evaluation"])))
-    except (OSError, ValueError, KeyError) as error:
-        raise ConfigurationError(
+    except ConfigurationError:
+        raise
+    except (OSError, ValueError, KeyError, TypeError, InvalidUpdateError) as error:
+        raise (ConfigurationError if isinstance(error, OSError) else DamagedFileError)(
             f"cannot read the saved update {path}: {error}; delete the file to train again"
         ) from error

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from layerfair.client.connection import Connection
 from layerfair.client.errors import PersistentFailureError, RetryableError, parse_problem
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.readiness import DISK_FAILING_HEADER
 
 PROBE_TIMEOUT_SECONDS = 20.0
 _PROBE_SHARING_SECONDS = 2.0
@@ -33,6 +34,7 @@ class Probe:
     error: RetryableError | None = None
     reachable_urls: Sequence[str] = ()
     """The servers that answer this server's heartbeats."""
+    is_disk_failing: bool = False
 
     @property
     def is_ready(self) -> bool:
@@ -122,6 +124,7 @@ class ServerPool:
             if response.status >= 500:
                 raise parse_problem(response.status, body, "")
             probe.reachable_urls = response.headers.get("Layerfair-Reachable-Servers", "").split()
+            probe.is_disk_failing = response.headers.get(DISK_FAILING_HEADER) == "true"
             with self._lock:
                 self._failed_at.pop(probe.url, None)
         except RetryableError as error:

@@ -93,7 +93,7 @@ class ReleaseDownloads:
 
     def receive_candidate(self, call: Call) -> Candidate | None:
         with call.open_response("GET", _NOTICE_TARGET) as connection:
-            connection.read_json()
+            connection.read_no_content()
             notice = parse_candidate_notice(connection.response.headers.get)
         if notice is None:
             return None
@@ -131,7 +131,7 @@ class ReleaseDownloads:
         if size <= _NEGLIGIBLE_BYTES or share <= _MAX_ADDED_SHARE:
             return False
         with call.open_response("GET", "/v1/status") as connection:
-            status = connection.read_json()
+            status = connection.read_json("releases", "settings")
         # If all members attend rarely, no candidate could be decided within the limit.
         is_needed = (status["releases"]["last_candidate"] or {}).get("outcome") == "undecided"
         interval: int = status["settings"]["release_interval"]

@@ -2,18 +2,27 @@
 
 import hashlib
 import json
+import logging
+import math
 import os
 import sys
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 from layerfair._support.files import create_directory, stage_file
+from layerfair.client.errors import RequestTimeoutError
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit
 
+logger = logging.getLogger("layerfair.client")
+
 FORMAT_VERSION = 1
+_CLIENT_FILE_NAME = "client.json"
+_FIELD_TYPES = {"version": int, "release": int, "server_urls": list, "revoked_serials": list}
+_FIRST_WARNING_SECONDS = 10.0
 
 
 def get_user_state_directory() -> Path:
@@ -27,25 +36,46 @@ def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
     The CA certificate identifies the deployment, so a kit directory that is provisioned again
     starts with no state.
     """
-    if parent_directory is None:
-        parent_directory = kit.directory / "state"
-        if not os.access(parent_directory if parent_directory.exists() else kit.directory, os.W_OK):
-            parent_directory = get_user_state_directory()
     first_certificate = b"".join(kit.ca_path.read_bytes().partition(b"-----END")[0].split())
     key = hashlib.sha256(first_certificate + str(kit.member_id).encode()).hexdigest()[:16]
-    return parent_directory.absolute() / key
+    if parent_directory is not None:
+        return parent_directory.expanduser().absolute() / key
+    in_kit, in_home = kit.directory / "state" / key, get_user_state_directory().absolute() / key
+    is_in_kit, is_in_home = (os.path.exists(path / _CLIENT_FILE_NAME) for path in (in_kit, in_home))
+    if os.access(in_kit.parent if in_kit.parent.exists() else kit.directory, os.W_OK):
+        return in_home if is_in_home and not is_in_kit else in_kit
+    if is_in_kit and not is_in_home and kit.member_id is not None:
+        logger.warning(
+            "the state in %s is not writable, so a new one starts in %s", in_kit, in_home
+        )
+    return in_home
 
 
 @contextmanager
-def lock_file(path: Path, blocking: bool = True) -> Iterator[None]:
-    """Exclude other threads and processes. Raises BlockingIOError if not `blocking` and locked."""
+def translate_write_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except RequestTimeoutError:
+        raise
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot write client state {path}: {error}; pass a writable state_directory"
+        ) from error
+
+
+@contextmanager
+def lock_file(path: Path, blocking: bool = True, timeout: float = math.inf) -> Iterator[None]:
+    """Exclude other threads and processes.
+
+    Raises BlockingIOError if it is still locked after `timeout`, or at once if not `blocking`.
+    """
     import filelock  # It imports asyncio, which the administrator's commands should not wait for.
 
     create_directory(path.parent)
     # Not thread-local: a generator that holds the lock may be closed by another thread.
     lock = filelock.FileLock(path, thread_local=False)
     try:
-        lock.acquire(blocking=blocking)
+        lock.acquire(-1 if timeout == math.inf else max(0, timeout), blocking=blocking)
     except filelock.Timeout:
         raise BlockingIOError(f"{path} is locked") from None
     try:
@@ -54,15 +84,37 @@ def lock_file(path: Path, blocking: bool = True) -> Iterator[None]:
         lock.release()
 
 
+@contextmanager
+def lock_state(path: Path, timeout: float = math.inf) -> Iterator[None]:
+    """Like `lock_file`, for a lock that is held briefly, and with the client's exceptions."""
+    deadline = time.monotonic() + timeout
+    description = f"{path} is locked by another process or thread, which may be paused"
+    with translate_write_errors(path.parent), ExitStack() as stack:
+
+        def acquire_lock(seconds: float) -> bool:
+            try:
+                stack.enter_context(lock_file(path, timeout=seconds))
+            except BlockingIOError:
+                return False
+            return True
+
+        if not acquire_lock(min(timeout, _FIRST_WARNING_SECONDS)):
+            if timeout > _FIRST_WARNING_SECONDS:
+                logger.warning("%s; still waiting", description)
+            if not acquire_lock(deadline - time.monotonic()):
+                raise RequestTimeoutError(f"timed out after {timeout:.3g} s: {description}")
+        yield
+
+
 class StateFile:
     """A JSON object that threads and processes sharing a kit update atomically."""
 
-    def __init__(self, directory: Path, name: str = "client.json") -> None:
+    def __init__(self, directory: Path, name: str = _CLIENT_FILE_NAME) -> None:
         self.path = directory / name
 
-    def read(self) -> dict[str, Any]:
+    def read(self, timeout: float = math.inf) -> dict[str, Any]:
         if sys.platform == "win32":  # It cannot replace a file that a reader has open.
-            with self.edit() as state:
+            with self.edit(timeout) as state:
                 return state
         return self._load()
 
@@ -70,6 +122,9 @@ class StateFile:
         try:
             state: dict[str, Any] = json.loads(self.path.read_bytes())
             format_version = state["format_version"]
+            for name, expected_type in _FIELD_TYPES.items():
+                if name in state and not isinstance(state[name], expected_type):
+                    raise TypeError(f"{name} is {state[name]!r}")
         except (FileNotFoundError, NotADirectoryError):
             return {"format_version": FORMAT_VERSION}
         except (OSError, ValueError, KeyError, TypeError) as error:
@@ -83,17 +138,12 @@ class StateFile:
         return state
 
     @contextmanager
-    def edit(self) -> Iterator[dict[str, Any]]:
+    def edit(self, timeout: float = math.inf) -> Iterator[dict[str, Any]]:
         """Yield the state under an exclusive lock, and save it if the caller changed it."""
-        try:
-            with lock_file(self.path.with_suffix(".lock")):
-                original = self._load()
-                state = dict(original)
-                yield state
-                if state != original:
-                    with stage_file(self.path) as temporary_path:
-                        temporary_path.write_text(json.dumps(state))
-        except OSError as error:
-            raise ConfigurationError(
-                f"cannot write client state {self.path}: {error}; pass a writable state_directory"
-            ) from error
+        with lock_state(self.path.with_suffix(".lock"), timeout):
+            original = self._load()
+            state = dict(original)
+            yield state
+            if state != original:
+                with stage_file(self.path) as temporary_path:
+                    temporary_path.write_text(json.dumps(state))

@@ -2,9 +2,8 @@
 
 import json
 import math
-import random
 import ssl
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from os import PathLike
 from pathlib import Path
@@ -14,23 +13,23 @@ from urllib.parse import quote, urlencode
 from layerfair.client.call import Call, DeadlineExceededError
 from layerfair.client.connection import Connection
 from layerfair.client.errors import (
+    ApiError,
     AuthenticationError,
-    PersistentFailureError,
-    RateLimitedError,
     RequestTimeoutError,
     RetryableError,
 )
-from layerfair.client.failover import select_ready_server
-from layerfair.client.pool import Probe, ServerPool
+from layerfair.client.pool import ServerPool
+from layerfair.client.retries import prepare_retry
 from layerfair.client.state import StateFile, get_state_directory
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.kit import load_kit
+from layerfair.protocol.kit import is_server_url, load_kit
 from layerfair.protocol.moves import SERVERS_HEADER
 
 Result = TypeVar("Result")
 
 DEFAULT_RETRY_TIMEOUT_SECONDS = 300.0
-_MAX_BACKOFF_SECONDS = 5.0
+# What a call learns about the servers is saved later if the state is locked for longer.
+_STATE_LOCK_SECONDS = 0.2
 
 
 def quote_path_segment(text: str) -> str:
@@ -65,8 +64,8 @@ class Transport:
         self.state_file = StateFile(self.state_directory)
         state = self.state_file.read()
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
-        urls = state["server_urls"] if is_same_kit else self.kit.server_urls
-        self.pool = ServerPool(urls, context, self.kit.member_index)
+        urls = list(filter(is_server_url, state.get("server_urls", ()))) if is_same_kit else []
+        self.pool = ServerPool(urls or self.kit.server_urls, context, self.kit.member_index)
         self.pool.revoked_serials = frozenset(state.get("revoked_serials", ()))
         # Servers close a connection that has presented no credential after one response.
         self.pool.probe_headers = {"Authorization": f"Bearer {self.kit.credential}"}
@@ -74,6 +73,9 @@ class Transport:
         if self.kit.member_id is not None:
             self.pool.on_announced_urls = self._adopt_urls
         self.failure_count = 0
+        self._has_unsaved_urls = self._has_unsaved_serials = False
+        # Kit URLs that answered when no learned one did, such as a proxy's.
+        self._fallback_urls: set[str] = set()
 
     def execute(
         self,
@@ -83,11 +85,11 @@ class Transport:
         retry_timeout: float | None = None,
     ) -> Result:
         """Run the idempotent `attempt` until it returns or raises a non-retryable error."""
-        call = Call(self.pool, self.kit.credential, timeout)
         if timeout is not None:
             retry_timeout = math.inf
         elif retry_timeout is None:
             retry_timeout = self.retry_timeout
+        call = Call(self.pool, self.kit.credential, timeout, retry_timeout)
         try:
             while True:
                 try:
@@ -100,51 +102,23 @@ class Transport:
                     call.credential = self.kit.credential
                     self.pool.probe_headers = {"Authorization": f"Bearer {call.credential}"}
                 except RetryableError as error:
-                    self._prepare_retry(call, error, retry_timeout)
+                    self._prepare_retry(call, error)
+        except ApiError as error:
+            error.follows_unanswered_write = call.has_unanswered_write
+            raise
         except DeadlineExceededError:
             limit = f"{retry_timeout:g} s without progress" if timeout is None else f"{timeout:g} s"
             causes = call.describe_errors()
             raise RequestTimeoutError(f"{description} timed out after {limit}{causes}") from None
 
-    def _prepare_retry(self, call: Call, error: RetryableError, retry_timeout: float) -> None:
-        """Wait until a server is ready, and make it the call's server."""
-
-        def sleep(seconds: float) -> None:
-            if call.get_failing_seconds() > retry_timeout:
-                raise DeadlineExceededError
-            call.sleep(seconds)
-
-        jitter = random.SystemRandom().uniform(1, 1.5)
-        is_first_failure = call.url not in call.errors
-        call.record_failure(error)
-        if isinstance(error, RateLimitedError):
-            sleep(error.retry_after * jitter)
-            return
+    def _prepare_retry(self, call: Call, error: RetryableError) -> None:
         self.failure_count += 1
-        self.pool.mark_failed(call.url)
-        probes: list[Probe] = []
-        while True:
-            # The delay is proportional to the outage so far, so a short outage is not prolonged.
-            backoff = min(0.05 + call.get_failing_seconds() / 10, _MAX_BACKOFF_SECONDS)
-            sleep(0 if is_first_failure else backoff * jitter)
-            is_first_failure = False
-            call.warn_if_stalled()
-            # On a slow link, a probe may outlast the selection that started it.
-            earlier = [probe for probe in probes if probe.error is None]
-            probes = [
-                probe
-                for url in call.rank_urls()
-                for probe in (*(p for p in earlier if p.url == url), self.pool.start_probe(url))
-            ]
-            ready_url = select_ready_server(self.pool, probes, sleep)
-            call.errors |= {probe.url: probe.error for probe in probes if probe.error}
-            errors = [call.errors.get(probe.url) for probe in probes]
-            persistent = [e.error for e in errors if isinstance(e, PersistentFailureError)]
-            if len(persistent) == len(errors):
-                raise persistent[0]
-            if ready_url:
-                call.url = ready_url
-                return
+        known_urls = self.pool.urls
+        prepare_retry(call, self.pool, error, self.kit.server_urls)
+        if call.url not in (*known_urls, *self.pool.urls) and call.url in self.kit.server_urls:
+            self._fallback_urls.add(call.url)
+            self._has_unsaved_urls = True
+            self.pool.set_urls([*self.pool.urls, call.url])
 
     def request_bytes(
         self,
@@ -190,9 +164,16 @@ class Transport:
         body: Any = None,
         query: Mapping[str, Any] | None = None,
         timeout: float | None = None,
+        required_keys: Sequence[str] = (),
     ) -> Any:
         """Like `request_bytes`, but return the parsed response, or None if it is empty."""
-        return self._send_request(Connection.read_json, method, path, body, query, timeout)
+        return self._send_request(
+            lambda reply: reply.read_json(*required_keys), method, path, body, query, timeout
+        )
+
+    def put_json(self, path: str, body: Any, timeout: float | None = None) -> None:
+        """Like `request_bytes`, for a route that answers with status 204."""
+        self._send_request(Connection.read_no_content, "PUT", path, body, None, timeout)
 
     def get_status(
         self, timeout: float | None = None, first_url: str | None = None
@@ -204,13 +185,12 @@ class Transport:
             call.url, first_url = first_url or call.url, None
             with call.open_response("GET", "/v1/status") as connection:
                 announced_urls = connection.response.headers.get(SERVERS_HEADER, "").split()
-                return connection.read_json(), announced_urls
+                return connection.read_json("servers"), announced_urls
 
         status, announced_urls = self.execute("GET /v1/status", attempt, timeout)
         if serials := set(status.get("revoked_serials", ())) - self.pool.revoked_serials:
             self.pool.revoked_serials |= serials
-            with suppress(ConfigurationError), self.state_file.edit() as state:
-                state["revoked_serials"] = sorted(serials.union(state.get("revoked_serials", ())))
+            self._has_unsaved_serials = True
         urls = [server["url"] for server in status["servers"]]
         if status.get("move") and self.pool.on_announced_urls:
             urls += status["move"]["server_urls"]
@@ -220,12 +200,23 @@ class Transport:
         return status
 
     def _adopt_urls(self, listed_urls: Iterable[str]) -> None:
-        urls = sorted(set(listed_urls))
+        urls, known_urls = set(listed_urls), set(self.pool.urls)
         # With no URL in common, this kit reaches the servers through a gateway or a tunnel.
-        if urls != sorted(self.pool.urls) and set(urls) & set(self.pool.urls):
-            self.pool.set_urls(urls)
-            with suppress(ConfigurationError), self.state_file.edit() as state:
+        if urls & known_urls and (all_urls := urls | self._fallback_urls) != known_urls:
+            self.pool.set_urls(list(all_urls))
+            self._has_unsaved_urls = True
+        if self._has_unsaved_urls or self._has_unsaved_serials:
+            with suppress(ConfigurationError, RequestTimeoutError):
+                self._save_state()
+
+    def _save_state(self) -> None:
+        with self.state_file.edit(_STATE_LOCK_SECONDS) as state:
+            if self._has_unsaved_urls:
+                urls = sorted(self.pool.urls)
                 state.update(kit_urls=list(self.kit.server_urls), server_urls=urls)
+            if serials := self.pool.revoked_serials:
+                state["revoked_serials"] = sorted(serials.union(state.get("revoked_serials", ())))
+        self._has_unsaved_urls = self._has_unsaved_serials = False
 
     def close(self) -> None:
         self.pool.close()

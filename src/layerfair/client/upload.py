@@ -13,6 +13,7 @@ from layerfair.client.errors import EvaluationWindowClosedError, RetryableError
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.transport import quote_path_segment
 
+RECEIPT_KEYS = ("update_id", "state", "round_number", "reason")
 # A busy server stops reading an upload until older ones have finished.
 _STALL_TIMEOUT_SECONDS = 120.0
 # A server loses what arrives before it starts reading the body if the connection is then cut. A
@@ -20,6 +21,12 @@ _STALL_TIMEOUT_SECONDS = 120.0
 _RETRY_BODY_DELAY_SECONDS = 0.2
 # Proxies commonly limit one header, or all of a request's headers, to 8 KiB.
 _MAX_EVALUATION_HEADER_BYTES = 4096
+
+
+def get_update_target(update_id: str) -> str:
+    """A reverse proxy may decode the slashes of a path and normalize it, but keeps the query."""
+    segment = quote_path_segment(update_id)
+    return f"/v1/updates/{segment}" + (f"?update_id={segment}" if "/" in update_id else "")
 
 
 def _split_evaluation(evaluation: Mapping[str, Any]) -> tuple[str, bytes | None]:
@@ -46,7 +53,7 @@ class Upload:
         file: DeltaFile,
         on_progress: ProgressCallback | None,
     ) -> None:
-        self._target = f"/v1/updates/{quote_path_segment(update_id)}"
+        self._target = get_update_target(update_id)
         self._base_version = base_version
         self._file = file
         self._on_progress = on_progress
@@ -78,7 +85,7 @@ class Upload:
             suppress(EvaluationWindowClosedError),  # A duplicate update still gets its receipt.
             call.open_response("PUT", target, headers, [content]) as connection,
         ):
-            connection.read_json()
+            connection.read_no_content()
 
     def _send(self, call: Call) -> dict[str, Any]:
         if self._unsent_evaluation:
@@ -87,7 +94,7 @@ class Upload:
         offset, is_retry = 0, call.url in self._confirmed_offsets
         if is_retry:
             with call.open_response("GET", f"/v1/uploads/{self._upload_id}") as connection:
-                offset = connection.read_json()["offset"]
+                offset = connection.read_json("offset")["offset"]
             # Socket buffers accept megabytes that never arrive, so the sent offset can stop
             # growing while the server's still does.
             if offset > self._confirmed_offsets[call.url]:
@@ -100,7 +107,7 @@ class Upload:
         with call.open_response(
             "PUT", self._target, headers, body, _STALL_TIMEOUT_SECONDS
         ) as connection:
-            receipt: dict[str, Any] = connection.read_json()
+            receipt: dict[str, Any] = connection.read_json(*RECEIPT_KEYS)
         return receipt
 
     def _iterate_body(self, call: Call, offset: int, is_retry: bool) -> Iterator[Buffer]:

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from layerfair._support.files import create_directory, replace_file
 from layerfair._support.paths import describe_missing_file
@@ -60,6 +61,21 @@ def is_same_certificate(first_pem: bytes, second_pem: bytes) -> bool:
     """
     first, second = (pem.partition(b"-----END")[0].split() for pem in (first_pem, second_pem))
     return first == second
+
+
+def has_valid_address(url: str) -> bool:
+    """Return whether a connection can be attempted to the host and port of `url`."""
+    try:
+        parts = urlsplit(url)
+        host = (parts.hostname or "").encode("idna")
+        return parts.port != 0 and re.fullmatch(rb"[!-~]+", host) is not None
+    except ValueError:
+        return False
+
+
+def is_server_url(url: object) -> bool:
+    is_https = isinstance(url, str) and re.fullmatch(r"https://[^\s@/]+(/[!-~]*)?", url)
+    return bool(is_https) and has_valid_address(str(url))
 
 
 def validate_member_id(member_id: str) -> str:
@@ -174,9 +190,10 @@ def load_kit(directory: str | os.PathLike[str]) -> Kit:
             f"{settings_path} has format_version {format_version!r}; expected {FORMAT_VERSION}"
         )
     urls = settings.get("server_urls")
-    if not (urls and isinstance(urls, list) and all(str(u).startswith("https://") for u in urls)):
+    if not (urls and isinstance(urls, list) and all(map(is_server_url, urls))):
         raise ConfigurationError(
-            f"{settings_path} has server_urls {urls!r}; expected a list of https:// URLs"
+            f"{settings_path} has server_urls {urls!r}; expected a list of https:// URLs "
+            "with valid hosts and ports"
         )
     if not re.fullmatch(r"[!-~]+", credential):
         raise ConfigurationError(f"{directory / 'credential'} must hold one line of ASCII text")

@@ -72,6 +72,7 @@ def _as_list(field_name: str, item_name: str, **other_fields: Schema) -> Content
 _TEXT: Content = {"text/plain": STRING}
 _BINARY: Content = {"application/octet-stream": {}}
 _MODEL_OR_STEPS: Content = {**_BINARY, STEP_MEDIA_TYPE: {}}
+_UPDATE_ID_QUERY = Parameter("query", "update_id", STRING, "Overrides a path that a proxy altered.")
 _NO_CONTENT: Mapping[int, Content] = {204: {}}
 _UPLOAD_ID = {"type": "string", "pattern": "^[A-Za-z0-9_-]{16,64}$"}
 _MODEL_HEADERS = {
@@ -125,7 +126,7 @@ _MEMBER_OPERATIONS = (
         "GET /readyz", "getReadiness", "public",
         "Check that this server reaches a majority and has caught up",
         {200: _TEXT}, ["unavailable"],
-        response_headers={"Layerfair-Reachable-Servers": STRING},
+        response_headers={"Layerfair-Reachable-Servers": STRING, "Layerfair-Disk-Failing": STRING},
     ),
     Operation(
         "GET /v1/openapi.json", "getDescription", "public", "Get this description",
@@ -165,6 +166,7 @@ _MEMBER_OPERATIONS = (
             "evaluation_window_closed", "length_required", "insufficient_storage",
         ],
         [
+            _UPDATE_ID_QUERY,
             Parameter("header", "Layerfair-Base-Version", COUNT, "The trained version.", True),
             Parameter(
                 "header", "Layerfair-Evaluation", STRING,
@@ -177,7 +179,7 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "GET /v1/updates/{update_id}", "getReceipt", "member", "Get an update's receipt",
-        {200: _as_json("Receipt")}, ["update_not_found"],
+        {200: _as_json("Receipt")}, ["update_not_found"], [_UPDATE_ID_QUERY],
     ),
     Operation(
         "GET /v1/uploads/{upload_id}", "getUploadOffset", "member",

@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from layerfair.protocol.readiness import DISK_FAILING_HEADER
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.problems import create_problem
 from layerfair.server.api.server_states import is_peer_table_current
@@ -38,6 +39,7 @@ async def get_readiness(request: web.Request) -> web.Response:
     else:
         details = "; ".join(problem.detail for problem in health.problems) or "it is starting"
         response = create_problem("unavailable", f"{name} is not ready: {details}")
+    response.headers[DISK_FAILING_HEADER] = str(health.has_problem("disk_failing")).lower()
     response.headers["Layerfair-Reachable-Servers"] = " ".join(server.url for server in reachable)
     return response
 

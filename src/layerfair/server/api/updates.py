@@ -25,9 +25,14 @@ from layerfair.server.spool import get_upload_path, get_upload_size, open_spool
 from layerfair.tensors.update_file import get_max_file_size
 
 INGEST_SLOTS = web.AppKey("ingest_slots", PrioritySemaphore)
-# aiohttp's default pattern for a path parameter excludes braces.
-_UPDATE_PATH = "/v1/updates/{update_id:[^/]+}"
+# aiohttp's default pattern for a path parameter excludes braces, and proxies decode slashes.
+_UPDATE_PATH = r"/v1/updates/{update_id:[\s\S]+}"
 routes = web.RouteTableDef()
+
+
+def _get_update_id(request: web.Request) -> str:
+    """Prefer the query's ID, since a proxy that decodes slashes also normalizes the path."""
+    return parse_update_id(request.query.get("update_id", request.match_info["update_id"]))
 
 
 def _parse_submission(request: web.Request) -> Submission:
@@ -35,7 +40,7 @@ def _parse_submission(request: web.Request) -> Submission:
     version = parse_integer("Layerfair-Base-Version", headers.get("Layerfair-Base-Version"))
     document = parse_json_object("Layerfair-Evaluation", headers.get("Layerfair-Evaluation"))
     return Submission(
-        update_id=parse_update_id(request.match_info["update_id"]),
+        update_id=_get_update_id(request),
         base=parse_evaluation(member_id, version, document),
         credential_key=request[CALLER].credential_key,
     )
@@ -92,7 +97,7 @@ async def put_update(request: web.Request) -> web.Response:
 
 @routes.get(_UPDATE_PATH)
 async def get_receipt(request: web.Request) -> web.Response:
-    member_id, update_id = get_member_id(request), parse_update_id(request.match_info["update_id"])
+    member_id, update_id = get_member_id(request), _get_update_id(request)
     outcome = await request.app[NODE].lookup.find_outcome(member_id, update_id)
     if outcome is None:
         raise RequestError("update_not_found", f"update_id {update_id!r} has not been admitted")
