@@ -128,6 +128,17 @@ class PerturbedModel(LocalModel):
         return perturb_weights(self.model)
 
 
+def test_the_loop_trains_again_in_place_of_a_damaged_update(kit_directory, caplog):
+    with Client(kit_directory) as client:
+        model = client.fetch_model()
+        path = client.transport.state_directory / "update.safetensors"
+        save_update(path, model, perturb_weights(model), EVALUATION, "float32")
+        flip_bit(path, -1)
+        assert list(iterate_versions(kit_directory, PerturbedModel(), once=True)) == [model.version]
+        client.fetch_model(model.version, timeout=60)
+    assert f"discarding the damaged update {path}" in caplog.text
+
+
 def test_an_unusable_state_directory_is_a_configuration_error(kit_directory):
     path = kit_directory / "kit.json"
     with pytest.raises(ConfigurationError, match=str(path)):

@@ -26,7 +26,7 @@ from layerfair.client.errors import (
 from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
-from layerfair.client.outbox import load_update, save_update
+from layerfair.client.outbox import discard_damaged_update, load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
 from layerfair.client.update_counter import UpdateCounter
@@ -127,6 +127,7 @@ class _MemberLoop:
     def _run_rounds(
         self, round_count: int | None, once: bool, evaluate_candidates: bool
     ) -> Generator[int, None, None]:
+        discard_damaged_update(self._outbox_path, self.client.upload_dtype)
         self.local_model.recover_training(self._outbox_path.exists())
         self._send_saved_update()
         status = self.client.get_status()

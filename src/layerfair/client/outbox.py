@@ -1,6 +1,7 @@
 """The trained update that is not yet acknowledged, kept on disk so that a restart resends it."""
 
 import json
+import logging
 import sys
 from collections.abc import Mapping
 from dataclasses import asdict, dataclass
@@ -9,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from layerfair._support.files import stage_file
+from layerfair._support.files import delete_file, stage_file
 from layerfair.client.delta_file import DeltaFile, UploadDtype, create_delta_file
 from layerfair.client.download import Model
 from layerfair.client.errors import DamagedFileError
@@ -23,6 +24,8 @@ from layerfair.client.state import translate_write_errors
 from layerfair.errors import ConfigurationError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors.model_file import view_weights
+
+logger = logging.getLogger("layerfair.client")
 
 FORMAT_VERSION = "2"
 
@@ -95,3 +98,14 @@ def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
         raise (ConfigurationError if isinstance(error, OSError) else DamagedFileError)(
             f"cannot read the saved update {path}: {error}; delete the file to train again"
         ) from error
+
+
+def discard_damaged_update(path: Path, upload_dtype: UploadDtype) -> None:
+    """Delete an update that cannot be sent. If an earlier attempt was admitted, that one stands."""
+    try:
+        if path.exists():
+            load_update(path, upload_dtype)
+    except DamagedFileError as error:
+        logger.warning("discarding the damaged update %s: %s", path, error.__cause__)
+        with translate_write_errors(path):
+            delete_file(path)
