@@ -6,3 +6,5 @@
 - **Fix:** Both strategies raise `ConfigurationError` if a round's weights are not theirs.
 - **Cost:** Such wrappers are unsupported. One comparison of the model per round.
 - **Test:** `tests/flower/test_flower_ambiguities.py::test_the_strategies_refuse_weights_that_a_wrapper_changed`
+- **First attempt:** It only raised. Flower's server then printed the error, but could not exit while its clients stayed
+  connected. `FairStrategy` now disconnects them first.

@@ -3,6 +3,7 @@
 import importlib
 import os
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -133,7 +134,9 @@ def create_strategy(accuracy):
     status, manager = flwr.common.Status(flwr.common.Code.OK, ""), flwr.server.SimpleClientManager()
     result = flwr.common.EvaluateRes(status, 1.0, 10, {"accuracy": accuracy})
     for client_id in "ab":
-        manager.register(SimpleNamespace(cid=client_id, evaluate=lambda *_, **__: result))
+        manager.register(
+            SimpleNamespace(cid=client_id, evaluate=lambda *_, **__: result, reconnect=Mock())
+        )
     return adapter.FairStrategy(), manager
 
 
@@ -145,6 +148,7 @@ def test_the_strategy_refuses_an_invalid_evaluation():
     strategy, manager = create_strategy(90.0)
     with pytest.raises(InvalidUpdateError, match="accuracy"):
         strategy.configure_fit(1, create_parameters(0), manager)
+    assert [client.reconnect.call_count for client in manager.all().values()] == [1, 1]
 
 
 def test_the_strategies_refuse_weights_that_a_wrapper_changed():

@@ -31,15 +31,11 @@ class LocalModel(Protocol):
         return {}
 
     def stage_training(self) -> None:
-        """Durably write the trained local state, before the update is saved."""
+        """Write the trained local tensors to `STAGED_FILE_NAME`, before the update is saved."""
         return
 
     def commit_training(self) -> None:
-        """Make the staged local state the current one, after the update has been saved."""
-        return
-
-    def recover_training(self, is_update_saved: bool) -> None:
-        """Commit what an interrupted loop staged if its update is saved, and else delete it."""
+        """Keep the trained local state, now that the update has been saved."""
         return
 
     def has_privacy_budget(self) -> bool:

@@ -28,6 +28,7 @@ from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
 from layerfair.client.outbox import discard_damaged_update, load_update, save_update
 from layerfair.client.progress import ConsoleReporter
+from layerfair.client.staged_tensors import commit_staged_tensors, delete_staged_tensors
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
 from layerfair.client.update_counter import UpdateCounter
 from layerfair.errors import ConfigurationError, LayerfairError
@@ -128,7 +129,10 @@ class _MemberLoop:
         self, round_count: int | None, once: bool, evaluate_candidates: bool
     ) -> Generator[int, None, None]:
         discard_damaged_update(self._outbox_path, self.client.upload_dtype)
-        self.local_model.recover_training(self._outbox_path.exists())
+        if self._outbox_path.exists():  # An interrupted loop may have staged local tensors.
+            commit_staged_tensors(self.client.transport.state_directory)
+        else:
+            delete_staged_tensors(self.client.transport.state_directory)
         self._send_saved_update()
         status = self.client.get_status()
         version = status["published_version"]
@@ -239,9 +243,11 @@ class _MemberLoop:
         except DivergedUpdateError as error:
             if is_first:
                 raise
+            delete_staged_tensors(self.client.transport.state_directory)
             self.local_model.discard_training()
             self._save_zero_update(base, evaluation, f"training diverged ({error})")
         else:
+            commit_staged_tensors(self.client.transport.state_directory)
             self.local_model.commit_training()
 
     def _save_zero_update(self, base: Model, evaluation: Evaluation, reason: str) -> None:

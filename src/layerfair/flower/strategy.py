@@ -26,18 +26,19 @@ from flwr.common import (
     FitIns,
     FitRes,
     Parameters,
+    ReconnectIns,
     Scalar,
     ndarrays_to_parameters,
 )
 from flwr.server import ClientManager
 from flwr.server.client_proxy import ClientProxy
-from flwr.server.server import evaluate_clients
+from flwr.server.server import evaluate_clients, reconnect_clients
 from flwr.server.strategy import FedAvg
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg as MessageFedAvg
 from flwr.serverapp.strategy import Result
 
-from layerfair.errors import ConfigurationError, InvalidUpdateError
+from layerfair.errors import ConfigurationError, InvalidUpdateError, LayerfairError
 from layerfair.flower.clients import has_positional_keys
 from layerfair.flower.conversion import (
     check_numeric_model,
@@ -59,6 +60,7 @@ logger = logging.getLogger("layerfair.flower")
 Reply = TypeVar("Reply")
 
 _EVALUATION_TIMEOUT_SECONDS = 3600.0
+_DISCONNECT_TIMEOUT_SECONDS = 30.0
 
 
 class _FairRounds:
@@ -165,6 +167,17 @@ class FairStrategy(FedAvg):
         return "FairStrategy()"
 
     def configure_fit(
+        self, server_round: int, parameters: Parameters, client_manager: ClientManager
+    ) -> list[tuple[ClientProxy, FitIns]]:
+        try:
+            return self._prepare_round(server_round, parameters, client_manager)
+        except LayerfairError:
+            # After an exception, Flower's server cannot exit while a client stays connected.
+            requests = [(client, ReconnectIns(None)) for client in client_manager.all().values()]
+            reconnect_clients(requests, None, _DISCONNECT_TIMEOUT_SECONDS)
+            raise
+
+    def _prepare_round(
         self, server_round: int, parameters: Parameters, client_manager: ClientManager
     ) -> list[tuple[ClientProxy, FitIns]]:
         if server_round == 1:

@@ -1,6 +1,5 @@
 """A PyTorch module as the member loop's `LocalModel`."""
 
-import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
@@ -16,10 +15,11 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.optim import Optimizer
 
-from layerfair._support.files import delete_file, stage_file, sync_path
+from layerfair._support.files import stage_file
 from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
 from layerfair.client.local_model import TrainingCancelledError
+from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
 from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
@@ -63,8 +63,8 @@ class ModuleState:
         self.module = module
         self.local_names = match_local_names(get_tensors(module), local_tensors)
         self.directory = state_directory
-        self._local_path = state_directory / "local.safetensors"
-        self._staged_path = state_directory / "local-trained.safetensors"
+        self._local_path = state_directory / LOCAL_FILE_NAME
+        self._staged_path = state_directory / STAGED_FILE_NAME
 
     def check_shared_layout(self, published: Arrays) -> None:
         """Raise InvalidModelError unless `published` has the module's names and shapes."""
@@ -161,14 +161,6 @@ class ModuleState:
         if self.local_names:
             with stage_file(self._staged_path) as temporary_path:
                 write_model(self.get_local_weights(), temporary_path)
-
-    def commit_staged_weights(self) -> None:
-        if self._staged_path.exists():
-            self._staged_path.replace(self._local_path)
-            sync_path(self._local_path if sys.platform == "win32" else self.directory)
-
-    def delete_staged_weights(self) -> None:
-        delete_file(self._staged_path)
 
     def load_local_weights(self, arrays: Arrays) -> None:
         try:
@@ -273,14 +265,7 @@ class TorchModel:
         self.state.stage_local_weights()
 
     def commit_training(self) -> None:
-        self.state.commit_staged_weights()
         self._local_weights = self.state.get_local_weights()
-
-    def recover_training(self, is_update_saved: bool) -> None:
-        if is_update_saved:
-            self.state.commit_staged_weights()
-        else:
-            self.state.delete_staged_weights()
 
     def has_privacy_budget(self) -> bool:
         return has_private_parameter(self.state.module.parameters())
@@ -295,8 +280,6 @@ class TorchModel:
         """Restore the tensors, and reset the optimizers, whose moments would stay NaN."""
         self.state.restore_tensors(self.get_base_arrays())
         self.state.module.zero_grad()
-        if self.is_sender:
-            self.state.delete_staged_weights()
         reset_optimizers(self._optimizers)
 
     def _get_shared_parameters(self) -> dict[str, torch.Tensor]:

@@ -126,6 +126,8 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def _infer_range(self, name: str, args: Any, kwargs: Any, output: Any) -> _Range | None:
         if name in _RANGE_BY_ACTIVATION or name in _PRODUCTS:
             return _RANGE_BY_ACTIVATION.get(name) or self._infer_product_range(args)
+        if name == "scalar_tensor":
+            return self.get_range(args[0])
         if not args or not output.numel():
             return None
         first = _merge_ranges(
