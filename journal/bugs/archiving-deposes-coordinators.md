@@ -12,5 +12,7 @@ than the heartbeats' timeout, and the successor started the same read.
 runs.
 
 **Cost.** One more request per 4,096 entries. Archiving still reads every unarchived update.
+On a heavily loaded machine, in three alternating runs with 200,000 entries, the longest block of the event loop fell
+from 2.41, 1.82 and 2.56 s to 0.41, 0.46 and 0.33 s. The read took 9.8 to 11.0 s instead of 8.1 to 9.3 s.
 
 **Test.** `tests/metadata/test_paged_reads.py`.
