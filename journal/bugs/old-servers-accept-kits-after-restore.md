@@ -11,3 +11,5 @@
 - **Rejected:** Considered, and not built. Stopping the old servers from the restored ones would let a rehearsal stop
   production, and misses those that are cut off. Refusing a restore while old servers answer forbids rehearsals, and
   misses those that return later. New credentials for all members would not invalidate the old ones on the old servers.
+
+**Test,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_old_servers_acknowledge_no_update_after_a_restore`

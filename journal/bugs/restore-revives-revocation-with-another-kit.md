@@ -10,3 +10,5 @@
 - **Cost:** **Still open:** a revocation through the HTTP API or on another machine, after the latest backup or access
   command. Only the lost servers knew of it, so no input of a restore can reveal it.
 - **Test:** `tests/admin/test_restore_records.py::test_revocation_with_a_copied_kit_survives_a_restore`
+
+**Test of the open part,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_revocation_through_the_http_api_survives_a_restore`

@@ -1,0 +1,83 @@
+"""Open bugs of restores, upgrades and clocks. README.md lists them under "Known issues"."""
+
+import json
+from contextlib import closing, suppress
+
+import pytest
+from faults.namespaces import find_libfaketime
+from support.backups import restore_cluster
+from support.cluster import start_cluster, wait_until
+from support.commands import run_command
+from support.injection import wait_until_healthy
+from support.known_issues import check_promise, mark_known_issue
+from support.raw_api import RawApi, connect_members
+from support.released import extract_release, open_released_cluster
+
+
+@mark_known_issue("nothing tells a running deployment that its backup was restored")
+def test_old_servers_acknowledge_no_update_after_a_restore(tmp_path):
+    with start_cluster(tmp_path / "source") as source:
+        member = connect_members(source)[0]  # Its kit has the old address.
+        model = member.fetch_model()
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        with restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1):
+            status = member.put_update("after-restore", model).status
+    check_promise(status != 200, "the old server acknowledged an update")
+
+
+@mark_known_issue("only commands record a revocation outside the servers")
+def test_revocation_through_the_http_api_survives_a_restore(tmp_path):
+    with start_cluster(tmp_path / "source") as source:
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        body = json.dumps({"member_id": "member-001"}).encode()
+        assert (
+            RawApi(source.admin_kit).request("POST", "/v1/admin/members/revoke", body).status < 300
+        )
+        assert connect_members(source)[0].request("GET", "/v1/status").status == 401
+    with restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1) as restored:
+        member = RawApi(restored.admin_kit)
+        member.kit = connect_members(source)[0].kit
+        status = member.request("GET", "/v1/status").status
+    assert status in (200, 401)
+    check_promise(status == 401, "the revoked credential is valid again")
+
+
+@mark_known_issue("a new coordinator subtracts its predecessor's wall time from its own")
+def test_round_stays_open_when_the_clock_of_the_next_coordinator_is_ahead(tmp_path):
+    if not (library_path := find_libfaketime()):
+        pytest.skip("needs libfaketime")
+    environment = {
+        "LD_PRELOAD": str(library_path),
+        "FAKETIME": "+3600",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
+    with start_cluster(tmp_path, server_count=3, round_seconds=1800) as cluster:
+        member = connect_members(cluster)[0]
+        assert member.put_update("pending", member.fetch_model()).status == 200
+        for server in cluster.servers:
+            server.stop()
+            server.start(environment)
+            wait_until_healthy(cluster)
+        with suppress(TimeoutError):
+            wait_until(lambda: member.request("GET", "/v1/status").json.get("published_version"))
+        response = wait_until(lambda: (r := member.request("GET", "/v1/model")).status == 200 and r)
+    check_promise(response.headers["Layerfair-Version"] == "0", "the round closed early")
+
+
+@mark_known_issue("0.1.0 does not handle a newer format, and cannot be changed")
+def test_last_server_of_the_first_release_answers_503(tmp_path):
+    cluster, _ = open_released_cluster("0.1.0", tmp_path, 3)
+    environment, (*upgraded, last) = extract_release("0.1.0", tmp_path / "old"), cluster.servers
+    with closing(cluster):
+        for server in cluster.servers:
+            server.start(environment)
+        cluster.wait_until_ready()
+        for server in upgraded:
+            server.stop()
+            server.start()
+        for server in upgraded:
+            server.wait_until_ready()
+        administrator = RawApi(cluster.admin_kit, last.config.server_index)
+        statuses = {administrator.request("GET", "/v1/model").status for _ in range(20)}
+    check_promise(statuses == {503}, f"the old server answered {statuses}")
