@@ -8,6 +8,7 @@ import sys
 import numpy as np
 import pytest
 from support.cluster import create_small_weights, start_cluster
+from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION, perturb_weights, publish_next_version
 from support.proxies import copy_kit
 
@@ -165,6 +166,28 @@ def test_a_kit_that_becomes_writable_keeps_its_state(kit_directory, tmp_path, mo
         patch.setattr(os, "access", lambda path, mode: path != kit_directory)
         with Client(kit_directory) as first_client:
             first_client.fetch_model()
+    with Client(kit_directory) as client:
+        assert client.transport.state_directory == first_client.transport.state_directory
+
+
+@mark_known_issue("a kit that becomes read-only starts with a new state")
+def test_a_kit_that_becomes_read_only_keeps_its_state(kit_directory, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
+    with Client(kit_directory) as client:
+        version = client.fetch_model().version
+    monkeypatch.setattr(os, "access", lambda path, mode: not path.is_relative_to(kit_directory))
+    with Client(kit_directory) as client:
+        state = client.transport.state_file.read()
+    check_promise(state.get("version") == version, f"the state is {state}")
+
+
+def test_a_prepended_certificate_keeps_the_state(kit_directory, tmp_path):
+    with Client(kit_directory) as first_client:
+        first_client.fetch_model()
+    other = start_cluster(tmp_path / "other")
+    other.close()
+    path = kit_directory / "ca.pem"
+    path.write_bytes(other.servers[0].config.ca_path.read_bytes() + path.read_bytes())
     with Client(kit_directory) as client:
         assert client.transport.state_directory == first_client.transport.state_directory
 

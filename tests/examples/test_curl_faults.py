@@ -6,8 +6,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from cryptography import x509
 from safetensors.numpy import load_file, save_file
 from support.cluster import create_small_weights, start_cluster, wait_until
+from support.known_issues import check_promise, mark_known_issue
 from support.members import publish_next_version
 from support.nginx import run_nginx
 from support.proxies import copy_kit
@@ -75,6 +77,19 @@ def test_the_page_of_a_proxy_is_no_acknowledgement(cluster, run_member, tmp_path
             result = run_member(kit, *PROGRAM)
             assert (result.returncode, result.stdout) == (1, "")
             assert "in place of layerfair with HTTP 200: Sign in" in result.stderr
+
+
+@mark_known_issue("member.sh keeps no state, so it ignores revoked_serials")
+def test_a_revoked_certificate_gets_no_credential(cluster, run_member, tmp_path):
+    server = cluster.servers[0]
+    certificate_path = server.config.directory / "server.pem"
+    serial = x509.load_pem_x509_certificate(certificate_path.read_bytes()).serial_number
+    status = json.dumps({"published_version": 0, "revoked_serials": [f"{serial:x}"]})
+    directives = {"api": f"if ($uri ~ /status) {{ return 200 '{status}'; }}"}
+    with run_nginx(tmp_path, certificate_path, server.url, directives) as url:
+        kit = copy_kit(cluster.member_kits["member-001"], tmp_path / "kit", [f"{url}/api"])
+        assert run_member(kit, *PROGRAM).returncode == 0
+        check_promise(run_member(kit, *PROGRAM).returncode != 0, "the server was used again")
 
 
 def test_any_valid_evaluation_is_sent(cluster, run_member, tmp_path):

@@ -5,6 +5,7 @@ import json
 import logging
 import math
 import os
+import re
 import sys
 import time
 from collections.abc import Iterator
@@ -30,18 +31,33 @@ def get_user_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser() / "layerfair"
 
 
+def _has_state(directory: Path) -> bool:
+    return os.path.exists(directory / _CLIENT_FILE_NAME)
+
+
+def _find_member_directory(kit: Kit, parent_directory: Path) -> Path:
+    """Use the first certificate's, unless a proxy's was put before one that has state."""
+    pem = kit.ca_path.read_bytes()
+    certificates = [
+        pem.partition(b"-----END")[0],
+        *re.findall(rb"(?s)-----BEGIN.*?(?=-----END)", pem),
+    ]
+    texts = [b"".join(text.split()) + str(kit.member_id).encode() for text in certificates]
+    paths = [parent_directory.absolute() / hashlib.sha256(text).hexdigest()[:16] for text in texts]
+    return next(filter(_has_state, paths), paths[0])
+
+
 def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
     """Return a directory specific to the kit's deployment and member.
 
     The CA certificate identifies the deployment, so a kit directory that is provisioned again
     starts with no state.
     """
-    first_certificate = b"".join(kit.ca_path.read_bytes().partition(b"-----END")[0].split())
-    key = hashlib.sha256(first_certificate + str(kit.member_id).encode()).hexdigest()[:16]
     if parent_directory is not None:
-        return parent_directory.expanduser().absolute() / key
-    in_kit, in_home = kit.directory / "state" / key, get_user_state_directory().absolute() / key
-    is_in_kit, is_in_home = (os.path.exists(path / _CLIENT_FILE_NAME) for path in (in_kit, in_home))
+        return _find_member_directory(kit, parent_directory.expanduser())
+    in_kit = _find_member_directory(kit, kit.directory / "state")
+    in_home = _find_member_directory(kit, get_user_state_directory())
+    is_in_kit, is_in_home = _has_state(in_kit), _has_state(in_home)
     if os.access(in_kit.parent if in_kit.parent.exists() else kit.directory, os.W_OK):
         return in_home if is_in_home and not is_in_kit else in_kit
     if is_in_kit and not is_in_home and kit.member_id is not None:
