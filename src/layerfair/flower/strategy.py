@@ -173,7 +173,8 @@ class FairStrategy(FedAvg):
             return self._prepare_round(server_round, parameters, client_manager)
         except LayerfairError:
             # After an exception, Flower's server cannot exit while a client stays connected.
-            requests = [(client, ReconnectIns(None)) for client in client_manager.all().values()]
+            clients = client_manager.all().values() if client_manager else ()
+            requests = [(client, ReconnectIns(None)) for client in clients]
             reconnect_clients(requests, None, _DISCONNECT_TIMEOUT_SECONDS)
             raise
 
