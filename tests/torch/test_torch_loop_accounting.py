@@ -8,6 +8,7 @@ from support.torch_models import adapter, create_cluster, evaluate, torch
 
 from layerfair import Client
 from layerfair.client import member
+from layerfair.errors import InvalidModelError
 
 
 @pytest.mark.parametrize("outcome", ["late", "rejected"])
@@ -103,3 +104,17 @@ def test_a_removed_setting_returns_to_its_default_in_a_later_loop(tmp_path):
             rates.append(settings["rate"])
         rounds.close()
     assert rates == [5.0, 0.05]
+
+
+def test_damaged_local_tensors_are_refused(tmp_path):
+    model, options = create_model(), {"local_tensors": ["2.*"]}
+    with create_cluster(tmp_path, model) as cluster:
+        list(
+            adapter.iterate_rounds(
+                kit_directory := cluster.member_kits["a"], model, evaluate, once=True, **options
+            )
+        )
+        content = (path := next(kit_directory.rglob("local.safetensors"))).read_bytes()
+        path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+        with pytest.raises(InvalidModelError, match=r"local\.safetensors.*checksum"):
+            adapter.load_latest_model(kit_directory, model, **options)

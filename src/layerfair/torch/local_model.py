@@ -18,14 +18,16 @@ from torch.optim import Optimizer
 from layerfair._support.files import stage_file
 from layerfair.client import Model
 from layerfair.client.buffers import copy_weights
+from layerfair.client.file_checksums import CHECKSUM_PLACEHOLDER, verify_checksum, write_checksum
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
+from layerfair.client.state import translate_write_errors
 from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError, InvalidUpdateError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
-from layerfair.tensors.model_file import map_weights, write_model
+from layerfair.tensors.model_file import view_weights, write_model
 from layerfair.torch.modes import revert_evaluation_state, use_evaluation_mode, use_training_mode
 from layerfair.torch.optimizer_reset import reset_optimizers
 from layerfair.torch.recorder import (
@@ -159,8 +161,9 @@ class ModuleState:
 
     def stage_local_weights(self) -> None:
         if self.local_names:
-            with stage_file(self._staged_path) as temporary_path:
-                write_model(self.get_local_weights(), temporary_path)
+            with translate_write_errors(self._staged_path), stage_file(self._staged_path) as path:
+                write_model(self.get_local_weights(), path, CHECKSUM_PLACEHOLDER)
+                write_checksum(path)
 
     def load_local_weights(self, arrays: Arrays) -> None:
         try:
@@ -176,12 +179,13 @@ class ModuleState:
         if not self.local_names or not self._local_path.exists():
             return self.local_names
         try:
-            saved = map_weights(self._local_path)[0]
+            verify_checksum(content := np.fromfile(self._local_path, np.uint8))
+            saved = view_weights(content)[0]
             load_arrays(self.module, {n: saved[n] for n in self.local_names & saved.keys()})
-        except (ValueError, RuntimeError) as error:
+        except (OSError, ValueError, RuntimeError) as error:
             raise InvalidModelError(
                 f"cannot load the local tensors from {self._local_path}: {error}. "
-                "Delete the file to start from the module's own values"
+                "Restore the file from a backup, or delete it to start from the module's own values"
             ) from error
         return self.local_names - saved.keys()
 
