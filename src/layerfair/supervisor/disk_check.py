@@ -157,7 +157,7 @@ async def find_disk_fault(
         if may_have_quorum or suspicion:
             with suppress(UnavailableError):
                 found = await _check_against_quorum(config, disk, peers, reports)
-                return fault or found or defect
+                return "; ".join(filter(None, [fault or found, defect])) or None
         if suspicion:
             obstacle = f"{suspicion}; a rejoin needs a majority of servers with intact disks"
         else:

@@ -27,6 +27,7 @@ MAX_FIRST_FILE_SCRUB_SECONDS = 600.0
 MIN_MISMATCH_COUNT = 2
 """Hashes can also differ briefly during a compaction."""
 CORRUPTION = "the etcd database is corrupt"
+OUTVOTED = "the etcd database differs from that of a majority of servers"
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +58,7 @@ class Scrubber:
             mismatch_count = mismatch_count + 1 if is_mismatch else 0
             is_confirmed = mismatch_count >= MIN_MISMATCH_COUNT
             if outcome is Outcome.CORRUPT or (outcome is Outcome.OUTVOTED and is_confirmed):
-                self._set_state("disputed", CORRUPTION)
+                self._set_state("disputed", CORRUPTION if outcome is Outcome.CORRUPT else OUTVOTED)
                 return comparison
             if outcome is Outcome.AGREED or (outcome is Outcome.PARTLY_AGREED and is_new):
                 self._set_state("verified", None)

@@ -39,7 +39,7 @@ from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.replacement import announce_machine
-from layerfair.supervisor.scrub import CORRUPTION, Scrubber
+from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.standalone import prepare_database, watch_database
 from layerfair.supervisor.stores import open_local_etcd
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
@@ -213,7 +213,7 @@ class _Supervisor:
         self._damage = CORRUPTION
         self._has_served_damage |= scrubber.first_verified.is_set()
         if comparison.outcome is Outcome.OUTVOTED:
-            await self._disk.save_fault(CORRUPTION)
+            await self._disk.save_fault(OUTVOTED)
         else:
             # The member's vote may be needed by the only intact one, also to repair other members.
             await get_first_result(
