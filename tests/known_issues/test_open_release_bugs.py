@@ -1,0 +1,30 @@
+"""Open limits of releases and of the list of discarded versions."""
+
+from support.known_issues import check_promise, mark_known_issue
+
+from layerfair.aggregation import EvaluationSummary
+from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+from layerfair.rounds.discarded_versions import MAX_RANGE_COUNT, merge_ranges
+
+
+@mark_known_issue("one member's clear loss delays a release by only three candidates")
+def test_candidate_that_ruins_one_member_never_wins():
+    pairs = {
+        member_id: PairedEvaluation(
+            EvaluationSummary(0.5, accuracy, 1000), EvaluationSummary(0.5, 0.9, 1000)
+        )
+        for member_id, accuracy in zip("abcde", [0.2, *[0.902] * 4], strict=True)
+    }
+    state, outcomes = ReleaseState(), []
+    for _ in range(4):
+        decision, state = decide_candidate(
+            state, pairs, list(pairs), age=9, interval=10, has_release=True, active_count=5
+        )
+        outcomes.append(decision.outcome)
+    check_promise("won" not in outcomes, outcomes)
+
+
+@mark_known_issue("beyond 32 restores, expired good versions are listed as discarded")
+def test_expired_good_version_is_not_listed_as_discarded():
+    ranges = tuple((version, version) for version in range(0, 2 * (MAX_RANGE_COUNT + 1), 2))
+    check_promise(merge_ranges(ranges) == ranges, merge_ranges(ranges)[0])
