@@ -11,3 +11,4 @@
 - **Cost:** With one more server down, rounds wait. Values of earlier releases have no checksum; for those, both servers
   answer 503 until a third decides, which can still be a copy.
 - **Test:** `tests/supervisor/test_metadata_scrubs.py`, `test_corrupt_value_never_replaces_the_intact_one`.
+- **Still open:** The remaining case is an expected failure in `tests/supervisor/test_open_disk_bugs.py`.

@@ -17,3 +17,4 @@
 - **Test:** `tests/supervisor/test_disk_evidence.py`, `test_reverted_disk_does_not_vote`,
   `test_evidence_of_a_peer_outlasts_that_peer` and
   `test_rebooted_majority_says_why_it_waits_until_its_disks_are_confirmed`.
+- **Still open:** The remaining case is an expected failure in `tests/supervisor/test_open_disk_bugs.py`.

@@ -8,3 +8,4 @@
 - **Cost:** A file-by-file revert of the whole directory after a reboot still passes, and so does a snapshot under a
   clock that was set back.
 - **Test:** `tests/supervisor/test_disk_evidence.py`, `test_disk_of_an_earlier_release_is_not_exempt`.
+- **Still open:** The remaining case is an expected failure in `tests/supervisor/test_open_disk_bugs.py`.
