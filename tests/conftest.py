@@ -1,6 +1,19 @@
+import os
+
 import pytest
 
+from layerfair.cluster import ports
 from layerfair.metadata.sqlite import SqliteStore, create_database
+
+
+def pytest_configure():
+    """Give each worker its own ports, since a test may release a block and reserve it again.
+
+    They are above those of the commands that tests run, and below Linux's ephemeral ports.
+    """
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    ports.BASE_PORTS = range(16_384, 32_768, ports.BLOCK_SIZE)[worker_index::worker_count]
 
 
 @pytest.fixture
