@@ -4,7 +4,7 @@ import errno
 import os
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
@@ -59,12 +59,24 @@ def stage_file(path: Path) -> Iterator[Path]:
         temporary_path.unlink(missing_ok=True)
 
 
-def replace_file(path: Path, content: bytes, mode: int = 0o600) -> None:
+def inherit_owner(path: Path) -> None:
+    """As root, give `path` to its directory's owner, whose later commands must open it."""
+    if sys.platform != "win32" and os.geteuid() == 0:
+        status = path.parent.stat()
+        with suppress(OSError):  # Some file systems have no owners, or map root to another user.
+            os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
+
+
+def replace_file(
+    path: Path, content: bytes, mode: int = 0o600, inherits_owner: bool = False
+) -> None:
     """Write `path` atomically and durably."""
     create_directory(path.parent)
     with stage_file(path) as temporary_path:
         temporary_path.touch(mode)
         temporary_path.write_bytes(content)
+        if inherits_owner:
+            inherit_owner(temporary_path)
 
 
 def delete_file(path: Path) -> None:

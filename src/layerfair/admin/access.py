@@ -37,7 +37,7 @@ def _write_unless_older(directory: Path, access_list: dict[str, Any]) -> None:
         with suppress(FileNotFoundError, ValueError, KeyError, TypeError):
             if _get_order(json.loads(path.read_bytes())) > _get_order(access_list):
                 return
-        replace_file(path, json.dumps(access_list).encode())
+        replace_file(path, json.dumps(access_list).encode(), inherits_owner=True)
 
 
 def save_access_list(session: AdminSession) -> None:

@@ -89,7 +89,7 @@ def extend_file(directory: Path, addition: KitRecord) -> bool:
     """Return whether the record in `directory` has changed."""
     with lock_records(directory):
         if (merged := (record := _read_file(directory)).merge(addition)) != record:
-            replace_file(directory / _FILE_NAME, encode_json(merged))
+            replace_file(directory / _FILE_NAME, encode_json(merged), inherits_owner=True)
     return merged != record
 
 

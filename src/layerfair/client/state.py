@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-from layerfair._support.files import create_directory, stage_file
+from layerfair._support.files import create_directory, inherit_owner, stage_file
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit
@@ -95,6 +95,7 @@ def lock_file(path: Path, blocking: bool = True, timeout: float = math.inf) -> I
     except filelock.Timeout:
         raise BlockingIOError(f"{path} is locked") from None
     try:
+        inherit_owner(path)
         yield
     finally:
         lock.release()
