@@ -79,7 +79,9 @@ def create_optimizer(model, module_name, **settings):
 
     function = FunctionType(step.__code__, {"__name__": module_name})
     optimizer_class = type(
-        "Custom", (optim.Optimizer,), {"step": function, "__module__": module_name}
+        "Yogi" if module_name.endswith("yogi") else "Custom",
+        (optim.Optimizer,),
+        {"step": function, "__module__": module_name},
     )
     return optimizer_class(model.parameters(), {"lr": 0.1, "weight_decay": 0.5, **settings})
 

@@ -35,17 +35,19 @@ _MASKING_MODULES = {f"pytorch_optimizer.optimizer.{name}" for name in ("magma", 
 _DECOUPLING_KEYS = (
     "decouple",
     "decouple_weight_decay",
+    "decoupled",
     "decoupled_decay",
     "decoupled_weight_decay",
     "weight_decouple",
 )
-# The modules of torch-optimizer that have an L2 penalty and none of those keys.
-_L2_MODULES = {
-    f"torch_optimizer.{name}"
-    for name in (
-        "accsgd", "adabound", "aggmo", "apollo", "diffgrad", "lars", "madgrad", "novograd", "pid",
-        "shampoo", "swats", "yogi",
-    )
+# Classes of other packages that have an L2 penalty and none of those keys.
+_L2_CLASS_NAMES = {
+    "AccSGD", "AdaBound", "AggMo", "Apollo", "DiffGrad", "LARS", "MADGRAD", "NAdamLegacy", "PID",
+    "SWATS", "Shampoo", "Yogi",
+}  # fmt: skip
+# These decay the weights outside the gradient, whatever their keys say.
+_DECOUPLED_CLASS_NAMES = {
+    "Adan", "DAdaptAdan", "DAdaptSGD", "Kron", "Lamb", "NovoGrad", "NvNovoGrad",
 }  # fmt: skip
 _DECORATOR_PACKAGES = ("torch.utils.", "torch._dynamo.")
 # The code of PyTorch's wrapper that calls the hooks around a step function `func`.
@@ -92,11 +94,21 @@ def has_l2_penalty(optimizer: Optimizer, group: Mapping[str, Any]) -> bool:
     """Return whether the group's `weight_decay` is known to be part of the gradient."""
     algorithm = find_algorithm(cast(type, type(optimizer)))
     names = {b.__name__ for b in algorithm.__mro__ if b.__module__.startswith("torch.optim.")}
-    if not names.isdisjoint({"Adafactor", "AdamW", "Muon"}):
+    if (
+        not names.isdisjoint({"Adafactor", "AdamW", "Muon"})
+        or algorithm.__name__ in _DECOUPLED_CLASS_NAMES
+    ):
         return False
     if (keys := group.keys() & _DECOUPLING_KEYS) or names != {"Optimizer"}:
         return not any(group[key] for key in keys)
-    return group.get("weight_decay_type") == "grad" or algorithm.__module__ in _L2_MODULES
+    return (
+        group.get("weight_decay_type") in ("grad", "l2")
+        or getattr(optimizer, "_weight_decouple", None) is False
+        or (
+            algorithm.__name__ in _L2_CLASS_NAMES
+            and algorithm.__module__.startswith(_KNOWN_PACKAGES)
+        )
+    )
 
 
 def hook_inherited_step(optimizer: Optimizer) -> bool:
