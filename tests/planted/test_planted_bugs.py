@@ -1,13 +1,21 @@
 """The checker reports each planted bug, and nothing in the same scenario without the bug."""
 
+import random
+from contextlib import closing
+
 import pytest
 from faults.testbed import assert_compact_rounds, create_weights
 from support.cluster import start_cluster, wait_until
-from support.injection import Injector, check_directory
+from support.commands import run_command
+from support.injection import FAULT_TIMEOUT_SECONDS, Injector, check_directory
 
+from layerfair.protocol.kit import load_kit
 from layerfair.verification import Workload
+from layerfair.verification.http_session import HttpSession
 
 AUDIT_TIMEOUT_SECONDS = 30
+# A restart of the paused coordinator would drop its transaction, and the fault would not fire.
+CONSTANTS = {"unfenced_coordinator": {"processes.control_monitor._MAX_IDLE_SECONDS": 3600.0}}
 
 
 def lose_power_everywhere(cluster, injector, workload):
@@ -28,12 +36,33 @@ def fail_publications(point):
     return inject_faults
 
 
+def record_idle_status(cluster, workload):
+    """Record statuses in the history until every closed round is published."""
+    kit = load_kit(cluster.admin_kit)
+
+    def is_idle():
+        event = session.get_status()
+        status = event.response
+        return event.status == 200 and status["published_version"] == status["open_round"] - 1
+
+    with closing(HttpSession(kit, workload.writer, random.Random(0), kit.server_urls)) as session:
+        wait_until(is_idle, FAULT_TIMEOUT_SECONDS)
+
+
 def pause_coordinator_before_publication(cluster, injector, workload):
+    """An accepted late publication makes the successor publish the later versions again.
+
+    While no round closes, the last of them stays the latest, so both of its digests are recorded.
+    """
     injector.arm("before_publish", "pause")
     injector.wait_for_fault(cluster, "before_publish", "pause")
     workload.wait_for_rounds(4)
+    run_command(cluster.admin_kit, "cluster", "pause")
+    record_idle_status(cluster, workload)
     injector.resume()
     injector.wait_for_delivery()
+    record_idle_status(cluster, workload)
+    run_command(cluster.admin_kit, "cluster", "resume")
     expected_count = workload.acknowledgement_count + 1
     wait_until(lambda: workload.acknowledgement_count >= expected_count)
 
@@ -78,7 +107,8 @@ SCENARIOS = {
 @pytest.mark.parametrize("bug_name", SCENARIOS)
 def test_checker_reports_exactly_the_planted_runs(tmp_path, monkeypatch, bug_name, is_planted):
     inject_faults, expected_check = SCENARIOS[bug_name]
-    injector = Injector(tmp_path, monkeypatch, bug_name if is_planted else "")
+    constants = CONSTANTS.get(bug_name)
+    injector = Injector(tmp_path, monkeypatch, bug_name if is_planted else "", constants)
     settings = {"round_seconds": 0.2, "evaluation_timeout": 0.2}
     with (
         start_cluster(tmp_path, create_weights(), 3, member_count=10, **settings) as cluster,
