@@ -167,7 +167,7 @@ def _compare_models(
     """Return the result, and `state` with the members' scores. A tie goes to the next metric."""
     result = _compare_failures(measured, outlier_limit)
     if not has_release:
-        result = result or _Result(True, "it is the first release", is_strong=True)
+        result = result or _Result(True, "it is the first release of this model", is_strong=True)
     if all_pairs := list_score_pairs(measured, quorum):
         pairs = all_pairs[0]
         if pairs.metric != state.metric:

@@ -56,6 +56,16 @@ def print_release_report(
         f"evaluated by {format_count(report['evaluation_count'], 'member')}\n"
         f"{str(report.get('outcome', 'released')).capitalize()}: {report['reason']}"
     )
+    if headline := report["headline"]:
+        figures = headline["all_members"]
+        typer.echo(
+            f"Headline: {headline['metric'].replace('_', ' ')} of the "
+            f"{format_count(figures['member_count'], 'member')} with a known score: worst 10% "
+            f"{format_percentage(figures['worst_decile'])}, "
+            f"mean {format_percentage(figures['mean'])}"
+        )
+    for line in _describe_accuracy_fallback(report):
+        typer.echo(line)
     _print_statistics(report)
     _print_members(report, member_limit)
 
@@ -86,7 +96,7 @@ def _print_statistics(report: Report | ReleaseReport | CandidateReport) -> None:
     typer.echo()
 
 
-def _list_events(report: Report) -> list[str]:
+def _describe_accuracy_fallback(report: Report | ReleaseReport | CandidateReport) -> list[str]:
     lines = []
     headline, balanced = report["headline"], report["scores"].get("balanced_accuracy")
     if headline and balanced:
@@ -96,6 +106,11 @@ def _list_events(report: Report) -> list[str]:
                 f"The figures above use the accuracy of {format_count(count, 'member')} "
                 "without a confusion matrix"
             )
+    return lines
+
+
+def _list_events(report: Report) -> list[str]:
+    lines = _describe_accuracy_fallback(report)
     if count := report["failed_evaluation_count"]:
         lines.append(f"{format_count(count, 'evaluation')} failed with a NaN or infinite loss")
     if count := report["local_tensor_evaluation_count"]:

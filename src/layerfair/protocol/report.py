@@ -86,6 +86,7 @@ class Summary(TypedDict):
     outlier_count: Count
     member_count: Count
     revoked_member_count: Count | None
+    newly_revoked_member_count: Count | None
     evaluation_count: Count
     failed_evaluation_count: Count
     local_tensor_evaluation_count: Count

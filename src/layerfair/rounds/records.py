@@ -246,6 +246,8 @@ class Commitment:
     """The members of `revoked_member_count`, since format version 4."""
     has_merged_scores: bool = False
     """False before format version 4: `all_members` ignores failures and omitted scores."""
+    newly_revoked_member_count: int | None = None
+    """Those of `revoked_member_ids` that the previous round lacks. None if it recorded no IDs."""
 
 
 @dataclass(frozen=True)

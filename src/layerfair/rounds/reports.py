@@ -113,6 +113,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "outlier_count": len(publication.outlier_member_ids),
         "member_count": member_count,
         "revoked_member_count": revoked_count,
+        "newly_revoked_member_count": commitment.newly_revoked_member_count,
         "evaluation_count": len(evaluations),
         "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
         "local_tensor_evaluation_count": sum(entry.uses_local_tensors for entry in evaluations),

@@ -48,7 +48,7 @@ STATE_KEYS = (
     keys.REPLACEMENT,
     keys.RELEASES,
 )
-# Besides the strategy and the policy's settings, these affect a round's step, coverage or duration.
+# Besides the strategy and the policy's settings, these affect a round's step, report or duration.
 _REPORTED_SETTINGS = (
     "round_seconds",
     "evaluation_timeout",
@@ -57,6 +57,7 @@ _REPORTED_SETTINGS = (
     "step_encoding",
     "release_interval",
     "release_approval",
+    "report_visibility",
 )
 
 
@@ -113,14 +114,16 @@ def close_round(
     record = freeze_inputs(state, details, now)
     schema_version = state.replacement_version or state.open_round.schema_version
     next_round = OpenRound(number + 1, now, state.rollback_version, schema_version)
-    return Transaction(
-        get_revisions(state_snapshot, *STATE_KEYS),
-        puts={
-            build_key(keys.ROUNDS, number): encode_json(record),
-            keys.OPEN_ROUND: encode_json(next_round),
-        },
-        deletes=[keys.ROLLBACK],
+    puts = {
+        build_key(keys.ROUNDS, number): encode_json(record),
+        keys.OPEN_ROUND: encode_json(next_round),
+    }
+    releases = state.releases.adopt_interval(
+        state.published.version, state.settings.release_interval
     )
+    if releases != state.releases:
+        puts[keys.RELEASES] = encode_json(releases)
+    return Transaction(get_revisions(state_snapshot, *STATE_KEYS), puts, deletes=[keys.ROLLBACK])
 
 
 def publish_round(
@@ -174,6 +177,13 @@ def _find_last_evaluated_versions(
     return versions
 
 
+def _count_new_revocations(revoked_ids: set[str], previous: RoundRecord | None) -> int | None:
+    earlier = previous.commitment if previous else None
+    if earlier is None or earlier.revoked_member_count != len(earlier.revoked_member_ids):
+        return None
+    return len(revoked_ids.difference(earlier.revoked_member_ids))
+
+
 def commit_round(
     state: RoundState,
     state_snapshot: Snapshot,
@@ -214,6 +224,7 @@ def commit_round(
         },
         revoked_member_count=len(revoked_ids),
         revoked_member_ids=tuple(sorted(revoked_ids)),
+        newly_revoked_member_count=_count_new_revocations(revoked_ids, previous),
         has_merged_scores=True,
         is_rollback_pending=state.has_pending_rollback,
     )

@@ -12,7 +12,7 @@ _SHARED_FIELDS = ("digest", "update_count")
 _NON_MEMBER_FIELDS = {
     *("layer_names", "tensor_names", "status", "state", "metric", "strategy", "visibility"),
     *("encoding", "step_encoding", "update_direction", "update_id", "release_approval"),
-    *("origin", "outcome"),
+    *("origin", "outcome", "report_visibility"),
 }
 _ACCURACY_FIELDS = ("mean_accuracy", "worst_decile_accuracy", "accuracy_standard_deviation")
 _MAX_SMALL_GROUP_SIZE = 10

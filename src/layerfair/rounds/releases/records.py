@@ -72,11 +72,21 @@ class Releases:
     is_decline_confirmed: bool = False
     """A copy of that property of the `ReleaseState`, which closing a round does not read."""
     schedule: CandidateSchedule = field(default_factory=CandidateSchedule)
+    interval: int = 0
+    """The `release_interval` at the last close of a round after the first candidate, or 0."""
 
     def is_stalled(self, version: int, interval: int) -> bool:
         return self.decided_version is not None and have_releases_stalled(
-            version, self.decided_version, interval
+            version, self.decided_version, max(interval, self.interval)
         )
+
+    def adopt_interval(self, version: int, interval: int) -> "Releases":
+        """Record `interval`. The rounds under a longer one do not count toward a new stall."""
+        if self.decided_version is None:
+            return self
+        if interval < self.interval and not self.is_stalled(version, interval):
+            return replace(self, interval=interval, decided_version=version)
+        return replace(self, interval=interval)
 
     def has_confirmed_decline(self, published: Published) -> bool:
         """Return whether the last candidate confirmed a decline that no restore has undone."""

@@ -1,6 +1,7 @@
 // The events that move the curves, derived from consecutive report summaries.
 
 import { capitalizeText, formatCount } from "./format.js";
+import { sortNumbers } from "./statistics.js";
 
 // A frequent kind gets only its symbol in a chart, and no row of its own among the older rounds.
 export const EVENT_KINDS = {
@@ -17,7 +18,11 @@ function describeMemberChanges(previous, summary) {
   const growth = summary.member_count - previous.member_count;
   // A report before 0.3.0 has no count of revoked members, so only the net change is known.
   const counts = [previous.revoked_member_count, summary.revoked_member_count];
-  const revokedCount = Math.max(0, -growth, counts.includes(null) ? 0 : counts[1] - counts[0]);
+  const revokedCount = Math.max(
+    summary.newly_revoked_member_count ?? 0,
+    -growth,
+    counts.includes(null) ? 0 : counts[1] - counts[0],
+  );
   const addedCount = growth + revokedCount;
   return [
     revokedCount > 0 && `${formatCount(revokedCount, "member")} revoked, and no longer counted`,
@@ -59,9 +64,25 @@ function describeEvents(previous, summary) {
 }
 
 /**
- * Returns a Map from round numbers to their events: {kind, text, detail}. A release belongs to
- * the round of its version. `releases` has the latest ones, which no summary may name yet.
+ * A release belongs to the last round that closed before it was made, whatever its version.
+ * `recentReleases` includes those that no summary names.
  */
+function listReleaseEvents(summaries, recentReleases) {
+  const known = summaries.flatMap((one) => one.current_release ?? []).concat(recentReleases);
+  const versions = new Map(known.map(({ number, version }) => [number, version]));
+  const isBefore = (summary, number) => (summary.current_release?.number ?? 0) < number;
+  let nextIndex = 0;
+  return sortNumbers([...versions.keys()]).flatMap((number) => {
+    while (nextIndex < summaries.length && isBefore(summaries[nextIndex], number)) nextIndex++;
+    // The charts have no round 0, so a release that precedes round 1 is marked there.
+    const round = summaries[nextIndex - 1]?.round_number ?? (summaries[0]?.round_number === 1 && 1);
+    const version = versions.get(number);
+    const text = `Release ${number}${version === round ? "" : `, of version ${version}`}`;
+    return round ? { round, kind: EVENT_KINDS.release, text } : [];
+  });
+}
+
+/** Returns a Map from round numbers to their events: {kind, text, detail}. */
 export function groupEventsByRound({ summaries, releases, pendingRollbackVersion }) {
   const events = summaries.flatMap((summary, index) =>
     Object.entries(describeEvents(summaries[index - 1], summary)).flatMap(([name, texts]) =>
@@ -73,10 +94,7 @@ export function groupEventsByRound({ summaries, releases, pendingRollbackVersion
       })),
     ),
   );
-  const knownReleases = summaries.flatMap((one) => one.current_release ?? []).concat(releases);
-  for (const [number, round] of new Map(knownReleases.map((one) => [one.number, one.version]))) {
-    events.push({ round, kind: EVENT_KINDS.release, text: `Release ${number}` });
-  }
+  events.push(...listReleaseEvents(summaries, releases));
   if (pendingRollbackVersion !== null) {
     const text = `A rollback to version ${pendingRollbackVersion} is pending`;
     events.push({ round: summaries.at(-1).round_number, kind: EVENT_KINDS.pending, text });

@@ -60,6 +60,13 @@ export function selectMemberMeasure(measure, member) {
   return usesAccuracy ? createScoreMeasure("accuracy") : measure;
 }
 
+/** Returns how many members count with their accuracy in the statistics of `measure`. */
+export function countAccuracyFallbacks(summary, measure) {
+  if (measure.key !== "balanced_accuracy") return 0;
+  const countMembers = (groups) => groups?.all_members.member_count ?? 0;
+  return countMembers(measure.getGroups(summary)) - countMembers(summary.scores[measure.key]);
+}
+
 function createMetricMeasure(name) {
   return {
     ...NUMBER_FORMATS,
@@ -73,7 +80,7 @@ function createMetricMeasure(name) {
   };
 }
 
-const LOSS_MEASURE = {
+export const LOSS_MEASURE = {
   ...NUMBER_FORMATS,
   key: "loss",
   label: "Loss",

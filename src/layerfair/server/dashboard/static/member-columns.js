@@ -4,7 +4,7 @@ import { createScale } from "./axes.js";
 import { createBadge } from "./components.js";
 import { createElement, createSvgElement } from "./dom.js";
 import { capitalizeText, formatInterval, formatNumber } from "./format.js";
-import { listMeasures } from "./measures.js";
+import { createScoreMeasure, listMeasures } from "./measures.js";
 import {
   DIRECTION_LABELS,
   createMemberName,
@@ -37,9 +37,18 @@ function createIntervalPlot(standing, scale, mean) {
 
 /** An absent member's interval is in the report that it last evaluated. */
 function describeInterval({ memberId, interval, usesAccuracy, last_known_version: round }) {
-  if (!round) return [usesAccuracy && interval && "accuracy ", formatInterval(interval)];
+  if (interval || !round) {
+    return [usesAccuracy && interval && "accuracy ", formatInterval(interval)];
+  }
   const href = buildViewUrl({ round, search: memberId, filter: null });
   return createElement("a", { href }, `See round ${round}`);
+}
+
+function createIntervalFields({ key, getInterval }) {
+  return {
+    [`${key}_low`]: (standing) => getInterval(standing)?.[0],
+    [`${key}_high`]: (standing) => getInterval(standing)?.[1],
+  };
 }
 
 function describeUpdate({ hasUpdate, updateDirection, rejectionReason }) {
@@ -100,8 +109,9 @@ export function listColumns(standings, report, measure, baseline, ownId) {
       className: "muted",
       createContent: describeInterval,
       csvFields: {
-        [`${measure.key}_low`]: (standing) => measure.getInterval(standing)?.[0],
-        [`${measure.key}_high`]: (standing) => measure.getInterval(standing)?.[1],
+        ...createIntervalFields(measure),
+        // A member without a confusion matrix has only this one.
+        ...createIntervalFields(createScoreMeasure("accuracy")),
         last_known_version: (standing) => standing.last_known_version,
       },
     },

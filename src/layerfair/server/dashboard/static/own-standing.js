@@ -15,9 +15,10 @@ function describeValue(own, measure, report) {
   if (own.usesAccuracy) {
     return "You sent no confusion matrix, so the alliance's figures count your plain accuracy.";
   }
-  if (own.knownValue === null) return null;
+  const measuredValue = own.value ?? own.lastKnownValue;
+  if (measuredValue === null) return null;
   const name = measure.isFraction ? measure.label.toLowerCase() : measure.label;
-  const value = createElement("strong", {}, measure.formatValue(own.knownValue));
+  const value = createElement("strong", {}, measure.formatValue(measuredValue));
   if (own.value === null) {
     return [`Your ${name} was `, value, ` on version ${own.last_known_version}.`];
   }
@@ -64,6 +65,7 @@ function listSentences(memberId, report, measure) {
     measure.key !== "accuracy" &&
       describeValue(findOwn(listStandings(report, measure)), measure, report),
     describeValue(own, accuracyMeasure, report),
+    own.countsAsZero && "Your latest evaluation failed, so the alliance's figures count you as 0%.",
     hasOnlyLoss && `Your loss is ${formatScore(own.loss)}.`,
     own.value !== null && describeRank(own, standings, report),
     describeUpdate(own),

@@ -6,7 +6,7 @@ import { createElement, getElement, setChildren, updateChildren } from "./dom.js
 import { formatNumber } from "./format.js";
 import { selectMeasure } from "./measures.js";
 import { listColumns } from "./member-columns.js";
-import { listStandings, sortStandings } from "./standings.js";
+import { hasFailed, listStandings, sortStandings } from "./standings.js";
 import { readView, replaceView } from "./view.js";
 
 const PAGE_SIZE = 50;
@@ -21,7 +21,7 @@ const FILTERS = {
   },
   never: { label: "Never evaluated", isMatch: (standing) => standing.absentRoundCount === null },
   evaluated: { label: "Evaluated", isMatch: (standing) => standing.state === "evaluated" },
-  failed: { label: "Evaluation failed", isMatch: (standing) => standing.state === "failed" },
+  failed: { label: "Evaluation failed", isMatch: hasFailed },
   flagged: {
     label: "Outlier or rejected",
     isMatch: (standing) => standing.isOutlier || standing.rejectionReason,

@@ -12,7 +12,7 @@ import {
 } from "./format.js";
 import { renderHistogram } from "./histogram.js";
 import { renderHistoryChart } from "./history-chart.js";
-import { findScoredSummary, selectMeasure } from "./measures.js";
+import { countAccuracyFallbacks, findScoredSummary, selectMeasure } from "./measures.js";
 import { renderOwnStanding } from "./own-standing.js";
 import {
   createMemberName,
@@ -73,10 +73,9 @@ function renderTiles(report, measure) {
 }
 
 function renderMatrixNotice(report, measure) {
-  const countMembers = (groups) => groups?.all_members.member_count ?? 0;
-  const count = countMembers(measure.getGroups(report)) - countMembers(report.scores[measure.key]);
+  const count = countAccuracyFallbacks(report, measure);
   const notice = getElement("matrix-notice");
-  notice.hidden = measure.key !== "balanced_accuracy" || count === 0;
+  notice.hidden = count === 0;
   notice.textContent =
     `These figures use the accuracy of ${formatCount(count, "member")} ` +
     "without a confusion matrix.";
@@ -119,11 +118,12 @@ function renderHistory(reports, view, measure, memberId) {
 
 function renderDistribution(standings, measure, own) {
   const known = standings.filter((standing) => standing.knownValue !== null);
-  const listValues = (isCurrent) =>
-    known.filter(({ value }) => (value !== null) === isCurrent).map(({ knownValue }) => knownValue);
+  const listValues = (isMatch) => known.filter(isMatch).map(({ knownValue }) => knownValue);
+  const isAbsent = ({ value, countsAsZero }) => value === null && !countsAsZero;
   const groups = [
-    { label: "Evaluated", color: "blue", values: listValues(true) },
-    { label: "Absent, last known", color: "gray", values: listValues(false) },
+    { label: "Evaluated", color: "blue", values: listValues(({ value }) => value !== null) },
+    { label: "Absent, last known", color: "gray", values: listValues(isAbsent) },
+    { label: "Failed, counted as 0", color: "red", values: listValues((one) => one.countsAsZero) },
   ];
   const value = own?.knownValue;
   const marker = value != null && { value, color: "purple", label: "You" };

@@ -10,7 +10,7 @@ import {
 } from "./components.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { MISSING, capitalizeText, formatCount, formatNumber, formatTime } from "./format.js";
-import { listMeasures, selectMeasure } from "./measures.js";
+import { LOSS_MEASURE, countAccuracyFallbacks, listMeasures, selectMeasure } from "./measures.js";
 import { OUTCOMES } from "./release-card.js";
 import { formatRankedValue } from "./standings.js";
 
@@ -86,9 +86,24 @@ function renderComparison(candidate, isMember) {
   );
 }
 
+/** Without an accuracy, this is the loss, since the worse end of a named score is unknown. */
+function selectListedMeasure(entry) {
+  return entry.headline ? selectMeasure(entry, null) : LOSS_MEASURE;
+}
+
+/** Says whom the figures cover, if that differs from the members that evaluated `entry`. */
+function describeCoverage(entry, measure, figures) {
+  const fallbackCount = countAccuracyFallbacks(entry, measure);
+  if (!figures || (figures.member_count === entry.evaluation_count && !fallbackCount)) return null;
+  return (
+    `The figures cover ${formatCount(figures.member_count, "member")} with a known score` +
+    (fallbackCount ? `, and use the accuracy of ${fallbackCount} without a confusion matrix.` : ".")
+  );
+}
+
 /** `describeEntry` returns the time of a release or candidate, and its badge. */
 function renderList(noun, entries, isMember, describeEntry) {
-  const numberLabels = ["Worst 10%", "Mean", ...(isMember ? ["You"] : []), "Evaluations"];
+  const numberLabels = ["Worst 10%", "Mean", ...(isMember ? ["You, in its report"] : []), "Evaluations"];
   const headers = [
     ...[capitalizeText(noun), "Version"].map((label) => createHeader(label)),
     ...numberLabels.map((label) => createHeader(label, "number")),
@@ -96,21 +111,23 @@ function renderList(noun, entries, isMember, describeEntry) {
   ];
   const rows = entries.toReversed().map((entry) => {
     const [time, badge] = describeEntry(entry);
-    const measure = selectMeasure(entry, null);
+    const measure = selectListedMeasure(entry);
+    const own = entry.own_result ?? {};
     const figures = measure.getGroups(entry)?.all_members;
     const cells = [
       createCell(entry.number),
       createCell(entry.version),
-      createCell(measure.formatValue(figures?.worst_decile), "number"),
+      createCell(measure.formatValue(figures?.worst_decile ?? figures?.highest_decile), "number"),
       createCell(measure.formatValue(figures?.mean), "number"),
-      isMember && createCell(formatRankedValue(entry.own_result ?? {}, measure), "number"),
+      isMember && createCell(formatRankedValue(own, measure), "number"),
       createCell(formatNumber(entry.evaluation_count), "number"),
-      createCell(figures ? measure.label : MISSING),
+      createCell(figures || measure.getValue(own) !== null ? measure.label : MISSING),
       createCell(formatTime(time)),
       createElement("td", { class: "muted", title: entry.digest }, `${entry.digest.slice(0, 12)}…`),
     ];
     const reason = [badge, capitalizeText(entry.reason)];
-    return [createRow(cells), createDetailRow([reason], headers.length)];
+    const details = [reason, describeCoverage(entry, measure, figures)].filter(Boolean);
+    return [createRow(cells), createDetailRow(details, headers.length)];
   });
   updateChildren(getElement(`${noun}-columns`), headers);
   updateChildren(

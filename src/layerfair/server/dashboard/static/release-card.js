@@ -24,25 +24,48 @@ function describeOwnResult(result) {
       ([name, value]) => `${name} ${formatScore(value)}`,
     ),
   ];
-  return ["Your scores on it: ", createElement("strong", {}, scores.join(", ")), "."];
+  const values = createElement("strong", {}, scores.join(", "));
+  return ["Your scores on it: ", values, ", from your latest evaluation of it."];
 }
 
 function describeHeadline({ metric, all_members: figures }) {
+  const fallback = metric === "accuracy" ? "" : ", or accuracy without a confusion matrix,";
   return (
-    `${SCORE_LABELS[metric]} of the ${formatCount(figures.member_count, "member")} that ` +
-    `evaluated it: worst 10% ${formatPercent(figures.worst_decile)}, ` +
+    `${SCORE_LABELS[metric]}${fallback} of the ${formatCount(figures.member_count, "member")} ` +
+    `with a known score: worst 10% ${formatPercent(figures.worst_decile)}, ` +
     `mean ${formatPercent(figures.mean)}. `
   );
 }
 
-function describeRelease(release, memberId) {
+/** Returns why training no longer continues from the release's `version`, or false if it does. */
+function describeLineage(version, status) {
+  const replacementVersion = status.replacement_version;
+  if (version < replacementVersion) {
+    const isPending = replacementVersion > status.published_version;
+    return [
+      createBadge(isPending ? "Replacement pending" : "Model replaced", "purple"),
+      `This release is of the model before version ${replacementVersion}.`,
+    ];
+  }
+  return (
+    status.discarded_versions.some(([first, last]) => first <= version && version <= last) && [
+      createBadge("Discarded", "red"),
+      `Training has discarded version ${version}, but members still get this release.`,
+    ]
+  );
+}
+
+function describeRelease(status, statusAgeSeconds) {
+  const { current: release } = status.releases;
   if (release === null) return ["There is no release yet."];
-  const { number, version, age_seconds: ageSeconds, reason, headline } = release;
+  const { number, version, reason, headline } = release;
+  const [memberId, ageSeconds] = [status.member_id, release.age_seconds + statusAgeSeconds];
   return [
     [
       createElement("strong", {}, `Release ${number}`),
       ` (version ${version}) is ${formatAge(ageSeconds)} old. ${capitalizeText(reason)}.`,
     ],
+    describeLineage(version, status),
     (headline || memberId !== null) && [
       headline && describeHeadline(headline),
       memberId !== null && describeOwnResult(release.own_result),
@@ -72,16 +95,15 @@ function describeCandidates({ releases, settings, credential_role: role }) {
     releases.is_stalled && [
       createBadge("Stalled", "orange"),
       "No recent candidate has won or lost, usually because too few members evaluate them. ",
-      "Clients before 0.3 do not. Training continues.",
+      "Clients before 0.3 do not. A stall does not block training.",
     ],
   ];
 }
 
-export function renderReleaseCard(status) {
-  const paragraphs = [
-    ...describeRelease(status.releases.current, status.member_id),
-    ...describeCandidates(status),
-  ];
+/** `updatedAt` is when `status` arrived, which in an outage can be long ago. */
+export function renderReleaseCard(status, updatedAt) {
+  const statusAgeSeconds = Math.max(0, Date.now() - updatedAt) / 1000;
+  const paragraphs = [...describeRelease(status, statusAgeSeconds), ...describeCandidates(status)];
   updateChildren(
     getElement("release-status"),
     paragraphs.filter(Boolean).map((content) => createElement("p", {}, content)),

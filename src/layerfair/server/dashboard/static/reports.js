@@ -11,7 +11,8 @@ const BASELINE_DISTANCE = 25;
 export const HISTORY_PAGES = ["overview", "rounds"];
 export const ROUND_PAGES = [...HISTORY_PAGES, "members", "layers"];
 
-const cache = new Map();
+// The reports under one `report_visibility`, which decides what a member may read.
+let cache = { visibility: null, entries: new Map() };
 
 /** Returns null for a report that does not exist yet, or that a restore from backup skipped. */
 async function findReport(path, signal) {
@@ -44,25 +45,28 @@ async function loadSummaries(firstRound, status, previous, signal) {
 
 /** Reuses the last value of `name` if it has the same `key` and is recent enough. */
 async function loadCached(name, key, maxAgeMilliseconds, load) {
-  const entry = cache.get(name);
+  const { entries } = cache;
+  const entry = entries.get(name);
   const now = performance.now();
   if (entry?.key === key && now - entry.loadedAt < maxAgeMilliseconds) return entry.value;
   const value = await load(entry?.value);
-  cache.set(name, { key, value, loadedAt: now });
+  entries.set(name, { key, value, loadedAt: now });
   return value;
 }
 
-/** The reports of releases and candidates never change, so only a new number reloads them. */
-async function loadReleases(page, { current, last_candidate: last }, signal) {
-  const loadList = (name, latest) =>
-    loadCached(name, latest?.number ?? 0, Infinity, async () =>
+/** A candidate's report is final, but that of a released version gains later evaluations. */
+async function loadReleases(page, { current, last_candidate: last }, maxAgeMilliseconds, signal) {
+  const loadList = (name, latest, maxAge) =>
+    loadCached(name, JSON.stringify({ ...latest, age_seconds: null }), maxAge, async () =>
       latest ? (await requestJson(name, signal))[name] : [],
     );
   const loadCandidate = () => findReport(`candidates/${last.number}`, signal);
   const isReleasePage = page === "releases";
   const [releases, candidates, lastCandidate] = await Promise.all([
-    isReleasePage || HISTORY_PAGES.includes(page) ? loadList("releases", current) : null,
-    isReleasePage ? loadList("candidates", last) : null,
+    isReleasePage || HISTORY_PAGES.includes(page)
+      ? loadList("releases", current, isReleasePage ? maxAgeMilliseconds : Infinity)
+      : null,
+    isReleasePage ? loadList("candidates", last, Infinity) : null,
     isReleasePage && last ? loadCached("candidate", last.number, Infinity, loadCandidate) : null,
   ]);
   return { releases, candidates, lastCandidate };
@@ -73,6 +77,8 @@ async function loadReleases(page, { current, last_candidate: last }, signal) {
  * one, against which each member's change is measured. Either is null if it does not exist.
  */
 export async function loadReports(view, status, maxAgeMilliseconds, signal) {
+  const visibility = status.settings.report_visibility;
+  if (visibility !== cache.visibility) cache = { visibility, entries: new Map() };
   const lastRound = status.committed_version;
   const firstRound = view.range === "all" ? 1 : Math.max(1, lastRound - Number(view.range) + 1);
   const roundNumber = view.round ?? lastRound;
@@ -88,7 +94,7 @@ export async function loadReports(view, status, maxAgeMilliseconds, signal) {
     HISTORY_PAGES.includes(view.page)
       ? loadCached("history", `${firstRound}-${lastRound}`, maxAgeMilliseconds, loadHistory)
       : null,
-    loadReleases(view.page, status.releases, signal),
+    loadReleases(view.page, status.releases, maxAgeMilliseconds, signal),
   ]);
   return {
     view,

@@ -8,6 +8,10 @@ import { selectMemberMeasure } from "./measures.js";
 export const DIRECTION_LABELS = { gradient: "gradient", weights: "weight change" };
 const NAME_COLLATOR = new Intl.Collator(undefined, { numeric: true });
 
+export function hasFailed(member) {
+  return member.state === "failed" || member.has_last_evaluation_failed === true;
+}
+
 /**
  * Returns one record per member, by ascending value of `measure`. An anonymous member's `memberId`
  * is null. `change` needs a value on both this version and that of the optional report `baseline`.
@@ -30,10 +34,14 @@ export function listStandings(report, measure, baseline) {
       { state: "evaluated", accuracy },
     ]),
   ];
+  const hasStatistics = Boolean(measure.getGroups(report));
   const standings = members.map(([memberId, member]) => {
     const ownMeasure = selectMemberMeasure(measure, member);
     const value = ownMeasure.getValue(member);
     const earlierValue = ownMeasure.getValue(earlierMembers.get(memberId) ?? {});
+    const lastKnownValue = ownMeasure.getLastKnownValue(member);
+    // As in the report's `all_members`.
+    const countsAsZero = hasFailed(member) && measure.isFraction && hasStatistics;
     const lastVersion = member.state
       ? report.version
       : (member.last_evaluated_version ?? member.last_known_version);
@@ -42,7 +50,9 @@ export function listStandings(report, measure, baseline) {
       memberId,
       state: member.state ?? "absent",
       value,
-      knownValue: value ?? ownMeasure.getLastKnownValue(member),
+      lastKnownValue,
+      knownValue: countsAsZero ? 0 : (value ?? lastKnownValue),
+      countsAsZero,
       interval: ownMeasure.getInterval(member),
       usesAccuracy: ownMeasure !== measure,
       absentRoundCount: lastVersion == null ? null : report.version - lastVersion,
@@ -95,7 +105,10 @@ export function listStates(standing) {
       : `Absent ${formatCount(standing.absentRoundCount, "round")}`;
   return [
     standing.state === "absent" && [absence, "gray"],
-    standing.state === "failed" && ["Evaluation failed", "red"],
+    hasFailed(standing) && [
+      standing.state === "failed" ? "Evaluation failed" : "Last evaluation failed",
+      "red",
+    ],
     standing.state === "no_rows" && ["No rows", "gray"],
     standing.isBehind && ["Behind", "orange"],
     standing.isOutlier && ["Outlier", "red"],

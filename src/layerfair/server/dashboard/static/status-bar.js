@@ -7,7 +7,7 @@ import { assessHealth, renderCluster, renderClusterOutage } from "./page-cluster
 import { renderReleaseCard } from "./release-card.js";
 
 const MOVE_DESCRIPTIONS = {
-  copying: "A move to other servers is in progress, and training continues.",
+  copying: "A move to other servers is in progress, which does not block training.",
   sealed: "Updates are refused until an administrator finishes or abandons the move.",
   activated: "The deployment has moved, and this server only forwards requests.",
 };
@@ -60,12 +60,12 @@ export function renderStatus({ status, updatedAt }) {
     createElement("span", { class: "hint" }, `Updated ${updatedAt.toLocaleTimeString()}`),
   );
   renderDeploymentNotice(status);
-  renderReleaseCard(status);
+  renderReleaseCard(status, updatedAt);
   renderCluster(status);
 }
 
 /** Replaces every statement about the present with what `readiness` (possibly null) shows. */
-function renderUnavailableStatus({ status, readiness }) {
+function renderUnavailableStatus({ status, readiness, updatedAt }) {
   const hasNoMajority = readiness?.detail?.startsWith("no majority");
   const summary = readiness?.detail
     ? { label: hasNoMajority ? "No majority" : "Not ready", color: "red" }
@@ -77,7 +77,9 @@ function renderUnavailableStatus({ status, readiness }) {
     createBadge(summary.label, summary.color),
     createElement("strong", {}, detail.replace("No majority: ", "")),
   );
-  if (status) renderClusterOutage(status, summary, readiness);
+  if (!status) return;
+  renderClusterOutage(status, summary, readiness);
+  renderReleaseCard(status, updatedAt);
 }
 
 /** The status can be current although the reports cannot be loaded. */
