@@ -62,7 +62,7 @@ async def watch_database(config: ServerConfig) -> NoReturn:
     paths = (path, path.with_name(f"{path.name}-wal"))
     # These stay open until the process exits, and so does the lock that `writer` takes.
     reader = sqlite3.connect(path)
-    writer = sqlite3.connect(path, _LOCK_TIMEOUT_SECONDS)
+    writer = sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS)
     while True:
         with suppress(sqlite3.Error):  # A full disk, for example.
             for connection in (reader, writer):
