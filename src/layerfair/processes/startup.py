@@ -12,6 +12,7 @@ import re
 import resource
 import shutil
 import signal
+import sys
 import tempfile
 import threading
 from contextlib import suppress
@@ -28,6 +29,7 @@ from layerfair.errors import ConfigurationError
 
 # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
 _MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
+_PR_SET_DUMPABLE = 4
 _SERVER_MODULE = "layerfair.server.main"
 _HEAP_TRIM_INTERVAL_SECONDS = 10.0
 _LOCK_FILE_NAME = "layerfair.lock"
@@ -79,6 +81,9 @@ def initialize_process(config: ServerConfig) -> None:
         for option, value in _MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, value)
         threading.Thread(target=_trim_heap_periodically, daemon=True).start()
+    if sys.platform == "linux":
+        # Workers open Gram matrices through /proc, which a file capability of Python would forbid.
+        ctypes.CDLL(None).prctl(_PR_SET_DUMPABLE, ctypes.c_ulong(1))
     # A worker opens one file per row of the Gram matrices.
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     soft_limit = 65536 if hard_limit == resource.RLIM_INFINITY else hard_limit
