@@ -17,38 +17,50 @@ from layerfair.aggregation.records import FloatArray
 
 # The share of a clear change that members without the deciding metric may lose on average.
 _TOLERATED_SHARE = 0.2
+_BALANCED_METRICS: tuple[Metric, ...] = ("balanced_accuracy", "auc")
+
+
+def is_rare_class_tradeoff(pairs: ScorePairs, deciding: ScorePairs) -> bool:
+    """Return whether predicting a rare class can raise `deciding` and lower `pairs`."""
+    return deciding.metric in _BALANCED_METRICS and pairs.metric not in _BALANCED_METRICS
 
 
 def list_uncompared_groups(
     evaluations: Mapping[str, PairedEvaluation], deciding: ScorePairs, outlier_limit: int
-) -> list[tuple[ScorePairs, float]]:
+) -> list[tuple[ScorePairs, FloatArray]]:
     """Group the members that `deciding` lacks by their first metric, each with an excused loss.
 
-    A model that starts to predict a rare class lowers the accuracy on rows without it. So a group
-    may lose what the compared members lose in its metric, plus their gain in balanced accuracy.
+    A model that starts to predict a rare class lowers the scores on rows without it. So a group may
+    lose what the compared members lose in its metric, and in accuracy also their gain in balanced
+    accuracy or else AUC. It may also fall to their median, which has the same false positives.
     """
     remaining = dict(evaluations)
     compared = {member_id: remaining.pop(member_id) for member_id in deciding.member_ids}
 
-    def estimate_compared_gain(metric: Metric) -> float:
-        pairs = collect_score_pairs(compared, metric)
-        if not pairs.member_ids:
-            return 0.0
-        return estimate_gain(pairs.gains, pairs.weights, outlier_limit).mean
+    def estimate_compared_gain(*metrics: Metric) -> float:
+        """Return the gain in the first of `metrics` that a compared member reports."""
+        for metric in metrics:
+            if (pairs := collect_score_pairs(compared, metric)).member_ids:
+                return estimate_gain(pairs.gains, pairs.weights, outlier_limit).mean
+        return 0.0
 
     groups = []
     for metric in get_args(Metric):
         if (pairs := collect_score_pairs(remaining, metric)).member_ids:
-            excused_loss = max(0.0, -estimate_compared_gain(metric))
+            excused_loss = np.full_like(pairs.gains, max(0.0, -estimate_compared_gain(metric)))
             if metric == "accuracy":
-                excused_loss += max(0.0, estimate_compared_gain("balanced_accuracy"))
+                excused_loss += max(0.0, estimate_compared_gain(*_BALANCED_METRICS))
+            compared_scores = collect_score_pairs(compared, metric).candidate
+            if is_rare_class_tradeoff(pairs, deciding) and len(compared_scores):
+                lower_bounds = np.maximum(pairs.candidate, np.median(compared_scores))
+                excused_loss = np.maximum(excused_loss, pairs.release - lower_bounds)
             groups.append((pairs, excused_loss))
             for member_id in pairs.member_ids:
                 del remaining[member_id]
     return groups
 
 
-def is_group_harmed(pairs: ScorePairs, excused_loss: float, outlier_limit: int) -> bool:
+def is_group_harmed(pairs: ScorePairs, excused_loss: FloatArray, outlier_limit: int) -> bool:
     """Return whether the group's clipped loss exceeds `excused_loss`, beyond its noise."""
     # Padding with zero gains ensures that `outlier_limit` members cannot decide for a small group.
     padding = (0, max(0, 2 * outlier_limit + 1 - len(pairs.member_ids)))
@@ -68,7 +80,7 @@ def _estimate_noise(pairs: ScorePairs) -> FloatArray:
     return 2 * np.sqrt(np.maximum(0, variances) / pairs.row_counts)
 
 
-def list_harmed_members(pairs: ScorePairs, excused_loss: float = 0.0) -> list[str]:
+def list_harmed_members(pairs: ScorePairs, excused_loss: FloatArray | float = 0.0) -> list[str]:
     """Return the members with a clear loss, unless the unclipped mean gain is positive."""
     gains = pairs.gains + excused_loss
     if gains.mean() > 0:

@@ -11,6 +11,7 @@ from typing import Literal, NamedTuple
 
 from layerfair.aggregation.member_harm import (
     is_group_harmed,
+    is_rare_class_tradeoff,
     list_harmed_members,
     list_uncompared_groups,
 )
@@ -201,13 +202,18 @@ def _check_harm(
 ) -> tuple[_Result, ReleaseState]:
     """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`."""
     groups = list_uncompared_groups(measured, deciding, outlier_limit)
+    harmed_ids = set(list_harmed_members(deciding))
     for pairs, excused_loss in groups:
-        if is_group_harmed(pairs, excused_loss, outlier_limit):
+        harmed_ids.update(list_harmed_members(pairs, excused_loss))
+        if not is_group_harmed(pairs, excused_loss, outlier_limit):
+            continue
+        # A gain in `deciding` has no equivalent in loss, so a clear one is only delayed.
+        if not (
+            win.is_clear and pairs.metric == "loss" and is_rare_class_tradeoff(pairs, deciding)
+        ):
             reason = f"is worse for the members that report no {_name_metric(deciding)}"
             return _Result(False, f"its {_name_metric(pairs)} {reason}"), state
-    harmed_ids = {
-        key for group in ((deciding, 0.0), *groups) for key in list_harmed_members(*group)
-    }
+        harmed_ids.update(pairs.member_ids)
     is_new_harm = not harmed_ids.issubset(state.overruled_member_ids)
     if is_new_harm and state.harm_delay_count < _MAX_HARM_DELAY_COUNT:
         state = replace(state, harm_delay_count=state.harm_delay_count + 1)

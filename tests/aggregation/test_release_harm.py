@@ -1,0 +1,68 @@
+"""Which losses of members that lack the deciding metric prevent or delay a release."""
+
+import pytest
+
+from layerfair.aggregation import EvaluationSummary
+from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+
+
+def list_outcomes(*groups):
+    """Return the outcomes of five equal candidates. A group is (count, candidate, release)."""
+    pairs = [PairedEvaluation(new, old) for count, new, old in groups for _ in range(count)]
+    evaluations = {f"m{index}": pair for index, pair in enumerate(pairs)}
+    state, outcomes = ReleaseState(), []
+    for _ in range(5):
+        decision, state = decide_candidate(
+            state,
+            evaluations,
+            list(evaluations),
+            age=9,
+            interval=10,
+            has_release=True,
+            active_count=len(evaluations),
+        )
+        outcomes.append(decision.outcome)
+    return outcomes
+
+
+def create_summary(loss=0.5, accuracy=None, auc=None):
+    return EvaluationSummary(loss, accuracy, 2000, None, auc)
+
+
+@pytest.mark.parametrize(
+    ("release_auc", "one_class_accuracy", "expected_outcome"),
+    [
+        (0.52, 0.9, "won"),
+        (0.52, 0.8, "won"),  # Their negative rows are harder than the others'.
+        (0.985, 0.9, "won"),  # Only the threshold has moved.
+        (0.985, 0.8, "lost"),
+        (0.9, 0.6, "lost"),
+    ],
+)
+def test_false_positives_are_excused_without_confusion_matrices(
+    release_auc, one_class_accuracy, expected_outcome
+):
+    # 6% of the others' rows are positive. The candidate finds all, and flags 10% of the negatives.
+    outcomes = list_outcomes(
+        (7, create_summary(0.3, 0.906, 0.99), create_summary(0.5, 0.94, release_auc)),
+        (3, create_summary(0.3, one_class_accuracy), create_summary(0.06, 1.0)),
+    )
+    assert outcomes == [expected_outcome] * 5
+
+
+@pytest.mark.parametrize(
+    ("release_auc", "one_class_loss", "expected_outcomes"),
+    [
+        (0.985, 0.25, ["won"] * 5),
+        (0.52, 0.35, ["lost"] * 3 + ["won"] * 2),
+        (0.985, 2.0, ["lost"] * 5),
+    ],
+)
+def test_loss_on_rows_of_one_class_does_not_block_a_far_better_model(
+    release_auc, one_class_loss, expected_outcomes
+):
+    outcomes = list_outcomes(
+        (7, create_summary(0.3, auc=0.99), create_summary(1.4, auc=release_auc)),
+        (3, create_summary(one_class_loss), create_summary(0.06)),
+    )
+    assert outcomes == expected_outcomes
