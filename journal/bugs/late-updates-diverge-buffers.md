@@ -8,6 +8,7 @@
 - **Fix:** The state records the last version that changed each buffer layer, and the last restore. Only updates based
   on that version or a later one enter the average, so the result is exactly a convex combination, without reading the
   base model. This holds for the `average` strategy too.
-- **Cost:** If every update is d versions late, buffers change only every d + 1 rounds. A member that is always later
-  than the others does not contribute to them, as before.
+- **Cost:** If every update is d versions late, buffers change only every d + 2 rounds (see
+  [late-group-never-shapes-buffers](late-group-never-shapes-buffers.md)). A minority that is always later than the others
+  does not contribute to them.
 - **Test:** `tests/aggregation/test_buffer_averages.py`.

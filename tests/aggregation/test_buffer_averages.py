@@ -44,6 +44,31 @@ def test_late_updates_keep_a_buffer_between_the_members_values(strategy, latenes
     assert 4.8999 <= means[-1] <= max(means) <= 5.1001
 
 
+@pytest.mark.parametrize("group_count", [2, 3, 4])
+def test_groups_that_upload_in_turn_all_contribute_to_a_buffer(group_count):
+    aggregator, means, contributors = create_aggregator(), [0.0], set()
+    for version in range(60):
+        group, base_version = version % group_count, max(0, version - group_count + 1)
+        change = 0.3 * (10 * (group + 1) - means[base_version])
+        updates = [create_update(3 * group + index, change, base_version) for index in range(3)]
+        means.append(aggregator.aggregate(updates).weights[NAME][0])
+        if version >= 30 and means[-1] != means[-2]:
+            contributors.add(group)
+    assert contributors == set(range(group_count))
+
+
+def test_punctual_minority_does_not_exclude_a_late_majority_from_a_buffer():
+    aggregator, means = create_aggregator(), [0.0]
+    for version in range(20):
+        base_version = max(0, version - 1)
+        updates = [
+            create_update(index, 8 - means[base_version], base_version) for index in range(3)
+        ]
+        updates.append(create_update(3, 4 - means[-1]))
+        means.append(aggregator.aggregate(updates).weights[NAME][0])
+    assert means[-3:] == pytest.approx([7, 7, 7], abs=0.5)
+
+
 def test_update_from_before_a_rollback_is_not_added_to_other_buffer_values():
     aggregator = create_aggregator()
     run_round(aggregator, range(3), 1)

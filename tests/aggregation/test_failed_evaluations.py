@@ -52,6 +52,14 @@ def test_failures_that_spread_over_versions_are_restored(failed_counts, expected
     assert result.base_version == expected_version
 
 
+def test_members_that_failed_on_the_good_version_too_cause_no_restore():
+    aggregator = create_aggregator()
+    for failed_count in (0, 0, 0, 2, 2):
+        assert not run_round(aggregator, range(40), range(failed_count)).restore_reason
+    assert aggregator.state.last_good_version == 4
+    assert not run_round(aggregator, range(3), range(2)).restore_reason
+
+
 def test_failures_count_from_members_that_have_not_evaluated_since_a_rollback():
     aggregator, groups = create_aggregator(), np.arange(24).reshape(8, 3).tolist()
     for group in groups * 2:

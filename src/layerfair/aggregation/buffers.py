@@ -41,8 +41,13 @@ def average_buffer(
     buffer = plan.state.buffers.get(layer.name, BufferState())
     base_versions = np.full(len(plan.rows), -1)
     base_versions[: len(plan.updates)] = [update.base_version for update in plan.updates]
-    min_version = max(buffer.changed_version, plan.state.min_buffer_version)
-    is_included = is_live & (base_versions >= min_version)
+    is_usable = is_live & (base_versions >= plan.state.min_buffer_version)
+    is_included = is_usable & (base_versions >= buffer.changed_version)
+    # Holding the layer for these and the next members ends any phase that always excludes a group.
+    are_most_late = bool((is_usable & ~is_included).sum() > is_included.sum())
+    if are_most_late or buffer.were_most_late:
+        is_included[:] = False
+    buffer = replace(buffer, were_most_late=are_most_late)
     weights = is_included / max(1, is_included.sum())
     outlier_ids: tuple[str, ...] = ()
     if plan.settings.strategy != "average":

@@ -154,6 +154,8 @@ class BufferState:
     # (member ID, update norm) of the members that attended last, newest first. A round that enough
     # members attend sets every norm to its typical one.
     member_norms: tuple[tuple[str, float], ...] = ()
+    were_most_late: bool = False
+    """Whether most updates of the last round were based on earlier values of the layer."""
 
 
 @dataclass(frozen=True)

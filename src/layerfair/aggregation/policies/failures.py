@@ -19,6 +19,8 @@ class FailureCounts:
     failed_count: int = 0
     exempt_count: int = 0
     outlier_limit: int = 0
+    has_new_failure: bool = False
+    """Whether one began after the good version. Otherwise a restore would cure none."""
 
     @classmethod
     def from_state(cls, state: AggregatorState) -> Self:
@@ -35,11 +37,13 @@ class FailureCounts:
         if len(later) < (quorum := compute_quorum(len(active))):
             return cls()
         member_ids = {key for key, version in versions.items() if version >= later[quorum - 1]}
+        failures = [state.failures[key] for key in member_ids & state.failures.keys()]
         return cls(
             len(member_ids),
-            len(member_ids & state.failures.keys()),
+            len(failures),
             len(member_ids & exempt_ids),
             compute_outlier_limit(len(versions)),
+            any(failure.first_version > state.last_good_version for failure in failures),
         )
 
     @property
@@ -50,7 +54,8 @@ class FailureCounts:
 
     @property
     def have_most_failed(self) -> bool:
-        return self.are_significant and self.failed_count > self.report_count // 2
+        is_majority = self.failed_count > self.report_count // 2
+        return self.are_significant and is_majority and self.has_new_failure
 
 
 def record_failures(state: AggregatorState, reports: Reports) -> AggregatorState:
