@@ -59,8 +59,8 @@ def test_a_hook_that_is_registered_later_runs_once_in_a_subclass_step(monkeypatc
     check_promise(len(calls) == len(BATCHES), f"the hook ran {len(calls)} times")
 
 
-@mark_known_issue("an undeclared tie between equal modules looks like a copied block")
-def test_an_undeclared_tie_of_only_the_weights_is_kept():
+@mark_known_issue("copies that tie only their weights have the same values as untied copies")
+def test_an_undeclared_tie_between_copied_modules_is_kept():
     generator = np.random.default_rng(0)
 
     def create_weights(scale):
@@ -68,7 +68,8 @@ def test_an_undeclared_tie_of_only_the_weights_is_kept():
         arrays = {"0.weight": weight, "0.bias": biases[0], "1.weight": weight, "1.bias": biases[1]}
         return {name: array.astype(np.float32) + 0 for name, array in arrays.items()}
 
-    aggregator = FairAggregator(create_weights(0))
+    initial_weights = create_weights(1)
+    aggregator = FairAggregator(initial_weights | {"1.bias": initial_weights["0.bias"].copy()})
     # The two layers get different steps only if updates conflict, which takes enough members.
     updates = [MemberUpdate(str(index), create_weights(10), 1 + index, 10) for index in range(30)]
     weights = aggregator.aggregate(updates).weights

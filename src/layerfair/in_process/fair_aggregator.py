@@ -115,7 +115,9 @@ class FairAggregator:
         # deltas are never modified after `aggregate`.
         copy_updates: bool = True,
     ) -> None:
-        self.schema = build_schema(initial_weights, layers, buffers, tied_names, frozen)
+        self.schema = build_schema(
+            initial_weights, layers, buffers, tied_names, frozen, refuse_ambiguous_ties=True
+        )
         self.settings = settings or AggregationSettings()
         if strategy is not None:
             self.settings = replace(self.settings, strategy=strategy)
@@ -263,6 +265,7 @@ class FairAggregator:
         aggregator = cls(
             versions[header.state.version],
             settings=header.settings,
+            tied_names=(),  # The saved schema replaces the derived one.
             frozen=[tensor.name for tensor in header.schema.tensors if tensor.is_frozen],
             encodings=header.encodings,
             initial_version=header.state.version,

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from fnmatch import fnmatchcase
@@ -34,12 +34,15 @@ def build_schema(
     buffers: Sequence[str] = (),
     tied_names: Sequence[Sequence[str]] | None = None,
     frozen: Sequence[str] = (),
+    *,
+    refuse_ambiguous_ties: bool = False,
 ) -> ModelSchema:
     """Group tensors by module, except those matched by a glob pattern in `layers` or `buffers`.
 
     Each group in `tied_names` shares a layer, so that equal tensors stay equal. By default,
     tensors with identical, non-constant contents share one, unless they are in equal blocks.
-    Updates may separate those.
+    Updates may separate those. Tensors that could be either share a layer, or raise
+    InvalidModelError with `refuse_ambiguous_ties`.
 
     Buffers are bounded by layer, so each has its own, except that a module's statistics share one,
     and all batch counters another.
@@ -67,7 +70,10 @@ def build_schema(
             layer_by_tensor[name] = COUNTERS_LAYER if is_counter else f"(buffer {name})"
 
     trainable = {name: weights[name] for name in names if name not in buffer_names}
-    for group in _find_tied_names(trainable) if tied_names is None else tied_names:
+    tied_groups = tied_names
+    if tied_groups is None:
+        tied_groups = _find_tied_names(trainable, layer_by_tensor, refuse_ambiguous_ties)
+    for group in tied_groups:
         for candidates in (trainable.keys(), buffer_names - frozen_names):
             merged = {layer_by_tensor[name] for name in group if name in candidates}
             for name in candidates:
@@ -210,25 +216,56 @@ def find_shared_arrays(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
     return [names for names in names_by_layout.values() if len(names) > 1]
 
 
-def _find_tied_names(weights: Mapping[str, NDArray[Any]]) -> list[list[str]]:
-    """Return the groups of equal tensors, except those of modules that are copies of one block.
+def _find_tied_names(
+    weights: Mapping[str, NDArray[Any]], layer_by_tensor: Mapping[str, str], refuse_ambiguous: bool
+) -> list[list[str]]:
+    """Return the groups of equal tensors, except those of layers that are copies of one block.
 
-    If such modules are tied after all, their layers get equal updates, and so equal steps.
+    If such layers are tied as a whole, they get equal updates, and so equal steps. Equal constants,
+    such as zero biases, are no evidence of a copy: they also occur next to a tied weight.
     """
-    names_by_content, contents_by_module = defaultdict(list), defaultdict(list)
+    names_by_content = defaultdict(list)
+    contents_by_module, contents_by_layer = defaultdict(list), defaultdict(list)
+    varying_counts: Counter[str] = Counter()
     for name in sorted(weights, key=_get_natural_sort_key):
         values = np.ascontiguousarray(array := weights[name]).reshape(-1)
         content = array.dtype, array.shape, xxhash.xxh3_128_digest(values.view(np.uint8).data)
-        contents_by_module[_get_module_name(name)].append((re.sub(r"\d+", "", name), content))
+        entry = re.sub(r"\d+", "", name), content
+        contents_by_module[_get_module_name(name)].append(entry)
+        contents_by_layer[layer_by_tensor[name]].append(entry)
         if values.size and (values != values[0]).any():
             names_by_content[content].append(name)
+            varying_counts[layer_by_tensor[name]] += 1
 
-    def has_equal_blocks(names: list[str]) -> bool:
+    def has_equal_modules(names: list[str]) -> bool:
         modules = set(map(_get_module_name, names))
         return len({tuple(contents_by_module[module]) for module in modules}) < len(modules)
 
-    groups = [n for n in names_by_content.values() if len(n) > 1 and not has_equal_blocks(n)]
-    return groups + find_shared_arrays(weights)
+    def has_equal_layers(names: list[str]) -> bool:
+        return len({tuple(contents_by_layer[layer_by_tensor[name]]) for name in names}) == 1
+
+    groups = [n for n in names_by_content.values() if len({layer_by_tensor[m] for m in n}) > 1]
+    copy_counts = {
+        len(names)
+        for names in groups
+        if has_equal_layers(names) and varying_counts[layer_by_tensor[names[0]]] > 1
+    }
+    tied_groups = find_shared_arrays(weights)
+    shared_groups = list(map(set, tied_groups))
+    for names in groups:
+        if has_equal_modules(names) and set(names) not in shared_groups:
+            if all(len(contents_by_layer[layer_by_tensor[name]]) == 1 for name in names) or (
+                has_equal_layers(names) and len(names) in copy_counts
+            ):
+                continue
+            if refuse_ambiguous:
+                raise InvalidModelError(
+                    f"tensors {names} are equal, and could be tied or be separate copies. Save "
+                    "the model with layerfair.torch.save_initial_model, or list the tied groups "
+                    f"([] for none) in tied_names or in the file's {TIED_METADATA_KEY!r} metadata"
+                )
+        tied_groups.append(names)
+    return tied_groups
 
 
 def _get_natural_sort_key(name: str) -> list[int | str]:

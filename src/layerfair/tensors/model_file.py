@@ -188,7 +188,7 @@ def import_weights(
     frozen: Sequence[str],
 ) -> ModelSchema:
     """Like `import_model`, for the tensors and metadata of a file. Raises ValueError."""
-    schema = _derive_schema(weights, metadata, layers, buffers, frozen)
+    schema = _derive_schema(weights, metadata, layers, buffers, frozen, refuse_ambiguous_ties=True)
     tied_names = _parse_metadata(metadata, TIED_METADATA_KEY, list[list[str]])
     for names in list_tied_groups(schema, tied_names or ()):
         if conflict := find_tie_conflict(schema, weights, names):
@@ -215,6 +215,7 @@ def _derive_schema(
     layers: Mapping[str, Sequence[str]] | None = None,
     buffers: Sequence[str] = (),
     frozen: Sequence[str] = (),
+    refuse_ambiguous_ties: bool = False,
 ) -> ModelSchema:
     overrides = _parse_metadata(metadata, _SCHEMA_FILE_METADATA_KEY, dict[str, str])
     metadata = {**metadata, **(overrides or {})}
@@ -228,4 +229,5 @@ def _derive_schema(
         [*buffers, *(_parse_metadata(metadata, BUFFERS_METADATA_KEY, list[str]) or ())],
         tied_names,
         [*frozen, *(_parse_metadata(metadata, FROZEN_METADATA_KEY, list[str]) or ())],
+        refuse_ambiguous_ties=refuse_ambiguous_ties,
     )
