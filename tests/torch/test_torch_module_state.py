@@ -107,6 +107,20 @@ def test_a_module_that_overrides_train_is_scored_as_the_version(
                 model.train(is_training)(FEATURES)
 
 
+def test_loading_leaves_a_serving_module_in_evaluation_mode(tmp_path):
+    model, modes = nn.Sequential(nn.BatchNorm1d(8), MergingLinear(8, 2)), []
+
+    def record_mode(module, *_):
+        modes.append(module.training)
+
+    with create_cluster(tmp_path, model) as cluster:
+        model[0].register_state_dict_pre_hook(record_mode)
+        model[0].register_load_state_dict_post_hook(record_mode)
+        adapter.load_latest_model(cluster.member_kits["a"], model.eval())
+    assert set(modes) == {False}
+    assert model[1].is_merged
+
+
 def reload_script(model):
     torch.jit.save(torch.jit.script(model), file := io.BytesIO())
     return torch.jit.load(io.BytesIO(file.getvalue()))

@@ -5,7 +5,7 @@ A module may override `train` to clear a cache, or to merge an adapter into its 
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 
 import torch
 from torch import nn
@@ -15,7 +15,7 @@ from torch import nn
 def _use_mode(module: nn.Module, is_training: bool) -> Iterator[None]:
     """Set the mode inside the block, then restore each submodule's own."""
     modes = [(submodule, submodule.training) for submodule in module.modules()]
-    module.train() if is_training else module.eval()
+    module.train(True) if is_training else module.eval()
     try:
         yield
     finally:
@@ -33,11 +33,24 @@ def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
         yield
 
 
+def _iterate_modules_to_switch(module: nn.Module) -> Iterator[nn.Module]:
+    """Yield the outermost modules that override `train` and are not wholly in training mode.
+
+    PyTorch's own methods only set flags, which a thread that serves predictions may be reading.
+    """
+    if str(getattr(module.train, "__module__", None)).startswith("torch."):
+        for child in module.children():
+            yield from _iterate_modules_to_switch(child)
+    elif not all(submodule.training for submodule in module.modules()):
+        yield module
+
+
 @contextmanager
 def use_training_mode(module: nn.Module) -> Iterator[None]:
     """Inside the block, the module's tensors are those of a version, and may be read or loaded."""
-    is_training = all(submodule.training for submodule in module.modules())
-    with nullcontext() if is_training else _use_mode(module, True):
+    with ExitStack() as stack:
+        for submodule in _iterate_modules_to_switch(module):
+            stack.enter_context(_use_mode(submodule, True))
         yield
 
 
@@ -45,8 +58,8 @@ def use_training_mode(module: nn.Module) -> Iterator[None]:
 def revert_evaluation_state(module: nn.Module) -> Iterator[None]:
     """Like `use_training_mode`, but restore only the flags, so that the tensors stay as loaded."""
     modes = [(submodule, submodule.training) for submodule in module.modules()]
-    if not all(mode for _, mode in modes):
-        module.train()
+    for submodule in _iterate_modules_to_switch(module):
+        submodule.train(True)
     try:
         yield
     finally:
