@@ -198,6 +198,16 @@ def test_a_tilde_in_state_directory_is_expanded(kit_directory, tmp_path, monkeyp
         assert client.transport.state_directory.parent == tmp_path / "x"
 
 
+def test_state_in_a_directory_named_tilde_is_kept(kit_directory, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.chdir(tmp_path)
+    with Client(kit_directory, state_directory=tmp_path / "~/x") as client:
+        client.transport.state_directory.mkdir(parents=True)
+        (client.transport.state_directory / "client.json").write_text('{"format_version": 1}')
+    with Client(kit_directory, state_directory="~/x") as upgraded_client:
+        assert upgraded_client.transport.state_directory == client.transport.state_directory
+
+
 ORPHANING_PROGRAM = """
 import os, pathlib, sys
 from layerfair.client.state import lock_file

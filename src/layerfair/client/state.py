@@ -54,6 +54,10 @@ def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
     starts with no state.
     """
     if parent_directory is not None:
+        # Releases up to 0.3.0 took a leading "~" for the name of a directory.
+        literal = _find_member_directory(kit, parent_directory)
+        if _has_state(literal):
+            return literal
         return _find_member_directory(kit, parent_directory.expanduser())
     in_kit = _find_member_directory(kit, kit.directory / "state")
     in_home = _find_member_directory(kit, get_user_state_directory())
