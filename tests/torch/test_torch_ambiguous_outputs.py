@@ -85,6 +85,13 @@ def test_an_ensemble_with_trained_coefficients_is_refused():
         adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
 
 
+@pytest.mark.parametrize("convert", [lambda t: t, torch.exp, lambda t: t.clamp(min=0.01)])
+def test_logits_that_a_trained_temperature_divides_stay_logits(convert):
+    model = Classifier(1, lambda x: (0.5 + x / 100) / convert(model.temperature))
+    model.temperature = nn.Parameter(torch.ones(1))
+    check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
 def test_a_fully_compiled_model_is_evaluated():
     (compiled := Classifier(1, torch.sigmoid)).compile(fullgraph=True, backend="eager")
     check_scores(compiled, [(FEATURES, LABELS)], Classifier(1)(FEATURES).detach())

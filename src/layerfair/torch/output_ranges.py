@@ -99,6 +99,10 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         super().__init__()  # type: ignore[no-untyped-call]
         self._parameter_keys = {_get_key(p) for p in parameters if _has_storage(p)}
         self._ranges: dict[object, _Range | None] = dict.fromkeys(self._parameter_keys, _UNBOUNDED)
+        self._coefficient_keys = set(self._parameter_keys)  # Computed from parameters alone.
+
+    def _is_coefficient(self, value: Any) -> bool:
+        return _has_storage(value) and _get_key(value) in self._coefficient_keys
 
     def _get_operand_range(self, value: Any) -> _Range | None:
         return None if (bounds := self.get_range(value)) is _SCALED else bounds
@@ -121,6 +125,10 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
                 if key in input_keys and output.nbytes < output.untyped_storage().nbytes():
                     bounds = _merge_ranges([bounds, self._ranges.get(key)])  # A partial write.
                 self._ranges[key] = bounds
+                if input_keys and input_keys <= self._coefficient_keys:
+                    self._coefficient_keys.add(key)
+                else:
+                    self._coefficient_keys.discard(key)
         return result
 
     def _infer_range(self, name: str, args: Any, kwargs: Any, output: Any) -> _Range | None:
@@ -139,6 +147,8 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
             return _merge_ranges([self._get_operand_range(value) for value in args[1:]])
         if name in _ARITHMETIC and len(args) == 2 and not kwargs:
             second = self._get_operand_range(args[1])
+            if name == "div" and first == _UNBOUNDED and self._is_coefficient(args[1]):
+                return _UNBOUNDED  # A trained temperature, unlike the sum in `x / x.sum()`.
             if first and second:
                 if name == "mul" and {first[:2], second[:2]} == {(0, 1), _UNBOUNDED[:2]}:
                     factor = args[0] if first == _UNBOUNDED else args[1]
