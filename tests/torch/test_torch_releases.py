@@ -93,8 +93,9 @@ def test_comparisons_sample_the_same_rows_and_change_no_training(tmp_path):
 
     (draws, states), (version_draws, expected_states) = run_training(True), run_training(False)
     assert states == expected_states
-    # The release, the candidate and then the next version.
-    assert max(map(draws.count, version_draws)) == 3
+    assert set(map(draws.count, version_draws)) == {1}
+    # The release and the candidate, but not the next version.
+    assert max(map(draws.count, draws)) == 2
 
 
 DISTRIBUTED_PROGRAM = """

@@ -1,5 +1,7 @@
 """Run a member's code without advancing the process's global random number generators."""
 
+import hashlib
+import pickle
 import random
 import sys
 from collections.abc import Iterator
@@ -8,14 +10,26 @@ from contextlib import ExitStack, contextmanager
 import numpy as np
 
 
+def _derive_seed(state: object) -> int:
+    return int.from_bytes(hashlib.sha256(pickle.dumps(state)).digest()[:8])
+
+
 @contextmanager
 def preserve_random_state() -> Iterator[None]:
-    """Restore the generators of Python, NumPy and, if it is imported, PyTorch."""
+    """Restore the generators of Python, NumPy and, if it is imported, PyTorch.
+
+    Inside the block, they are seeded with hashes of their states. Otherwise, noise that any thread
+    draws there would be drawn again after it.
+    """
     with ExitStack() as stack:
-        stack.callback(random.setstate, random.getstate())
-        stack.callback(np.random.set_state, np.random.get_state())
+        stack.callback(random.setstate, python_state := random.getstate())
+        random.seed(_derive_seed(python_state))
+        stack.callback(np.random.set_state, numpy_state := np.random.get_state())
+        np.random.seed(divmod(_derive_seed(numpy_state), 2**32))
         if torch := sys.modules.get("torch"):
-            stack.callback(torch.set_rng_state, torch.get_rng_state())
+            stack.callback(torch.set_rng_state, cpu_state := torch.get_rng_state())
+            torch.default_generator.manual_seed(_derive_seed(cpu_state.tolist()))
             if torch.cuda.is_initialized():
-                stack.callback(torch.cuda.set_rng_state, torch.cuda.get_rng_state())
+                stack.callback(torch.cuda.set_rng_state, cuda_state := torch.cuda.get_rng_state())
+                torch.cuda.manual_seed(_derive_seed(cuda_state.tolist()))
         yield
