@@ -8,5 +8,7 @@
   warning, and the version is loaded again. `next` still ends a body, and so does a retained wrapper such as
   `enumerate(rounds)`, which Python gives no way to detect.
 - **Failed or rejected:** Starting a new loop in `__iter__` was rejected, because it would reset `round_count`.
-- **Cost:** None.
+  For a retained wrapper, the caller's frame does not help: a retry loop calls from the same frame and instruction as a
+  completed body. Python 3.11 has no `sys.monitoring`, and refusing wrappers would refuse `enumerate` and `tqdm`.
+- **Cost:** [Slices](sliced-rounds-discard-completed-training.md) of one iterator lose their last training.
 - **Test:** `tests/torch/test_torch_module_state.py::test_iterating_again_discards_the_interrupted_training`

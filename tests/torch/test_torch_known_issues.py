@@ -1,5 +1,7 @@
 """Cases that the adapters cannot yet tell from valid ones. See the README's known issues."""
 
+from itertools import islice
+
 import numpy as np
 import pytest
 from support.cluster import wait_until
@@ -18,6 +20,7 @@ from support.torch_models import (
 )
 
 from layerfair import Client, FairAggregator, MemberUpdate
+from layerfair.client.random_state import preserve_random_state
 
 
 @mark_known_issue("a retained wrapper does not tell the iterator of a new `for` statement")
@@ -89,3 +92,45 @@ def test_a_released_version_loads_with_the_local_tensors_of_its_evaluation(tmp_p
         number = adapter.load_released_model(kit_directory, model, **options)
         expected = client.get_release_report(number)["own_result"]["loss"]
     check_promise(evaluate(model).loss == expected, f"the loss is not {expected}")
+
+
+@mark_known_issue("the end of a slice looks like a `break`")
+def test_the_last_training_of_a_slice_is_uploaded(tmp_path, monkeypatch):
+    model, uploads = create_model(), capture_uploads(monkeypatch)
+    with create_cluster(tmp_path, model) as cluster:
+        rounds = adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
+        for _ in islice(rounds, 1):
+            train(model)
+        rounds.close()
+    check_promise(len(uploads) == 1, "the completed training was discarded")
+
+
+@mark_known_issue("a comparison cannot tell an evaluation's noise from its choice of rows")
+def test_the_evaluations_of_a_comparison_draw_different_noise():
+    with preserve_random_state():
+        release_noise = torch.randn(())
+    with preserve_random_state():
+        candidate_noise = torch.randn(())
+    check_promise(release_noise != candidate_noise, "the noise cancels in the difference")
+
+
+@mark_known_issue("an override of `train` switches the module's children too")
+def test_loading_leaves_the_children_of_an_override_in_evaluation_mode(tmp_path):
+    class Network(nn.Sequential):
+        def train(self, mode=True):
+            return super().train(mode)
+
+    model, modes = Network(nn.BatchNorm1d(8)).eval(), []
+    with create_cluster(tmp_path, model) as cluster:
+        model[0].register_load_state_dict_post_hook(lambda module, _: modes.append(module.training))
+        adapter.load_latest_model(cluster.member_kits["a"], model)
+    check_promise(not any(modes), "another thread could have predicted in training mode")
+
+
+@mark_known_issue("an exported module refuses `eval`")
+def test_an_exported_module_is_evaluated():
+    model = torch.export.export(create_model(), (FEATURES,)).module()
+    try:
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
+    except NotImplementedError as error:
+        check_promise(False, str(error))

@@ -166,7 +166,8 @@ class _MemberLoop:
                 except TrainingCancelledError:
                     logger.warning(
                         "version %d: the training was discarded, because a new iteration began "
-                        "before the loop's body had ended",
+                        "before the loop's body was known to have ended; use round_count, once or "
+                        "next() instead of islice or zip",
                         version,
                     )
                     version -= 1

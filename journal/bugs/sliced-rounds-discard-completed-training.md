@@ -1,0 +1,9 @@
+# `islice` and `zip` discard the last training (open)
+
+- **Found by:** a model tester of the fix for [resumed-iterator-uploads](resumed-iterator-uploads.md).
+- **Symptom:** The last body of `for _ in islice(rounds, n)` is not uploaded. Since that fix, the next slice discards it too,
+  with a warning, so slices of one round never advance.
+- **Cause:** A slice stops without calling the iterator, which sees the same calls as after an exception in the body.
+- **Failed or rejected:** Undoing that fix, or exempting wrappers, would again upload a training before its noise is added.
+  The warning now names `round_count` and `once`.
+- **Test:** `tests/torch/test_torch_known_issues.py::test_the_last_training_of_a_slice_is_uploaded` (expected failure)
