@@ -171,7 +171,9 @@ def test_loss_decides_between_equal_accuracies(loss, outcome):
 @pytest.mark.parametrize(("failed_count", "outcome"), [(1, "won"), (3, "lost"), (10, "lost")])
 def test_candidate_that_several_members_cannot_evaluate_loses(failed_count, outcome):
     candidate, release = np.where(np.arange(10) < failed_count, np.nan, 0.9), np.full(10, 0.8)
-    assert Decisions(release, report_loss).decide_candidate(candidate, release).outcome == outcome
+    decisions = Decisions(release, report_loss)
+    outcomes = [decisions.decide_candidate(candidate, release).outcome for _ in range(4)]
+    assert outcomes == ["lost"] * 3 + [outcome]
 
 
 def test_release_that_members_can_no_longer_evaluate_is_replaced():

@@ -1,4 +1,4 @@
-"""Which losses of members that lack the deciding metric prevent or delay a release."""
+"""Which losses of members that lack the deciding score prevent or delay a release."""
 
 import pytest
 
@@ -66,3 +66,11 @@ def test_loss_on_rows_of_one_class_does_not_block_a_far_better_model(
         (3, create_summary(one_class_loss), create_summary(0.06)),
     )
     assert outcomes == expected_outcomes
+
+
+@pytest.mark.parametrize("other_count", [2, 4, 39])
+def test_failed_evaluation_of_one_member_delays_a_release(other_count):
+    release, failed = create_summary(accuracy=0.9), create_summary(loss=None)
+    others = (other_count, create_summary(accuracy=0.902), release)
+    assert list_outcomes((1, failed, release), others) == ["lost"] * 3 + ["won"] * 2
+    assert list_outcomes((1, failed, failed), others) == ["won"] * 5

@@ -87,3 +87,12 @@ def list_harmed_members(pairs: ScorePairs, excused_loss: FloatArray | float = 0.
         return []
     is_harmed = gains + _estimate_noise(pairs) < -compute_clear_change(pairs)
     return [pairs.member_ids[index] for index in np.flatnonzero(is_harmed)]
+
+
+def list_failing_members(evaluations: Mapping[str, PairedEvaluation]) -> list[str]:
+    """Return the members whose evaluation fails on the candidate, but not on the release."""
+    return [
+        member_id
+        for member_id, pair in evaluations.items()
+        if pair.candidate.loss is None and pair.release and pair.release.loss is not None
+    ]

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 from layerfair.aggregation.member_harm import (
     is_group_harmed,
     is_rare_class_tradeoff,
+    list_failing_members,
     list_harmed_members,
     list_uncompared_groups,
 )
@@ -202,7 +203,7 @@ def _check_harm(
 ) -> tuple[_Result, ReleaseState]:
     """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`."""
     groups = list_uncompared_groups(measured, deciding, outlier_limit)
-    harmed_ids = set(list_harmed_members(deciding))
+    harmed_ids = {*list_harmed_members(deciding), *list_failing_members(measured)}
     for pairs, excused_loss in groups:
         harmed_ids.update(list_harmed_members(pairs, excused_loss))
         if not is_group_harmed(pairs, excused_loss, outlier_limit):
