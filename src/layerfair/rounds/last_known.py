@@ -25,6 +25,10 @@ _LATEST_PREFIXES = (keys.LATEST_EVALUATIONS, keys.LATEST_FAILURES)
 LATEST_RANGES = tuple(map(keys.build_range, _LATEST_PREFIXES))
 
 
+def has_confusion_matrix(scores: StoredEvaluation | LastKnownScores) -> bool:
+    return scores.balanced_accuracy is not None or scores.balanced_sample_count is not None
+
+
 def convert_evaluation(entry: StoredEvaluation) -> LastKnownScores:
     """`entry` must have measured rows."""
     if entry.state == "failed":
@@ -39,7 +43,10 @@ def _overlay_scores(older: LastKnownScores, newer: LastKnownScores) -> LastKnown
     values = {name: value for name, value in newer._asdict().items() if value is not None}
     if newer.accuracy is None and older.accuracy is not None:
         values |= {"version": older.version, "sample_count": older.sample_count}
-    if newer.balanced_accuracy is None and older.balanced_accuracy is not None:
+    if newer.accuracy is not None and not has_confusion_matrix(newer):
+        # The headline prefers a balanced accuracy, so an older one would hide `newer.accuracy`.
+        values |= {"balanced_accuracy": None, "balanced_sample_count": None}
+    elif newer.balanced_accuracy is None and older.balanced_accuracy is not None:
         values["balanced_sample_count"] = older.balanced_sample_count
     if older.metrics and newer.metrics:
         # Members choose the names, so the oldest ones must expire.

@@ -26,6 +26,7 @@ from layerfair.protocol.report import (
     Summary,
 )
 from layerfair.rounds.delayed_statistics import compute_delayed_statistics
+from layerfair.rounds.last_known import complete_evaluation, has_confusion_matrix
 from layerfair.rounds.records import (
     Commitment,
     CommittedRound,
@@ -39,7 +40,6 @@ from layerfair.rounds.score_table import (
     ScoreTable,
     build_score_table,
     compute_headline_interval,
-    has_confusion_matrix,
 )
 
 
@@ -282,10 +282,11 @@ def describe_member(
 def _describe_omitted(evaluation: StoredEvaluation, known: LastKnownScores | None) -> MemberResult:
     """Return the last known values of the scores that `evaluation` lacks."""
     known = known or LastKnownScores(evaluation.version, None)
+    merged = complete_evaluation(known, evaluation)
     fields = {
         f"last_known_{name}": value
         for name in SCORE_NAMES
-        if getattr(evaluation, name) is None and (value := getattr(known, name)) is not None
+        if getattr(evaluation, name) is None and (value := getattr(merged, name)) is not None
     }
     measured = evaluation.metrics or {}
     if metrics := {k: v for k, v in (known.metrics or {}).items() if k not in measured}:
@@ -319,11 +320,9 @@ def _describe_last_known(scores: LastKnownScores) -> MemberResult:
         "last_known_accuracy": scores.accuracy,
     }
     if has_confusion_matrix(scores):
-        result |= {
-            "last_known_balanced_accuracy": scores.balanced_accuracy,
-            "last_known_recall": scores.recall,
-            "last_known_precision": scores.precision,
-        }
+        result["last_known_balanced_accuracy"] = scores.balanced_accuracy
+    if has_confusion_matrix(scores) or (scores.recall, scores.precision) != (None, None):
+        result |= {"last_known_recall": scores.recall, "last_known_precision": scores.precision}
     if scores.metrics:
         result["last_known_metrics"] = scores.metrics
     return result

@@ -19,7 +19,7 @@ from layerfair.protocol.report import (
     ScoreName,
     ScoreStatistics,
 )
-from layerfair.rounds.last_known import LastKnown, complete_evaluation
+from layerfair.rounds.last_known import LastKnown, complete_evaluation, has_confusion_matrix
 from layerfair.rounds.records import LastKnownScores, StoredEvaluation
 
 _LARGEST_MEMBER_COUNT = 5
@@ -29,10 +29,6 @@ MAX_SUMMARIZED_METRIC_COUNT = 32
 MemberScores = StoredEvaluation | LastKnownScores
 _Row = TypeVar("_Row", bound=MemberScores)
 Getter = Callable[[MemberScores], float | None]
-
-
-def has_confusion_matrix(scores: MemberScores) -> bool:
-    return scores.balanced_accuracy is not None or scores.balanced_sample_count is not None
 
 
 def _get_headline_value(scores: MemberScores) -> float | None:
