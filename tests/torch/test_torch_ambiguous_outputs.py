@@ -42,6 +42,8 @@ def check_scores(model, batches, logits):
         (3, lambda x: x.softmax(1).clamp(min=1e-9)),
         (3, lambda x: x.exp() / x.exp().sum(1, keepdim=True)),
         (3, lambda x: x.sigmoid().clone()),
+        (1, lambda x: torch.empty_like(x).copy_(x.sigmoid())),
+        (1, lambda x: torch.lerp(x.sigmoid(), x.sigmoid(), 0.3)),
     ],
 )
 @pytest.mark.parametrize("context", [torch.no_grad, torch.inference_mode])
@@ -60,6 +62,12 @@ def test_transformed_probabilities_are_scored_as_probabilities(class_count, conv
         lambda x: (x / 100).relu(),
         lambda x: 0.5 + nn.functional.leaky_relu(x / 100).max(1).values,
         lambda x: 0.5 + (x / 100).tanh() * 5,
+        lambda x: (50 + x) / torch.ones(256, 100).sum(1, keepdim=True),
+        lambda x: (0.5 + x / 100).masked_fill(x > 0, 0.5),
+        lambda x: torch.maximum(0.5 + x / 100, 0.5 - x / 100),
+        lambda x: torch.zeros_like(x).index_add(0, torch.arange(256), 0.5 + x / 100),
+        lambda x: torch.empty_like(x).copy_(0.5 + x / 100),
+        lambda x: nn.BatchNorm1d(1, affine=False).eval()(0.5 + x / 100),
     ],
 )
 def test_logits_that_lie_between_0_and_1_stay_logits(convert):
@@ -90,6 +98,12 @@ def test_logits_that_a_trained_temperature_divides_stay_logits(convert):
     model = Classifier(1, lambda x: (0.5 + x / 100) / convert(model.temperature))
     model.temperature = nn.Parameter(torch.ones(1))
     check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
+def test_a_ratio_of_activations_is_not_taken_for_logits():
+    model = Classifier(1, lambda x: x.relu() / (x.abs() + 1))
+    with pytest.raises(ValueError, match="logits or probabilities"):
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
 
 
 def test_a_fully_compiled_model_is_evaluated():

@@ -45,7 +45,11 @@ _SELECTIONS = {
     "upsample_bilinear2d", "upsample_nearest2d",
 }  # fmt: skip
 # These turn logits into logits.
-_UNBOUNDED_FUNCTIONS = {"elu", "gelu", "leaky_relu", "logsumexp", "neg", "relu", "silu"}
+_UNBOUNDED_FUNCTIONS = {
+    "batch_norm", "elu", "gelu", "layer_norm", "leaky_relu", "logsumexp", "masked_fill",
+    "native_batch_norm", "native_batch_norm_legit_no_training", "native_layer_norm", "neg", "relu",
+    "silu",
+}  # fmt: skip
 _ARITHMETIC = {"add", "div", "mul", "rsub", "sub"}
 _PRODUCTS = {"addmm", "bmm", "conv1d", "conv2d", "convolution", "linear", "matmul", "mm", "mv"}
 # How far a guard such as `clamp(0.01, 0.99)` may narrow [0, 1].
@@ -100,9 +104,18 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self._parameter_keys = {_get_key(p) for p in parameters if _has_storage(p)}
         self._ranges: dict[object, _Range | None] = dict.fromkeys(self._parameter_keys, _UNBOUNDED)
         self._coefficient_keys = set(self._parameter_keys)  # Computed from parameters alone.
+        self._activation_keys: set[StorageWeakRef] = set()  # From parameters and other tensors.
 
-    def _is_coefficient(self, value: Any) -> bool:
-        return _has_storage(value) and _get_key(value) in self._coefficient_keys
+    def _track_origin(self, key: StorageWeakRef, input_keys: set[StorageWeakRef]) -> None:
+        if input_keys and input_keys <= self._coefficient_keys:
+            self._coefficient_keys.add(key)
+        elif input_keys & self._coefficient_keys or input_keys & self._activation_keys:
+            self._coefficient_keys.discard(key)
+            self._activation_keys.add(key)
+
+    def _is_independent_divisor(self, value: Any) -> bool:
+        """Return True for a temperature or a row count, but not for the sum in `x / x.sum()`."""
+        return _has_storage(value) and _get_key(value) not in self._activation_keys
 
     def _get_operand_range(self, value: Any) -> _Range | None:
         return None if (bounds := self.get_range(value)) is _SCALED else bounds
@@ -125,10 +138,7 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
                 if key in input_keys and output.nbytes < output.untyped_storage().nbytes():
                     bounds = _merge_ranges([bounds, self._ranges.get(key)])  # A partial write.
                 self._ranges[key] = bounds
-                if input_keys and input_keys <= self._coefficient_keys:
-                    self._coefficient_keys.add(key)
-                else:
-                    self._coefficient_keys.discard(key)
+                self._track_origin(key, input_keys)
         return result
 
     def _infer_range(self, name: str, args: Any, kwargs: Any, output: Any) -> _Range | None:
@@ -143,12 +153,18 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         )
         if name in _SELECTIONS or (name in _UNBOUNDED_FUNCTIONS and first == _UNBOUNDED):
             return first
+        if name == "copy" and output.nbytes == output.untyped_storage().nbytes():
+            return self._get_operand_range(args[1])
+        if name == "index_add" and self._get_operand_range(args[3]) == _UNBOUNDED:
+            return _UNBOUNDED
+        if name in ("lerp", "maximum", "minimum"):
+            return first if first == self._get_operand_range(args[1]) else None
         if name == "where" and len(args) == 3:
             return _merge_ranges([self._get_operand_range(value) for value in args[1:]])
         if name in _ARITHMETIC and len(args) == 2 and not kwargs:
             second = self._get_operand_range(args[1])
-            if name == "div" and first == _UNBOUNDED and self._is_coefficient(args[1]):
-                return _UNBOUNDED  # A trained temperature, unlike the sum in `x / x.sum()`.
+            if name == "div" and first == _UNBOUNDED and self._is_independent_divisor(args[1]):
+                return _UNBOUNDED
             if first and second:
                 if name == "mul" and {first[:2], second[:2]} == {(0, 1), _UNBOUNDED[:2]}:
                     factor = args[0] if first == _UNBOUNDED else args[1]
