@@ -36,6 +36,7 @@ from layerfair.aggregation.solvers.problem import LayerProblem
 from layerfair.aggregation.solvers.projected import solve_projected
 
 _STRATEGIES = {"projected": solve_projected, "min-norm": solve_min_norm}
+_MIN_NORMAL_FLOAT32 = float(np.finfo(np.float32).smallest_normal)
 
 
 @dataclass(frozen=True)
@@ -216,6 +217,10 @@ def _solve_problem(
                 full_direction.coefficients,
                 max_share * SKETCHED_SHARE_FACTOR if geometry.is_sketched else max_share,
             )
+    # The weighted sum takes float32 coefficients, whose underflow would turn so short a direction.
+    min_length = _MIN_NORMAL_FLOAT32 * norms[coefficients != 0].sum()
+    if compute_length(problem.cosines, coefficients) < min_length:
+        return LayerSolution((0.0,) * len(norms), replace(report, status="blocked"))
     report = replace(
         report, status="fallback" if is_fallback else "solved", history_share=history_share
     )
