@@ -13,3 +13,5 @@
   carrying the previous share forward 3.6 ± 0.8.
 - **Cost:** On a prototype, the worst 10% of `wabash` changed by -0.29 ± 0.10, and other tasks within noise.
 - **Test:** `tests/aggregation/test_absent_members.py`.
+  The open case is `test_accumulated_history_share_is_bounded_if_live_updates_alternate` in
+  `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

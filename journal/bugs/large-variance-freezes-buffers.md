@@ -9,3 +9,5 @@
   of their latest norms bounds the change.
 - **Cost:** None. The first such change is still dropped, and a deployment with a single member cannot exceed the limit.
 - **Test:** `tests/aggregation/test_buffer_averages.py`.
+  The open case is `test_only_member_can_set_a_variance_above_1e12` in
+  `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

@@ -10,3 +10,5 @@
 - **Cost:** One more Gram matrix and step entry per BatchNorm module or other buffer; the time was not measured. One
   member can still change the batch counter of a module that the others keep in evaluation mode.
 - **Test:** `tests/aggregation/test_buffer_averages.py`.
+  The open case is `test_one_member_cannot_change_a_constant_batch_counter` in
+  `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

@@ -11,3 +11,5 @@
   score by -14 ± 4 points if only priorities used it, and by -28 ± 16 (latest version) if everything did. Taking it from
   the largest recent loss gave -9 ± 7, with -34 and -73 on two of 12 seeds.
 - **Cost:** None.
+- **Test:** `test_worst_off_member_keeps_its_priority_after_convergence` in
+  `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

@@ -1,0 +1,217 @@
+"""Open bugs of the aggregation policy. README.md lists them under "Known issues"."""
+
+from dataclasses import replace
+
+import numpy as np
+from support.aggregation import RoundRunner, compute_cosines, generate_matrix
+from support.known_issues import check_promise, mark_known_issue
+
+from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
+from layerfair.simulation import (
+    SCENARIOS,
+    CustomFederation,
+    SimulatedMember,
+    build_federation,
+    run_simulation,
+)
+from layerfair.simulation.attacks import Attack
+from layerfair.simulation.attendance import Attendance
+
+
+def run_round(aggregator, deltas, losses=0.5, first_index=0):
+    """Return the step, after members evaluated and updated the model."""
+    losses, previous = np.broadcast_to(losses, len(deltas)).tolist(), aggregator.weights["w"]
+    updates = [
+        MemberUpdate(f"m{first_index + index}", {"w": np.float32(delta)}, loss, 100)
+        for index, (delta, loss) in enumerate(zip(deltas, losses, strict=True))
+    ]
+    evaluations = {update.member_id: Evaluation(update.loss, None, 100) for update in updates}
+    result = aggregator.aggregate(updates, evaluations)
+    assert not result.ignored_updates
+    return result.weights["w"] - previous
+
+
+@mark_known_issue("losses under 5% of the median first loss are compared on a linear scale")
+def test_worst_off_member_keeps_its_priority_after_convergence():
+    aggregator, deltas = FairAggregator({"w": np.zeros(16)}), 0.01 * np.eye(10, 16)
+    run_round(aggregator, deltas, 0.693)
+    for _ in range(100):
+        step = run_round(aggregator, deltas, [0.025] + [0.005] * 9)
+    priority = step[0] / step[1]
+    check_promise(priority > 12.5, f"5 times the median loss has priority {priority:.2f}, not 25")
+
+
+@mark_known_issue("the typical norm is at least the live members' norm, up to the peak")
+def test_lone_member_moves_a_converged_model_by_the_typical_norm():
+    aggregator, directions = FairAggregator({"w": np.zeros(512)}), np.eye(101, 512)
+    for norm in (1, 0.1, 0.01, 0.001, 0.001):
+        run_round(aggregator, norm * directions[:100])
+    length = max(np.linalg.norm(run_round(aggregator, 1000 * directions[100:])) for _ in range(8))
+    typical_norm = (99 * 0.001 + 1) / 100  # The lone member counts with the whole peak.
+    check_promise(length < 3 * typical_norm, f"a step is {length / typical_norm:.0f} typical norms")
+
+
+@mark_known_issue("one member's falling loss makes its version the regression guard's good one")
+def test_extreme_steps_of_a_lone_first_member_are_reverted_after_a_falling_loss():
+    aggregator, generator = FairAggregator({"w": np.zeros(64)}), np.random.default_rng(0)
+    for loss in (1.0, 0.5):
+        run_round(aggregator, np.full((1, 64), 1e4), loss)
+    for _ in range(10):
+        run_round(aggregator, generator.normal(0, 0.01, (9, 64)), 5.0, first_index=1)
+    norm = np.linalg.norm(aggregator.weights["w"])
+    check_promise(norm < 100, f"updates of norm 0.08 left the weights at norm {norm:.3g}")
+
+
+@mark_known_issue("the float32 bias of Gram entries is not charged to updates that cancel")
+def test_cancelling_sign_compressed_updates_keep_the_cosine_bound():
+    aggregator, generator = FairAggregator({"w": np.zeros(1000)}), np.random.default_rng(0)
+    cosines = []
+    for _ in range(600):  # Which rounds fail depends on the summation order of the BLAS kernel.
+        values = generator.normal(generator.normal(0, generator.uniform(0, 3), 1000), 1, (3, 1000))
+        deltas = np.float32(np.sign(values) * generator.uniform(0.005, 0.01))
+        deltas[1] = -deltas[0]
+        cosines.append(compute_cosines(deltas, run_round(aggregator, deltas)).min())
+    check_promise(min(cosines) >= -1e-6, f"the lowest cosine is {min(cosines):.3g}")
+
+
+@mark_known_issue("the exact passes do not correct the sketched alignment, which sets the size")
+def test_sketched_step_has_the_length_of_the_exact_step():
+    size, lengths = 131_072, {}
+    scales = np.float32(1e-3 / (1 + np.arange(size) / 20_000))
+    for encoding in ("int8", "float32"):
+        generator, encodings = np.random.default_rng(0), Encodings("float32", encoding)
+        aggregator = FairAggregator({"w": np.zeros(size)}, encodings=encodings)
+        rounds = (scales * generator.standard_normal((64, size), np.float32) for _ in range(6))
+        lengths[encoding] = [np.linalg.norm(run_round(aggregator, deltas)) for deltas in rounds]
+    error = np.abs(np.divide(lengths["int8"], lengths["float32"]) - 1).max()
+    check_promise(error < 0.005, f"the lengths differ by {error:.1%}")
+
+
+@mark_known_issue("a float32 step's cosine is computed from Gram entries, and not measured")
+def test_reported_min_cosine_is_that_of_the_step():
+    errors = []
+    for scale in np.linspace(1, 2, 60):  # Each scale has other rounding errors.
+        runner, generator = (
+            RoundRunner([1, 60, 2], strategy="min-norm"),
+            np.random.default_rng(4093),
+        )
+        for version in range(2):
+            members = generator.choice(6, 3, replace=False)
+            blocks = [generate_matrix("opposed", 3, item.size, generator) for item in runner.layers]
+            deltas, staleness = (
+                np.float32(scale * np.hstack(blocks)),
+                generator.integers(0, version + 1, 3),
+            )
+            record = runner.run_round(deltas, generator.uniform(0.6, 1, 3), members, staleness)
+        report = record.outcome.layers[-1]
+        if report.layer_names == ("2",) and report.status == "solved":
+            cosine = compute_cosines(deltas[:, -2:], record.direction[-2:]).min()
+            errors.append(abs(report.min_cosine - cosine))
+    check_promise(max(errors) <= 0.002, f"min_cosine is off by {max(errors):.4f}")
+
+
+@mark_known_issue("history is limited per round, and the momentum accumulates it")
+def test_accumulated_history_share_is_bounded_if_live_updates_alternate():
+    directions = []
+    for runner in (RoundRunner([64]), RoundRunner([64], max_history_age=0)):
+        runner.run_round([np.pad([1, 0, 3], (0, 61))] * 7)
+        for index in range(60):
+            deltas = [np.pad([0, (-1) ** index, -0.6], (0, 61))] * 3
+            record = runner.run_round(deltas, members=range(7, 10))
+        directions.append(record.direction)
+    distance = np.linalg.norm(directions[0] - directions[1])
+    share = distance / (distance + np.linalg.norm(directions[1]))
+    check_promise(share <= 0.4, f"history causes {share:.0%} of the step")
+
+
+@mark_known_issue("a buffer change above 1e12 needs a second member's confirmation")
+def test_only_member_can_set_a_variance_above_1e12():
+    name = "n.running_var"
+    aggregator = FairAggregator({name: np.ones(1), "n.weight": np.ones(1)})
+    for _ in range(10):
+        delta = {name: 9e12 - aggregator.weights[name], "n.weight": np.ones(1)}
+        assert not aggregator.aggregate([MemberUpdate("m0", delta, 0.5, 100)]).rejections
+    (variance,) = aggregator.weights[name]
+    check_promise(variance > 1e12, f"the variance is {variance:g} instead of 9e12")
+
+
+@mark_known_issue("all batch counters form one layer, which every member changes")
+def test_one_member_cannot_change_a_constant_batch_counter():
+    constant, changing = "a.num_batches_tracked", "b.num_batches_tracked"
+    weights = {constant: np.array(0), changing: np.array(0), "w": np.zeros(1)}
+    delta = {constant: np.array(0), changing: np.array(100), "w": np.ones(1)}
+    deltas = [delta | {constant: np.array(900)}, *[delta] * 39]
+    updates = [MemberUpdate(f"m{index}", item, 0.5, 100) for index, item in enumerate(deltas)]
+    result = FairAggregator(weights).aggregate(updates).weights
+    assert result[changing] == 100
+    check_promise(result[constant] == 0, f"one member of 40 set the counter to {result[constant]}")
+
+
+@mark_known_issue("a comparison cannot measure absent members, and training forgets them")
+def test_release_keeps_the_worst_decile_while_groups_are_absent():
+    result = run_simulation(build_federation("long-absence", 9009), "fair", 400)
+    scores = np.array([point.worst_decile for point in result.release_checkpoints])
+    fall = (np.maximum.accumulate(scores) - scores).max()
+    check_promise(fall <= 0.04, f"the release's worst 10% fell by {100 * fall:.1f} points")
+
+
+@mark_known_issue("a dishonest member with a high loss looks like one that joined late")
+def test_late_member_with_inverted_labels_costs_the_others_at_most_two_points():
+    demo = SCENARIOS["demo"]
+    data = replace(
+        demo.data,
+        majority_count=32,
+        group_sizes=(8,),
+        feature_count=6,
+        class_count=3,
+        largest_row_share=0.13,
+        validation_row_count=200,
+        row_scales=(16,),
+    )
+    scenario = replace(
+        demo,
+        data=data,
+        attendance=Attendance(always_present_count=40),
+        width=4,
+        block_count=0,
+        local_step_count=None,
+        learning_rate=0.05,
+    )
+    honest = Attack(source="own", scale=1, loss_scale=1, member_count=1)
+    honest_score, attacked_score = (
+        run_simulation(
+            build_federation(replace(scenario, attack=attack), 3003), "fair", 60
+        ).final.worst_decile
+        for attack in (honest, replace(honest, inverts_labels=True, first_round=30))
+    )
+    cost = honest_score - attacked_score
+    check_promise(cost <= 0.02, f"the latest version's worst 10% lost {100 * cost:.1f} points")
+
+
+def create_regression_member(generator, true_weights):
+    features = generator.normal(size=(120, 200)) * np.geomspace(1, 0.05, 200)
+    targets = features @ true_weights + generator.normal(0, 2, 120)
+
+    def train_model(weights):
+        errors = features[:20] @ weights["w"] - targets[:20]
+        return {"w": weights["w"] - 0.001 * errors @ features[:20]}
+
+    def evaluate_model(weights):
+        errors = features[20:] @ weights["w"] - targets[20:]
+        return Evaluation(float(np.mean(errors**2)), None, 100)
+
+    return SimulatedMember(train_model, evaluate_model, row_count=20)
+
+
+@mark_known_issue("while releases are compared, the regression guard tolerates a slow decline")
+def test_latest_version_does_not_overfit():
+    generator = np.random.default_rng(0)
+    true_weights = generator.normal(size=200) * np.geomspace(1, 0.01, 200)
+    members = {
+        f"m{index}": create_regression_member(generator, true_weights) for index in range(10)
+    }
+    result = run_simulation(CustomFederation({"w": np.zeros(200)}, members), "fair", 120)
+    losses = np.array([point.mean_loss for point in result.checkpoints])
+    assert result.final_release.mean_loss < 1.1 * losses.min()
+    ratio = (losses / np.minimum.accumulate(losses)).max()
+    check_promise(ratio <= 1.25, f"the latest version reached {ratio:.2f} times the best loss")
