@@ -121,6 +121,12 @@ class WrappedClassifier(Classifier):
         return super().forward(arguments[0])
 
 
+@pytest.mark.parametrize("labels", [LABELS - 1, 2.0 * LABELS - 1, (LABELS + 1).tolist()])
+def test_invalid_labels_are_not_replaced_by_a_mask(labels):
+    with pytest.raises(ValueError, match=r"items \[1, 2\] could each be the labels"):
+        adapter.evaluate_classifier(MaskedClassifier(2), [(FEATURES, torch.ones(256), labels)])
+
+
 @pytest.mark.parametrize("model_class", [MaskedClassifier, WrappedClassifier])
 def test_optional_parameters_do_not_shift_the_labels(model_class):
     logits = (model := model_class(2))(FEATURES).detach()

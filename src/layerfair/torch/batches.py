@@ -193,12 +193,24 @@ def _find_label_index(model: nn.Module, batch: Any, signature: inspect.FullArgSp
     if first_index >= last_index:
         return last_index
     indexes = list(filter(has_labels_at, range(first_index, last_index + 1)))
+    if len(indexes) == 1:  # Labels that are invalid must not make a mask count as the labels.
+        later_indexes = range(indexes[0] + 1, last_index + 1)
+        indexes += [i for i in later_indexes if _resembles_labels(batch[i], batch[indexes[0]])]
     if len(indexes) > 1:
         raise ValueError(
             f"forward has optional parameters, so a batch's items {indexes} could each be the "
             f"labels; {_PREDICT_HINT}"
         )
     return indexes[0] if indexes else last_index
+
+
+def _resembles_labels(item: Any, labels: Any) -> bool:
+    """Return whether `item` holds as many integers as `labels` has values."""
+    try:
+        values = torch.as_tensor(item).cpu().double()
+    except (TypeError, ValueError, RuntimeError):
+        return False
+    return values.numel() == torch.as_tensor(labels).numel() and values.equal(values.floor())
 
 
 def _select_rows(output: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
