@@ -30,21 +30,21 @@ def reserve_steps(accountant, optimizer, step_count, max_epsilon, history_paths)
     """Durably record one epoch's steps, or return False if they would exceed `max_epsilon`.
 
     Call it in the loop's body, where no other run with this state directory can be. It reads the
-    first of `history_paths` that exists, and writes the first.
+    longest history in `history_paths`, and writes each one whose directory is writable.
     """
     histories = [json.loads(path.read_text()) for path in history_paths if path.exists()]
-    accountant.history = histories[0] if histories else []
+    accountant.history = max(histories, key=lambda h: sum(count for *_, count in h), default=[])
     planned = copy.deepcopy(accountant)
     for _ in range(step_count):
         planned.step(noise_multiplier=optimizer.noise_multiplier, sample_rate=1 / step_count)
     if planned.get_epsilon(DELTA) > max_epsilon:
         return False
-    temporary_path = history_paths[0].with_suffix(".new")
-    with temporary_path.open("w") as file:
-        print(json.dumps(planned.history), file=file, flush=True)
-        os.fsync(file.fileno())
-    # The loop syncs this directory, and so the new name, before it uploads the update.
-    temporary_path.replace(history_paths[0])
+    for path in (path for path in history_paths if os.access(path.parent, os.W_OK)):
+        with (temporary_path := path.with_suffix(".new")).open("w") as file:
+            print(json.dumps(planned.history), file=file, flush=True)
+            os.fsync(file.fileno())
+        # The loop syncs the state directory, and so the new name, before it uploads the update.
+        temporary_path.replace(path)
     return True
 
 
@@ -65,7 +65,7 @@ def train_member(kit_directory, epsilon, round_count):
     )
     with layerfair.Client(kit_directory) as client:
         state_directory = client.transport.state_directory
-    # The budget covers every run on these rows. Up to layerfair 0.3, the file was in the kit.
+    # The budget covers every run on these rows. Either the state or the kit must be persistent.
     history_paths = [path / "privacy-history.json" for path in (state_directory, kit_directory)]
 
     def evaluate(model):

@@ -20,7 +20,7 @@ def import_example(monkeypatch):
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
-@pytest.mark.parametrize("scenario", ["overlapping_run", "new_kit", "history_in_kit"])
+@pytest.mark.parametrize("scenario", ["overlapping_run", "new_kit", "new_state"])
 def test_the_opacus_example_spends_its_budget_once(tmp_path, monkeypatch, import_example, scenario):
     pytest.importorskip("opacus")
     example, iterate_rounds = import_example("pytorch_opacus"), adapter.iterate_rounds
@@ -40,9 +40,8 @@ def test_the_opacus_example_spends_its_budget_once(tmp_path, monkeypatch, import
             state_directory = kit_directory / "state"
             kit_directory = shutil.copytree(cluster.member_kits["a"], tmp_path / "second/a")
             shutil.copytree(state_directory, kit_directory / "state")
-        if scenario == "history_in_kit":
-            path = next(kit_directory.rglob("privacy-history.json"))
-            path.rename(kit_directory / path.name)
+        if scenario == "new_state":
+            shutil.rmtree(kit_directory / "state")
         example.train_member(kit_directory, 3, 2)
         with Client(kit_directory) as client:
             assert client.fetch_model().version == 2
