@@ -131,6 +131,16 @@ def anonymize_scores(
     return anonymous
 
 
+def omit_class_scores(summary: ScoreSummary) -> ScoreSummary:
+    """Return `summary` without statistics of recall and precision, named ones included."""
+    scores, metrics = summary["scores"], summary["metrics"]
+    return {
+        **summary,
+        "scores": {name: scores[name] for name in scores if not _CLASS_SCORE_NAME.search(name)},
+        "metrics": {name: metrics[name] for name in metrics if not _CLASS_SCORE_NAME.search(name)},
+    }
+
+
 def anonymize_summary(
     summary: Summary,
     own_scores: Mapping[ScoreName, float],

@@ -29,6 +29,8 @@ class Release:
     origin: ReleaseOrigin
     reason: str
     candidate_number: int | None = None
+    is_single_version: bool = False
+    """Whether its candidate was `version` itself instead of an average."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,7 @@ class Candidate:
     release: Release | None
     """The release that members compare it with. This does not retain that release's model."""
     step: StoredStep | None = None
+    """None if the candidate is `version` itself instead of an average."""
     outcome: CandidateOutcome = "open"
     reason: str = "members are evaluating it"
     decided_at: float | None = None

@@ -21,7 +21,7 @@ from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
 from layerfair.rounds.reports import describe_member, describe_own_results
 from layerfair.rounds.score_table import build_score_table
-from layerfair.rounds.visibility import anonymize_scores, round_fraction
+from layerfair.rounds.visibility import anonymize_scores, omit_class_scores, round_fraction
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,10 @@ class _Scores:
         digest: str,
         evaluations: Iterable[StoredEvaluation | None],
         last_known: LastKnown | None,
+        has_other_report: bool,
     ) -> None:
+        """With `has_other_report`, the difference from that report could be one member's recall."""
+        self._has_other_report = has_other_report
         self._digest, self._is_merged = digest, last_known is not None
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
         self._evaluations = {entry.member_id: entry for entry in evaluations if entry}
@@ -86,6 +89,8 @@ class _Scores:
             summary = anonymize_scores(
                 summary, results["own_scores"], results["own_metrics"], self.delayed
             )
+            if self._has_other_report:
+                summary = omit_class_scores(summary)
         return {**summary, "own_result": describe_member(own, None) if own else None}
 
     def describe_members(self, reader: Reader) -> dict[str, MemberResult]:
@@ -114,7 +119,10 @@ class ReleaseReporter:
         """`initial_count` is the `evaluation_count` at the commit of `results.source_version`."""
         self._release, self._missing_ids = results.release, results.missing_member_ids
         self._scores = _Scores(
-            results.release.model.digest, results.evaluations, results.last_known
+            results.release.model.digest,
+            results.evaluations,
+            results.last_known,
+            has_other_report=results.release.is_single_version,
         )
         if results.source_version is not None:
             self._scores.delay_statistics(initial_count)
@@ -142,11 +150,17 @@ class CandidateReporter:
         candidate, pairs = results.candidate, results.pairs
         self._candidate, self._missing_ids = candidate, results.missing_member_ids
         self._scores = _Scores(
-            candidate.model.digest, (pair.candidate for pair in pairs), results.last_known
+            candidate.model.digest,
+            (pair.candidate for pair in pairs),
+            results.last_known,
+            has_other_report=candidate.step is None,
         )
         release_digest = candidate.release.model.digest if candidate.release else ""
         self._release_scores = _Scores(
-            release_digest, (pair.release for pair in pairs), results.last_known
+            release_digest,
+            (pair.release for pair in pairs),
+            results.last_known,
+            has_other_report=True,
         )
 
     def summarize(self, reader: Reader) -> CandidateSummary:

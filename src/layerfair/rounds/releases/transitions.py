@@ -158,12 +158,18 @@ class ReleaseChange:
         self.close_candidate("withdrawn", "an administrator changed the release")
         release = Release(number, source.model, source.version, self.now, origin, reason)
         if isinstance(source, Candidate):
-            release = replace(release, candidate_number=source.number)
+            release = replace(
+                release, candidate_number=source.number, is_single_version=source.step is None
+            )
             steps = append_step(steps, source.step, source.model) if source.step else ()
         elif isinstance(source, RetainedVersion):
             steps = ()
         else:  # Members find their local tensors for a restored release by this number.
-            release = replace(release, candidate_number=source.candidate_number)
+            release = replace(
+                release,
+                candidate_number=source.candidate_number,
+                is_single_version=source.is_single_version,
+            )
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(release, tuple(evaluations), missing_ids)
         if isinstance(source, Candidate):
