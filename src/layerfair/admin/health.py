@@ -65,9 +65,10 @@ def _find_pending_replacement(session: AdminSession, status: Status) -> str | No
                 )
             if is_pending:
                 return (
-                    f"the new machine of {name} ({replacement.urls[-1]}) has not joined. Start it, "
-                    "or if it will never be used, delete "
-                    f"{get_replacement_path(kit.directory, name)}"
+                    f"the new machine of {name} ({replacement.urls[-1]}) has not joined. If it "
+                    "runs, its log says what it waits for; otherwise start it. If it will never be "
+                    f"used, run `layerfair cluster replace {name} --cancel` (if this kit is a "
+                    f"copy, also delete {get_replacement_path(kit.directory, name)})"
                 )
     return None
 
@@ -92,7 +93,8 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
             for server in status.servers
             if server.state != "healthy"
         )
-        return _find_pending_replacement(session, status) or ", ".join(descriptions) or None
+        problems = (", ".join(descriptions), _find_pending_replacement(session, status))
+        return "; ".join(filter(None, problems)) or None
 
     return session.transport.execute(
         f"GET {url}/v1/status", attempt_request, _REQUEST_TIMEOUT_SECONDS

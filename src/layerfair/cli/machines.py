@@ -13,6 +13,24 @@ DeploymentDirectory = Annotated[
 ]
 
 
+def _cancel_replacement(name: str, directory: Path, timeout: float) -> None:
+    from layerfair.admin.health import fetch_status
+    from layerfair.cluster.maintenance import cancel_replacement
+    from layerfair.cluster.provisioning import Deployment
+    from layerfair.cluster.replacements import read_replacements
+
+    deployment = Deployment(directory)
+    with connect(deployment.admin_kit, timeout) as session:
+        if replacement := read_replacements(deployment.admin_kit).get(name):
+            pool = session.transport.pool  # The kit may list no machine that runs.
+            pool.set_urls([*pool.urls, *replacement.urls])
+        config = cancel_replacement(deployment, name, fetch_status(session))
+    typer.echo(
+        f"{config.directory} and the kits describe the machine at {config.address.url} again. "
+        "Stop and delete every copy of the prepared directory, which would still retire it."
+    )
+
+
 def replace_server(
     name: Annotated[str, typer.Argument(help="The server to replace, such as server-3.")],
     host: Annotated[
@@ -21,6 +39,9 @@ def replace_server(
     ] = None,
     directory: DeploymentDirectory = Path("deployment"),
     timeout: Timeout = READ_TIMEOUT_SECONDS,
+    cancel: Annotated[
+        bool, typer.Option("--cancel", help="Undo a replacement whose machine has not joined.")
+    ] = False,
 ) -> None:
     """Prepare a server directory for a new machine. Starting it retires the old one for good."""
     from layerfair.admin.health import fetch_status
@@ -30,6 +51,11 @@ def replace_server(
 
     deployment, status, round_settings = Deployment(directory), None, None
     deployment.load_server_configs()  # Names a mistyped directory, instead of its missing kit.
+    if cancel:
+        if host is not None:
+            raise typer.BadParameter("--cancel takes no --host")
+        _cancel_replacement(name, directory, timeout)
+        return
     try:
         with connect(deployment.admin_kit, timeout) as session:
             status = fetch_status(session)

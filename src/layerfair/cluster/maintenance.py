@@ -26,6 +26,7 @@ from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit_urls
 from layerfair.protocol.status import ServerStatus, Status
+from layerfair.supervisor.address_hints import read_address_hints, write_address_hints
 from layerfair.tls.certificates import Authority, load_authority, read_serial
 
 logger = logging.getLogger(__name__)
@@ -119,11 +120,16 @@ def check_deployment_id(deployment: Deployment, status: Status) -> None:
         )
 
 
+def _list_known_addresses(configs: Sequence[ServerConfig]) -> list[ServerAddress]:
+    return [item for config in configs for item in (*config.servers, *read_address_hints(config))]
+
+
 def _get_running_address(
     configs: Sequence[ServerConfig], server: ServerStatus, revoked_serials: tuple[str, ...]
 ) -> ServerAddress:
     """Return the address of the machine that `server` describes, from a directory if one has it."""
-    known = [a for c in configs for a in c.servers if (a.name, a.url) == (server.name, server.url)]
+    addresses = _list_known_addresses(configs)
+    known = [item for item in addresses if (item.name, item.url) == (server.name, server.url)]
     for address in known:
         if address.generation == server.generation:
             return address
@@ -178,8 +184,9 @@ def replace_machine(
 
     Nothing is sent to the cluster. The new machine announces its address when it joins, with a
     higher generation and the serial numbers of the old machine's certificates. No other server's
-    directory gets that generation, because starting it would retire the old machine. For the same
-    reason, this directory gets only those of other servers that the running `status` confirms.
+    configuration gets that generation, because starting it would retire the old machine. For the
+    same reason, this one gets only those of other servers that the running `status` confirms. The
+    directories of all replacements get the unconfirmed addresses as hints.
 
     It also gets the deployment's `round_settings`, which may have been edited only on the machines.
     Otherwise they would revert with the last replacement.
@@ -203,7 +210,9 @@ def _replace_machine(
     index, addresses = target.server_index, _list_confirmed_addresses(configs, target, status)
     previous = [target.address, addresses[index], *(config.servers[index] for config in configs)]
     address = max(previous, key=lambda address: address.generation)
-    generation = address.generation + 1
+    # A copy of a cancelled replacement may exist, so its generation is not used again.
+    known = _list_known_addresses(configs)
+    generation = max(item.generation for item in (address, *known) if item.name == server_name) + 1
     if host is not None:
         address = parse_address(server_name, host, default_port=address.base_port)
     serials = list_serials(deployment, target).union(*(item.revoked_serials for item in previous))
@@ -213,12 +222,49 @@ def _replace_machine(
     content = _render_replacement(target, addresses, round_settings)
 
     _record_serials(deployment, target)
+    for config in configs:
+        if config is target or config.address.generation:
+            write_address_hints(config, [*known, address])
     _record_replacement(deployment, target, address, {item.url for item in previous})
     delete_file(target.bootstrap_marker_path)
     replace_file(target.directory / CONFIG_FILE_NAME, content, 0o644)
     replacement = load_server_config(target.directory)
     write_identity(replacement, authority)
     return replacement
+
+
+def cancel_replacement(deployment: Deployment, server_name: str, status: Status) -> ServerConfig:
+    """Give the directory of `server_name` and the kits the address of the machine in `status`."""
+    with _lock_deployment(deployment):
+        check_deployment_id(deployment, status)
+        if status.deployment_id is None:
+            raise ConfigurationError(
+                "servers before 0.4 do not report whether a replacement has joined; upgrade first"
+            )
+        configs = deployment.load_server_configs()
+        target = _find_server(configs, server_name)
+        authority = _load_authority(deployment, target)
+        addresses = _list_confirmed_addresses(configs, target, status)
+        address, known = addresses[target.server_index], _list_known_addresses(configs)
+        unused_urls = {
+            item.url
+            for item in known
+            if item.name == server_name and item.generation > address.generation
+        }
+        if not unused_urls:
+            raise ConfigurationError(
+                f"{server_name} has no replacement to cancel: its latest machine, at "
+                f"{address.url}, has joined"
+            )
+        content = _render_replacement(target, addresses, {})
+
+        _record_serials(deployment, target)
+        write_address_hints(target, known)
+        replace_file(target.directory / CONFIG_FILE_NAME, content, 0o644)
+        config = load_server_config(target.directory)
+        write_identity(config, authority)
+        _record_replacement(deployment, config, address, unused_urls)  # Last: ends `cluster wait`.
+    return config
 
 
 def renew_identities(deployment: Deployment, server_names: Sequence[str]) -> list[ServerConfig]:

@@ -27,6 +27,7 @@ from layerfair.deployment_identity import may_peers_lack_id
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
+from layerfair.supervisor.address_hints import read_address_hints
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
 from layerfair.tls.acceptor import Acceptor
@@ -132,6 +133,7 @@ class Peers:
         self._config = config
         self._is_migrated = False
         self._committed_addresses = {item.name: item for item in config.read_learned_addresses()}
+        self._address_hints = read_address_hints(config)
         self._context = create_peer_client_context(config)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=self._context), timeout=REQUEST_TIMEOUT
@@ -184,7 +186,17 @@ class Peers:
         """Return the report of every reachable peer of this deployment, by name."""
         self.learn_addresses(())  # A peer's request may have said that this machine was replaced.
         replies = await gather_or_cancel(map(self._fetch_report, self.list_others()))
+        if not any(replies):  # Every known machine may have been replaced.
+            await gather_or_cancel(map(self._fetch_report, self._list_newer_hints()))
         return {report.server_name: report for report in replies if report is not None}
+
+    def _list_newer_hints(self) -> list[ServerAddress]:
+        return [
+            hint
+            for server in self.list_others()
+            for hint in self._address_hints
+            if hint.name == server.name and hint.generation > server.generation
+        ]
 
     @asynccontextmanager
     async def connect_to_voter(self, reports: Mapping[str, PeerReport]) -> AsyncIterator[EtcdStore]:

@@ -1,0 +1,85 @@
+"""Replacements that are prepared without a status, prepared in advance, or cancelled."""
+
+from contextlib import ExitStack
+
+import pytest
+from cryptography import x509
+from support.cluster import copy_deployment, start_cluster, wait_until
+from support.commands import run_command
+from support.metadata_cluster import read_value, start_servers, use_metadata_server
+
+from layerfair.admin.health import _find_problem
+from layerfair.admin.session import open_session
+from layerfair.cluster.local import LocalServer
+from layerfair.cluster.maintenance import replace_machine
+from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.protocol.kit import load_kit
+
+UNUSED_HOST = "127.0.0.3"
+
+
+async def test_replacement_that_knows_only_retired_machines_joins(
+    start_metadata_cluster, tmp_path_factory
+):
+    """The directory that was prepared first starts last."""
+    cluster = await start_metadata_cluster(3)
+    deployment = copy_deployment(cluster, tmp_path_factory.mktemp("operator") / "deployment")
+    with ExitStack() as stack:
+        pairs = []
+        for old, (port, reservation) in zip(
+            cluster.servers, reserve_free_blocks(3).items(), strict=True
+        ):
+            stack.enter_context(reservation)
+            config = replace_machine(deployment, old.config.address.name, f"127.0.0.1:{port}")
+            pairs.append((old, LocalServer(config, config.directory / "server.log")))
+        for old, new in reversed(pairs):
+            old.kill()
+            cluster.servers.append(new)
+            use_metadata_server(new)
+            await start_servers([new])
+        assert await read_value(new) == b"1"
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_cancelled_replacement_leaves_the_running_machine_in_every_file(tmp_path, server_count):
+    def replace_server(*options, **expectations):
+        arguments = ("server-1", "--directory", deployment.directory, "--timeout", 120)
+        return run_command(None, "cluster", "replace", *arguments, *options, **expectations)
+
+    def list_kit_urls():
+        kits = (load_kit(deployment.admin_kit), *deployment.load_member_kits())
+        return {kit.server_urls for kit in kits}
+
+    def list_certificate_hosts():
+        content = deployment.load_server_configs()[0].identity_path.read_bytes()
+        extensions = x509.load_pem_x509_certificate(content).extensions
+        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        return [str(name.value) for name in names]
+
+    ((port, reservation),) = reserve_free_blocks(1).items()
+    with reservation, start_cluster(tmp_path / "running", server_count=server_count) as cluster:
+        deployment = copy_deployment(cluster, tmp_path / "operator")
+        addresses, urls = deployment.list_addresses(), list_kit_urls()
+        assert "no replacement to cancel" in replace_server("--cancel", expected_code=1)
+        replace_server("--host", f"{UNUSED_HOST}:{port}")
+        assert list_kit_urls() != urls
+        assert UNUSED_HOST in list_certificate_hosts()
+        for _ in range(2):
+            replace_server("--cancel")
+            assert (deployment.list_addresses(), list_kit_urls()) == (addresses, urls)
+        assert UNUSED_HOST not in list_certificate_hosts()
+        run_command(deployment.admin_kit, "cluster", "wait", "--timeout", 300)
+        replace_server()
+        address = deployment.list_addresses()[0]
+        assert (address.url, address.generation) == (addresses[0].url, 2)
+
+
+def test_wait_names_the_server_that_a_replacement_waits_for(tmp_path):
+    with start_cluster(tmp_path / "running", server_count=3) as cluster:
+        deployment = copy_deployment(cluster, tmp_path / "operator")
+        cluster.servers[1].kill()
+        replace_machine(deployment, "server-3", None)
+        with open_session(deployment.admin_kit, 120) as session:
+            url = cluster.servers[0].url
+            wait_until(lambda: "server-2 is " in (_find_problem(session, url) or ""), 120)
+            wait_until(lambda: "If it runs, its log" in (_find_problem(session, url) or ""), 120)
