@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Literal
 from urllib.parse import quote, unquote_to_bytes
 
-from layerfair._support.files import replace_file
+from layerfair._support.files import create_directory, replace_file
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.client.state import get_state_directory, get_user_state_directory, lock_file
 from layerfair.errors import ConfigurationError
@@ -22,6 +22,8 @@ from layerfair.protocol.kit import ORIGIN_FILE_NAME, Kit, is_same_certificate, l
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "record.json"
+MOVE_KIT_NAME = "move"
+MOVE_SOURCE_FILE_NAME = "source-directory"  # Relative to the new deployment's directory.
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,17 @@ def _get_fallback_directory(kit: Kit) -> Path:
 
 def get_record_directory(kit: Kit) -> Path:
     """Return the kit's directory or, if that is not writable, the user's state directory."""
-    return kit.directory if is_writable(kit) else _get_fallback_directory(kit)
+    if is_writable(kit):
+        return kit.directory
+    try:
+        create_directory(directory := _get_fallback_directory(kit))
+    except OSError as error:
+        raise ConfigurationError(
+            f"{kit.directory} is not writable, and neither is the state directory ({error}). A "
+            "later restore needs this command's record, so make the kit writable, or set "
+            "XDG_STATE_HOME to a writable directory that you keep"
+        ) from error
+    return directory
 
 
 @contextmanager
@@ -96,6 +108,27 @@ def extend_file(directory: Path, addition: KitRecord) -> bool:
 def encode_link(source_directory: Path, target_directory: Path) -> frozenset[str]:
     path = os.path.relpath(target_directory.resolve(), source_directory.resolve())
     return frozenset([quote(os.fsencode(path))])
+
+
+def repair_links(kit: Kit) -> None:
+    """Link a deployment directory's kit, if a release before 0.4 wrote it or it was renamed."""
+    directory = kit.directory.resolve()
+    if not (directory.name == "admin" and os.path.isdir(directory.with_name("servers"))):
+        return
+    with suppress(OSError, ConfigurationError):  # A read-only kit stays as it is.
+        origin_path = directory / ORIGIN_FILE_NAME
+        if not (origin_path.exists() and os.path.exists(origin_path.read_bytes())):
+            with lock_records(directory):
+                replace_file(origin_path, os.fsencode(directory), inherits_owner=True)
+        source_path = directory / MOVE_KIT_NAME / MOVE_SOURCE_FILE_NAME
+        if source_path.exists() and not _read_file(directory).predecessors:
+            source = load_kit(directory.parent / os.fsdecode(source_path.read_bytes()) / "admin")
+            if is_same_certificate(source.ca_path.read_bytes(), kit.ca_path.read_bytes()):
+                if is_writable(source):
+                    link = encode_link(source.directory, directory)
+                    extend_file(source.directory, KitRecord(successors=link))
+                link = encode_link(directory, source.directory)
+                extend_file(directory, KitRecord(predecessors=link))
 
 
 def list_linked_kits(kit: Kit, includes_predecessors: bool = True) -> list[Kit]:

@@ -20,7 +20,12 @@ from layerfair._support.serialization import encode_json
 from layerfair.admin.access import save_access_list
 from layerfair.admin.backup import CopiedSnapshot, ProgressCallback, SnapshotSource
 from layerfair.admin.health import fetch_status
-from layerfair.admin.kit_record import extend_file, read_record
+from layerfair.admin.kit_record import (
+    MOVE_KIT_NAME,
+    MOVE_SOURCE_FILE_NAME,
+    extend_file,
+    read_record,
+)
 from layerfair.admin.session import AdminSession, open_session
 from layerfair.admin.successor import copy_kits, link_successor, write_successor
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest, get_object_name
@@ -39,7 +44,6 @@ from layerfair.protocol.moves import Move, MoveState, derive_move_id
 from layerfair.rounds.records import get_archive
 from layerfair.storage.layout import ObjectReference
 
-_SOURCE_FILE_NAME = "source-directory"  # Relative to the new deployment's directory.
 _SOURCE_ID_FILE_NAME = "source-id"  # The old deployment's ID. 0.3 did not write it.
 _BLOCK_BYTES = 1 << 20
 _LOAD_TIMEOUT_SECONDS = 120.0
@@ -48,7 +52,7 @@ _POLL_SECONDS = 0.2
 
 def _get_move_kit(deployment: Deployment) -> Path:
     """Return the kit whose credential the new servers accept while they are empty."""
-    return deployment.admin_kit / "move"
+    return deployment.admin_kit / MOVE_KIT_NAME
 
 
 def _get_move_id(kit: Kit) -> str:
@@ -131,7 +135,7 @@ def _write_directory(
         urls, certificate = [server.url for server in servers], manifest.ca_certificate.encode()
         write_kit(_get_move_kit(staged), None, urls, certificate, credential)
         source_path = os.path.relpath(source.directory.resolve(), deployment.directory.resolve())
-        (_get_move_kit(staged) / _SOURCE_FILE_NAME).write_bytes(os.fsencode(source_path))
+        (_get_move_kit(staged) / MOVE_SOURCE_FILE_NAME).write_bytes(os.fsencode(source_path))
         source_id = read_deployment_id(source.load_server_configs()[0])
         (_get_move_kit(staged) / _SOURCE_ID_FILE_NAME).write_text(source_id)
 
@@ -225,7 +229,7 @@ def finish_move(
 ) -> CopiedSnapshot | None:
     """Return the final snapshot, or None if an earlier call has copied it."""
     kit_directory = _get_move_kit(deployment)
-    if not (source_path := kit_directory / _SOURCE_FILE_NAME).exists():
+    if not (source_path := kit_directory / MOVE_SOURCE_FILE_NAME).exists():
         raise ConfigurationError(
             f"{deployment.directory} is not a directory written by `layerfair move prepare`"
         )

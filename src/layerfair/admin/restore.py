@@ -16,6 +16,7 @@ from layerfair.admin.kit_record import (
     extend_record,
     get_record_directory,
     read_record,
+    repair_links,
 )
 from layerfair.admin.restored_access import (
     AccessList,
@@ -141,8 +142,9 @@ def _check_source(source: Deployment, backup: Backup) -> None:
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
     """Write a deployment that starts from the verified `backup`. An error leaves no files."""
     _check_source(plan.source, backup)
+    repair_links(kit := load_kit(plan.source.admin_kit))
     # Overlapping restores would choose the same version numbers.
-    with lock_directory(get_record_directory(load_kit(plan.source.admin_kit))):
+    with lock_directory(get_record_directory(kit)):
         return _write_restore(Deployment(directory.absolute()), backup, plan)
 
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from layerfair.admin.kit_record import repair_links
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, UnavailableError
@@ -57,6 +58,7 @@ def open_session(
                 f"{kit_directory} is the kit of member {transport.kit.member_id!r}; "
                 "this command needs the administrator kit"
             )
+        repair_links(transport.kit)
         try:
             yield AdminSession(transport)
         except RequestTimeoutError as error:

@@ -1,0 +1,11 @@
+# In a directory of 0.3, a restore revived members that another kit had revoked
+
+- **Found by:** a model tester of the fixes to the operator's tools.
+- **Cause:** Only a new directory got the links between kits.
+- **Fix:** A command that finds its kit in a deployment directory writes a missing or dangling `origin`, and links the
+  source of a move.
+- **Cost:** Any command may write these files once.
+- **Test:** `tests/admin/test_kits_of_earlier_releases.py`,
+  `test_revocations_with_the_old_and_a_copied_kit_survive_a_restore`.
+- **Still open:** A copy that was made before that first command names no original. It is an expected failure in the
+  same file. A restore by 0.3 recorded no source either.
