@@ -11,6 +11,7 @@ import aiohttp
 from aiohttp import web
 from yarl import URL
 
+from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json, encode_json
@@ -46,8 +47,16 @@ _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2)
 
 
 def read_saved_move(config: ServerConfig) -> Move | None:
-    path = config.data_directory / _FILE_NAME
-    return decode_stored_json(Move, path.read_bytes(), path) if path.exists() else None
+    """Return None if the file is missing or damaged. The sealed metadata has the move too."""
+    if file := read_json_file(path := config.data_directory / _FILE_NAME):
+        return decode_stored_json(Move, file.content, path)
+    if path.exists():
+        logger.error("%s is damaged, so the move is read from the metadata again", path)
+    return None
+
+
+def _save_move(config: ServerConfig, move: Move) -> None:
+    replace_file(config.data_directory / _FILE_NAME, add_checksum(encode_json(move)))
 
 
 async def wait_for_activation(config: ServerConfig) -> Move:
@@ -67,7 +76,7 @@ async def wait_for_activation(config: ServerConfig) -> Move:
                 with suppress(OSError):  # With a full disk, it forwards until it is stopped.
                     path = config.data_directory / _ADMINISTRATORS_FILE_NAME
                     replace_file(path, encode_json(hashes))
-                    replace_file(config.data_directory / _FILE_NAME, encode_json(move))
+                    _save_move(config, move)
                 return move
             await metadata.wait_for_change(keys.MOVE, snapshot.revision)
     finally:
@@ -130,7 +139,7 @@ class _Forwarder:
         if (unique_urls := set(urls)) != set(self._move.server_urls):
             self._move = replace(self._move, server_urls=tuple(sorted(unique_urls)))
             with suppress(OSError):
-                replace_file(self._config.data_directory / _FILE_NAME, encode_json(self._move))
+                _save_move(self._config, self._move)
 
     async def add_server_urls(self, request: web.Request, response: web.StreamResponse) -> None:
         later_urls = response.headers.get(SERVERS_HEADER, "").split()
