@@ -19,6 +19,14 @@ def start_server(
             "exit. A server that waits for absent servers after a reboot then continues.",
         ),
     ] = False,
+    accept_rollback: Annotated[
+        bool,
+        typer.Option(
+            "--accept-rollback",
+            help="After the disks of all servers were restored together: give up the later "
+            "writes of this stopped server, and exit. Their version numbers are used again.",
+        ),
+    ] = False,
 ) -> None:
     """Run one server. The same command starts, restarts and rejoins it."""
     import asyncio
@@ -32,6 +40,14 @@ def start_server(
     from layerfair.processes.startup import configure_logging
 
     config = load_server_config(directory)
+    if accept_rollback:
+        from layerfair.server.main import lock_data_directory
+        from layerfair.supervisor.disk_proof import accept_disk_rollback
+
+        asyncio.run(lock_data_directory(config))
+        accept_disk_rollback(config)
+        typer.echo("Do the same on the other servers, and then start all of them.")
+        return
     if confirm_disk:
         from layerfair.supervisor.disk_proof import save_disk_confirmation
 

@@ -14,6 +14,7 @@ from layerfair.metadata.batching import Batcher
 from layerfair.metadata.changes import Change, ChangeNotifier
 from layerfair.metadata.checksums import verify_entry
 from layerfair.metadata.commit_signal import CommitSignal
+from layerfair.metadata.revision_file import get_revision_path, read_saved_revision, save_revision
 from layerfair.metadata.store import (
     RECHECK_SECONDS,
     Entry,
@@ -46,6 +47,7 @@ def create_database(path: Path) -> None:
     temporary_path.unlink(missing_ok=True)
     with closing(sqlite3.connect(temporary_path)) as connection:
         connection.executescript(_SCHEMA)
+    get_revision_path(path).unlink(missing_ok=True)
     temporary_path.rename(path)
 
 
@@ -57,6 +59,19 @@ def upgrade_database(path: Path) -> None:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     except sqlite3.DatabaseError as error:
         raise UnavailableError(f"metadata database {path}: {error}") from error
+
+
+def _check_for_lost_commits(path: Path, connection: sqlite3.Connection) -> None:
+    saved_revision = read_saved_revision(path)  # First, since another process may be committing.
+    (revision,) = connection.execute("SELECT latest FROM revisions").fetchone()
+    if revision < saved_revision:
+        connection.close()
+        raise ConfigurationError(
+            f"{path} is at revision {revision}, and had committed revision {saved_revision}: its "
+            "write-ahead log was damaged or deleted, or the file is an old copy. Restore a backup "
+            "or, to continue without the lost writes and use their version numbers again, delete "
+            f"{get_revision_path(path)}"
+        )
 
 
 class _ConnectionThread:
@@ -94,6 +109,7 @@ class _ConnectionThread:
             raise ConfigurationError(
                 f"{self._path} has format_version {format_version}; expected 1 to {FORMAT_VERSION}"
             )
+        _check_for_lost_commits(self._path, connection)
         return connection
 
 
@@ -138,6 +154,7 @@ class SqliteStore:
     """Implements `MetadataStore`. Concurrent commits of a process share one fsync."""
 
     def __init__(self, path: Path) -> None:
+        self._path = path
         self._lock_path = path.with_suffix(".lock")
         self._reader = _ConnectionThread(path)
         self._writer = _ConnectionThread(path)
@@ -198,6 +215,8 @@ class SqliteStore:
                 connection.execute("BEGIN IMMEDIATE")
                 revisions = [_apply_transaction(connection, item) for item in transactions]
                 connection.commit()
+                if latest_revision := max(revision or 0 for revision in revisions):
+                    save_revision(self._path, latest_revision)
                 return revisions
 
         revisions = await self._writer.run(apply_transactions)

@@ -56,7 +56,7 @@ def run_server(config: ServerConfig, ticks: ctypes.c_int64) -> None:
         uvloop.run(_serve(config, ticks))
 
 
-async def _lock_data_directory(config: ServerConfig) -> None:
+async def lock_data_directory(config: ServerConfig) -> None:
     """Lock until the process exits. A predecessor that was just killed may still hold it."""
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor = os.open(config.data_directory, os.O_RDONLY)
@@ -83,7 +83,7 @@ async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         # A signal to the process group arrives twice, since the parent forwards its own.
         loop.add_signal_handler(signal_number, lambda: main_task.cancelling() or main_task.cancel())
-    await _lock_data_directory(config)
+    await lock_data_directory(config)
     table = PeerTable(len(config.servers))
     ShardStore(config.data_directory, table.server_count).prepare()
     prepare_index(config.data_directory)

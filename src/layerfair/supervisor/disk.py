@@ -5,6 +5,7 @@ write what they see to their own disks. A disk whose position is behind any peer
 has therefore been rolled back, and an intact disk never is.
 """
 
+import errno
 import json
 import shutil
 from pathlib import Path
@@ -13,7 +14,7 @@ from typing import Literal, NamedTuple
 from pydantic import BaseModel, ConfigDict, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
-from layerfair._support.files import delete_file, replace_file, sync_path
+from layerfair._support.files import delete_file, replace_file, sync_descriptor, sync_path
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.deployment_identity import check_deployment_id
@@ -71,7 +72,20 @@ def _get_discarded_directory(config: ServerConfig) -> Path:
 
 
 def save_record(config: ServerConfig, record: DiskRecord) -> None:
-    replace_file(_get_record_path(config), add_checksum(record.model_dump_json().encode()))
+    """On a full disk, overwrite the record in place, since etcd votes on in its preallocated log.
+
+    A torn write fails the checksum, which makes the server rejoin.
+    """
+    path, content = _get_record_path(config), add_checksum(record.model_dump_json().encode())
+    try:
+        replace_file(path, content)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path.exists():
+            raise
+        with path.open("r+b") as file:
+            file.write(content.ljust(path.stat().st_size))
+            file.flush()
+            sync_descriptor(file.fileno())
 
 
 def read_change_time(config: ServerConfig) -> float:

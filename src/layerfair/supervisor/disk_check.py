@@ -18,6 +18,7 @@ from layerfair.metadata.condition import MetadataCondition
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.disk import DiskRecord, Position
+from layerfair.supervisor.disk_proof import describe_recovery
 from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
@@ -159,7 +160,7 @@ async def find_disk_fault(
                 found = await _check_against_quorum(config, disk, peers, reports)
                 return "; ".join(filter(None, [fault or found, defect])) or None
         if suspicion:
-            obstacle = f"{suspicion}; a rejoin needs a majority of servers with intact disks"
+            obstacle = f"{suspicion}; {describe_recovery(config, suspicion)}"
         else:
             obstacle = _describe_obstacle(config, disk.is_proven, reports.values()) or ""
         if obstacle:

@@ -7,6 +7,8 @@ processes but no reboot, so a disk that is not behind it is current.
 
 import hashlib
 import os
+import re
+import shlex
 import stat
 from contextlib import suppress
 from pathlib import Path
@@ -15,16 +17,24 @@ import psutil
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
-from layerfair._support.files import replace_file
+from layerfair._support.files import delete_file, replace_file
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
-from layerfair.supervisor.disk import DiskRecord, Position, read_change_time, read_record
+from layerfair.supervisor.disk import (
+    DiskRecord,
+    Position,
+    read_change_time,
+    read_record,
+    save_record,
+)
 from layerfair.supervisor.etcd_process import has_raft_log
 
 _MEMORY_ROOT = Path("/dev/shm")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _FILE_BYTES = 512
+# Matches the faults of `PositionCopies.find_rollback`, and none that a peer has shown.
+_LOCAL_ROLLBACK_PATTERN = re.compile(r"the disk is an old copy: .*\.json has recorded ", re.DOTALL)
 
 
 class _PositionFile(BaseModel):
@@ -68,6 +78,10 @@ class PositionCopies:
         """The file is readable by all, since the operator may be another user than the server."""
         replace_file(path := _get_confirmation_path(self._config), self._encode_position(position))
         path.chmod(0o644)
+
+    def delete_copies(self) -> None:
+        for path in (*self._list_paths(), _get_confirmation_path(self._config)):
+            delete_file(path)
 
     def find_rollback(self, record: DiskRecord) -> str | None:
         for path in self._list_paths():
@@ -117,16 +131,49 @@ class PositionCopies:
         return None
 
 
-def save_disk_confirmation(config: ServerConfig) -> None:
-    """Record the operator's statement that the disk was not reverted, until the next reboot."""
+def describe_recovery(config: ServerConfig, fault: str) -> str:
+    advice = "a rejoin needs a majority of servers with intact disks"
+    if not _LOCAL_ROLLBACK_PATTERN.match(fault):
+        return advice
+    return (
+        f"{advice}. If the disks of all servers were restored together, stop each server, and give "
+        f"up the later writes with: layerfair server {shlex.quote(str(config.directory))} "
+        "--accept-rollback"
+    )
+
+
+def _read_member_record(config: ServerConfig) -> DiskRecord:
     if len(config.servers) == 1:
         raise ConfigurationError("a single server never waits for a confirmation of its disk")
     if (record := read_record(config)) is None:
         raise ConfigurationError(f"{config.metadata_directory} holds no etcd member to confirm")
-    copies = PositionCopies(config)
+    return record
+
+
+def accept_disk_rollback(config: ServerConfig) -> None:
+    """Delete this machine's evidence of a rollback. The caller holds the data directory's lock.
+
+    The disk is then unproven, as after a reboot, so a peer with a later position still stops it.
+    """
+    record = _read_member_record(config)
+    if (owner_id := config.metadata_directory.stat().st_uid) != os.geteuid():
+        raise ConfigurationError(f"run this command as the server's user, whose ID is {owner_id}")
+    if record.fault and not _LOCAL_ROLLBACK_PATTERN.match(record.fault):
+        raise ConfigurationError(
+            f"cannot use {config.data_directory}, because {record.fault}; "
+            f"{describe_recovery(config, record.fault)}"
+        )
+    PositionCopies(config).delete_copies()
+    if record.fault:
+        save_record(config, record.model_copy(update={"fault": None}))
+
+
+def save_disk_confirmation(config: ServerConfig) -> None:
+    """Record the operator's statement that the disk was not reverted, until the next reboot."""
+    record, copies = _read_member_record(config), PositionCopies(config)
     if fault := record.fault or copies.find_rollback(record):
         raise ConfigurationError(
-            f"cannot confirm {config.data_directory}, because {fault}. The server rejoins once a "
-            "majority of servers with intact disks runs"
+            f"cannot confirm {config.data_directory}, because {fault}; "
+            f"{describe_recovery(config, fault)}"
         )
     copies.save_confirmation(record.position)

@@ -1,0 +1,11 @@
+# A full disk stopped the position while etcd kept voting
+
+- **Found by:** a model tester of the fixes for old and damaged disks, as an unreproduced lead.
+- **Symptom:** The position did not advance with the writes, so a revert to a snapshot of that period would have passed
+  as current.
+- **Cause:** Replacing `record.json` needs a free block, and etcd's log is preallocated.
+- **Fix:** Without space, the record is overwritten in place. Its checksum exposes a torn write.
+- **Rejected:** Stopping etcd would end all reads once a majority of disks is full.
+- **Cost:** A power loss during such a write can make the server rejoin. A copy-on-write file system may refuse it too,
+  which was not tested.
+- **Test:** `tests/supervisor/test_restored_and_full_disks.py`, `test_full_disk_keeps_recording_its_position`.

@@ -1,0 +1,125 @@
+"""The disks of all servers are restored together, a disk is full, or SQLite's log is damaged."""
+
+import shutil
+import subprocess
+
+from support.cluster import start_cluster, wait_until
+from support.commands import run_command
+from support.metadata_cluster import (
+    copy_disk,
+    create_metadata_cluster,
+    destroy_cluster,
+    read_record,
+    read_value,
+    restore_disk,
+    retry_until,
+    start_servers,
+    wait_for_log,
+    wait_until_recorded,
+    write_value,
+)
+from support.raw_api import connect_members
+from support.volumes import mount_volume
+
+from layerfair._support.checksummed_json import read_json_file
+from layerfair.metadata.revision_file import get_revision_path
+from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.stores import get_sqlite_path
+
+
+def accept_rollback(server, **options):
+    return run_command(None, "server", server.config.directory, "--accept-rollback", **options)
+
+
+async def test_disks_that_were_restored_together_continue_once_accepted(start_metadata_cluster):
+    servers = (await start_metadata_cluster(3)).servers
+    for server in servers:
+        server.kill()
+        shutil.copytree(server.data_directory, server.data_directory.with_name("data-copy"))
+    await start_servers(servers)
+    await write_value(servers[0], b"2")
+    for server in servers:
+        await wait_until_recorded(server, [server])
+    for server in servers:
+        server.kill()
+    for server in servers:
+        restore_disk(server, server.data_directory.with_name("data-copy"))
+        server.start()
+    for server in servers:
+        await wait_for_log(server, "waiting to start etcd: .* --accept-rollback")
+    for server in servers:
+        server.kill()
+        accept_rollback(server)
+    await start_servers(servers)
+    assert [await read_value(server) for server in servers] == [b"1"] * 3
+
+
+async def test_accepted_rollback_of_one_disk_loses_no_write(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.kill()
+    await wait_until_recorded(a, [a, b])
+    copy_directory = copy_disk(a)
+    await write_value(a, b"2")
+    await wait_until_recorded(a, [a, b])
+    a.kill(), b.kill()
+    restore_disk(a, copy_directory)
+    accept_rollback(a)
+    a.start(), c.start()
+    await wait_for_log(a, "waiting to start etcd: .*server-2 cannot be reached")
+    c.kill(), b.start()
+    wait_until(lambda: read_record(a).fault, 120)
+    a.kill()
+    assert "server-2 has recorded" in accept_rollback(a, expected_code=1)
+    await start_servers([a, c])
+    assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+async def test_full_disk_keeps_recording_its_position(tmp_path):
+    cluster = create_metadata_cluster(tmp_path / "cluster", 3)
+    full, other, _ = cluster.servers
+    volume = mount_volume(full, tmp_path / "image", size="256M")
+
+    def read_position():
+        file = read_json_file(volume.get_directory() / "metadata/record.json")
+        return file and DiskRecord.model_validate_json(file.content).position
+
+    try:
+        await start_servers(cluster.servers)
+        wait_until(read_position, 120)
+        # A replacement of the record that is in progress frees a block, so fill the disk again.
+        script = "while fallocate -o $(stat -c%s $0) -l $1 $0; do :; done"
+        (filler_path := volume.get_directory() / "filler").touch()
+        for _ in range(3):
+            for size in ("8M", "256K", "4K"):
+                subprocess.run(["sh", "-c", script, filler_path, size], capture_output=True)
+            position = wait_until(read_position)
+
+            async def has_advanced(position=position):
+                await write_value(other, b"2")
+                return read_record(other).observed_positions.get("server-1", (0, 0)) > position
+
+            await retry_until(has_advanced)
+        assert shutil.disk_usage(filler_path).free < 2**16
+    finally:
+        destroy_cluster(cluster)
+        volume.image_path.unlink()
+
+
+def test_single_server_refuses_a_database_that_has_lost_commits(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.05, evaluation_timeout=0) as cluster:
+        member, (server,) = connect_members(cluster)[0], cluster.servers
+        member.complete_round()
+        assert "another server is using" in accept_rollback(server, expected_code=1)
+        server.kill()
+        path = get_sqlite_path(server.config)
+        log_path = path.with_name(f"{path.name}-wal")
+        content = bytearray(log_path.read_bytes())
+        frame_bytes = 24 + int.from_bytes(content[8:12])
+        content[32 + (len(content) - 32) // frame_bytes // 2 * frame_bytes + 100] ^= 1
+        log_path.write_bytes(content)
+        server.start()
+        wait_until(lambda: not server.is_running(), 60)
+        assert f"delete {get_revision_path(path)}" in server.log_path.read_text()
+        get_revision_path(path).unlink()
+        server.start()
+        server.wait_until_ready()
