@@ -31,7 +31,8 @@ then seeds 32-37 with the first policy 4. Compare figures only within a row.
   improving, and `wabash-adamw` and `deep` ended 5 to 6 points behind. A baseline of the usual absence
   gave no better trade-off than a smaller margin.
 - **A bound of 80 candidates** instead of 15 brought `long-absence` from 11.7 to 4.3 points behind, but `deep`
-  from 1.8 to 5.9. A group that has left for good would also delay releases for over five days.
+  from 1.8 to 5.9. A group that has left for good would also delay releases for over five days. It was
+  [adopted later](bugs/long-absence-release-falls.md).
 - **Winsorizing hides a lone newcomer.** With one new member of five, the release stayed 88 points behind.
   A rule for new members removes that gap.
 

@@ -200,9 +200,9 @@ def test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time(abs
     decisions = Decisions(release)
     outcomes = [
         decisions.decide_candidate(release + 0.002, release, absent).outcome
-        for absent in absent_groups * 16
+        for absent in absent_groups * 81
     ]
-    assert outcomes.index("won") == 15
+    assert outcomes.index("won") == 80
     decisions = Decisions(release)
     assert decisions.decide_candidate(release + 0.002, release, range(50, 90)).outcome == "won"
     assert decisions.decide_candidate(release + 0.02, release, range(10)).outcome == "won"

@@ -18,8 +18,9 @@ from layerfair.aggregation.settings import AggregationSettings
 Metric = Literal["auc", "balanced_accuracy", "accuracy", "loss"]
 # The worst-off members: twice the tenth that reports show, because their ranking is noisy.
 _WORST_OFF_SHARE = 0.2
-# A member that has missed more candidates no longer delays releases: a day, with the defaults.
-MAX_MISSED_COUNT = 15
+# A member that has missed more candidates no longer delays releases. With the defaults, its
+# history expires after the same 800 rounds.
+MAX_MISSED_COUNT = 80
 # A member that has missed this many candidates is presumed to have lost half of what it will lose.
 _HALF_COST_MISSED_COUNT = 2
 # A change of a score by this much is clear, and so is a change of the loss by half.

@@ -1,0 +1,40 @@
+# While groups stay away for days, the release's worst 10% fall (partly fixed)
+
+- **Found by:** the project's benchmark of releases.
+- **How it showed:** In `long-absence`, the largest fall was 18.4 points on seeds 3000-3004 of release 0.3.0. With policy 5 and
+  the fixed release rule, it was 14.0 ± 1.2 on seeds 9000-9019.
+- **Cause:** Training forgets absent groups, and a comparison cannot measure them. If they could evaluate, the fall would be 1.8.
+  The margin that stands in for them expired after 15 candidates, a third of such an absence. It is also too small: about
+  1 point for a group that was served well when it left, and that then loses 15.
+- **Fix:** The margin lasts for 80 candidates, as long as history. The fall is now 10.5 points. **Still open:** the margin's size.
+- **Failed attempts:** Changes of the fall and of the last release's worst 10%, on seeds 9000-9009 or the first five:
+
+  | Rule while worst-off members are absent | `long-absence`: fall | Last release | `wrong-labels`: last release |
+  |---|---|---|---|
+  | Require three times the noise | +0.1 ± 0.1 | -0.2 ± 0.2 | -1.1 ± 1.1 |
+  | Require the whole presumed loss for each release, without expiry | -6.4 ± 2.1 | +4.0 ± 1.6 | -4.5 ± 1.5 |
+  | Require a clear gain after 3 missed candidates | -5.7 ± 2.0 | +5.3 ± 1.7 | -2.9 ± 1.7 |
+  | The same after 6. It also costs that task's mean 0.7 ± 0.3. | -5.2 ± 1.9 | +4.2 ± 1.7 | -1.7 ± 1.1 |
+
+  Counting members for 80 candidates, but delaying a release by at most 15, changed the fall by only -0.7 ± 0.4 on 20 seeds.
+  Not tried: estimating an absent member's change from its stored update.
+- **Cost:** Members that have left for good delay a small gain by up to 80 candidates instead of 15, unless they are revoked.
+  Where groups never return, the present members' mean over the run is 0.5 ± 0.1 lower. Paired changes, ± the standard error:
+
+  | Task | Seeds | Fall | Last release: worst 10% | Its mean |
+  |---|---|---|---|---|
+  | `long-absence`, seeds that chose the rule | 10 | -5.1 ± 2.2 | +3.1 ± 1.6 | +0.4 ± 0.2 |
+  | `long-absence`, other seeds | 10 | -1.9 ± 0.8 | +1.8 ± 1.0 | +0.3 ± 0.2 |
+  | `long-absence` for 600 rounds, with a gradual shift | 5 | -0.1 ± 0.1 | 0.0 ± 0.0 | 0.0 ± 0.0 |
+  | `deep` for 400 rounds, with groups that never return | 5 | -5.7 ± 2.2 | +5.6 ± 2.2 | +1.2 ± 0.2 |
+  | `deep` | 15 | 0.0 ± 0.0 | -0.1 ± 0.1 | -0.1 ± 0.1 |
+  | `wabash` | 5 | -0.1 ± 0.1 | 0.0 ± 0.0 | 0.0 ± 0.0 |
+  | `wabash-short` | 5 | -0.1 ± 0.1 | -0.4 ± 0.4 | -0.2 ± 0.2 |
+  | `drift`, `fraud` | 5 each | 0.0 | 0.0 | 0.0 |
+
+  `drift` and the two variants are whole runs. The others replay `decide_candidate` on recorded candidates, which with the
+  old bound gave the runs' own averages. `multiclass` and `wrong-labels` were replayed only without any bound, and did not change.
+  The cost in `deep` that [release-decision.md](../release-decision.md) reports for this bound, with an earlier margin, did not recur.
+  Not run: real data sets, attacks, late members and `five-weeks`.
+- **Test:** `test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time`. The open part is
+  `test_release_keeps_the_worst_decile_while_groups_are_absent` in `tests/known_issues/test_open_policy_bugs.py`, an expected failure.
