@@ -185,7 +185,9 @@ def test_every_file_is_synced_before_the_deployment_appears(tmp_path, monkeypatc
     assert inodes <= synced_inodes
 
 
-def test_concurrent_reservations_never_share_a_block():
+def test_concurrent_reservations_never_share_a_block(monkeypatch):
+    # The product's range, since a test worker's own has too few blocks.
+    monkeypatch.setattr("layerfair.cluster.ports.BASE_PORTS", range(8_200, 16_384, 8))
     with ThreadPoolExecutor(4) as executor:
         reservations = list(executor.map(reserve_free_blocks, [50] * 4))
     assert len({port for block in reservations for port in block}) == 200
