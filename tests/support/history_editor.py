@@ -1,11 +1,30 @@
 """Writes anomalies into a copy of a recorded history."""
 
 import copy
+import json
 from dataclasses import replace
+
+from support.cluster import wait_until
 
 from layerfair.verification import check_history
 
 OTHER_DIGEST = "0" * 64
+
+
+def wait_for_events(directory, *kinds):
+    """Wait until a workload has recorded a successful raw HTTP request of each kind.
+
+    Its actions are random, so a short history can lack one that an anomaly is written into.
+    """
+
+    def has_all_kinds():
+        lines = (directory / "history.jsonl").read_text().split("\n")[:-1]
+        events = filter(None, (json.loads(line).get("event") for line in lines))
+        return {e["kind"] for e in events if e["server_url"] and 200 <= e["status"] < 300} >= {
+            *kinds
+        }
+
+    wait_until(has_all_kinds, timeout=120, interval=0.5)
 
 
 class HistoryEditor:

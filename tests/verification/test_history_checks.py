@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from faults.testbed import assert_compact_rounds, create_weights
 from support.cluster import start_cluster, wait_until
-from support.history_editor import OTHER_DIGEST, HistoryEditor
+from support.history_editor import OTHER_DIGEST, HistoryEditor, wait_for_events
 
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
@@ -30,6 +30,7 @@ def recorded_history(tmp_path_factory):
         Workload(cluster.member_kits.values(), directory / "history", interval=0.1) as workload,
     ):
         workload.wait_for_rounds(ROUND_COUNT)
+        wait_for_events(directory / "history", "anonymous_report", "evaluation", "status")
     return load_history(directory / "history")
 
 

@@ -3,7 +3,7 @@
 import pytest
 from faults.testbed import create_weights
 from support.cluster import start_cluster, wait_until
-from support.history_editor import OTHER_DIGEST, HistoryEditor
+from support.history_editor import OTHER_DIGEST, HistoryEditor, wait_for_events
 
 from layerfair import Client
 from layerfair.verification import Fault, Workload, check_history, load_history
@@ -20,6 +20,8 @@ def recorded_history(tmp_path_factory):
     ):
         workload.wait_for_rounds(12)
         wait_until(lambda: admin.get_release_report(3))
+        kinds = ("pair", "anonymous_release_report", "anonymous_candidate_report")
+        wait_for_events(directory / "history", *kinds)
     return load_history(directory / "history")
 
 
