@@ -1,0 +1,15 @@
+# What the fixes of 0.4.0 cost in speed
+
+ce98c64 against 5cec309, alternately, three runs of three rounds each, on 32 AMD EPYC cores with etcd 3.4.23. All models were verified.
+The figures are the ranges of nine rounds.
+
+| `benchmarks/round.py local --servers 3 --rounds 3` with | Commit | Uploads (s) | Close to download (s) | Servers' CPU (s) |
+|---|---|---|---|---|
+| `--members 300 --live 200 --parameters 1.25e7` | ce98c64 | 2.6-20.7 | 1.20-1.90 | 60-110 |
+| | 5cec309 | 2.5-16.5 | 1.30-2.01 | 65-114 |
+| `--members 60 --parameters 1e7` | ce98c64 | 0.65-1.06 | 0.48-0.98 | 11.3-22.9 |
+| | 5cec309 | 0.68-0.84 | 0.42-0.73 | 11.6-14.9 |
+
+No cost in time stands out from the noise. The larger load's uploads varied too much, on both commits and for an unknown reason, to
+show a small one; two of its runs shared their host. With the smaller load, a server's peak memory rose from 1.02 GB to 1.06-1.09 GB,
+and the third round's median CPU time by 5%. Starts, repairs and faults were not timed.
