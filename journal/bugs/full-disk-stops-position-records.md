@@ -9,3 +9,5 @@
 - **Cost:** A power loss during such a write can make the server rejoin. A copy-on-write file system may refuse it too,
   which was not tested.
 - **Test:** `tests/supervisor/test_restored_and_full_disks.py`, `test_full_disk_keeps_recording_its_position`.
+- **Failed attempt:** A first test filled the disk of a running etcd member, and showed the bug. It was replaced, because
+  up to 59 MB became free again in some runs, probably when etcd deleted its preallocated segment.

@@ -3,27 +3,24 @@
 import shutil
 import subprocess
 
+import pytest
 from support.cluster import start_cluster, wait_until
 from support.commands import run_command
 from support.metadata_cluster import (
     copy_disk,
-    create_metadata_cluster,
-    destroy_cluster,
     read_record,
     read_value,
     restore_disk,
-    retry_until,
     start_servers,
     wait_for_log,
     wait_until_recorded,
     write_value,
 )
 from support.raw_api import connect_members
-from support.volumes import mount_volume
 
-from layerfair._support.checksummed_json import read_json_file
 from layerfair.metadata.revision_file import get_revision_path
-from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.disk import Position
+from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.stores import get_sqlite_path
 
 
@@ -75,34 +72,25 @@ async def test_accepted_rollback_of_one_disk_loses_no_write(start_metadata_clust
 
 
 async def test_full_disk_keeps_recording_its_position(tmp_path):
-    cluster = create_metadata_cluster(tmp_path / "cluster", 3)
-    full, other, _ = cluster.servers
-    volume = mount_volume(full, tmp_path / "image", size="256M")
-
-    def read_position():
-        file = read_json_file(volume.get_directory() / "metadata/record.json")
-        return file and DiskRecord.model_validate_json(file.content).position
-
+    """No etcd runs, since the files that it creates and deletes change the free space."""
+    cluster = start_cluster(tmp_path, server_count=3)
+    cluster.close()
+    config = cluster.servers[0].config
+    disk, directory = LocalDisk(config), config.metadata_directory
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "tmpfs", directory]).returncode:
+        pytest.skip("needs permission to mount a file system")
     try:
-        await start_servers(cluster.servers)
-        wait_until(read_position, 120)
-        # A replacement of the record that is in progress frees a block, so fill the disk again.
-        script = "while fallocate -o $(stat -c%s $0) -l $1 $0; do :; done"
-        (filler_path := volume.get_directory() / "filler").touch()
-        for _ in range(3):
-            for size in ("8M", "256K", "4K"):
-                subprocess.run(["sh", "-c", script, filler_path, size], capture_output=True)
-            position = wait_until(read_position)
-
-            async def has_advanced(position=position):
-                await write_value(other, b"2")
-                return read_record(other).observed_positions.get("server-1", (0, 0)) > position
-
-            await retry_until(has_advanced)
-        assert shutil.disk_usage(filler_path).free < 2**16
+        await disk.save_record(disk.record)
+        with pytest.raises(OSError, match="No space left"):
+            (directory / "filler").write_bytes(bytes(2**17))
+        assert shutil.disk_usage(directory).free == 0
+        for position in (Position(0, 10**9), Position(1, 0)):  # A longer and a shorter record.
+            old_record = disk.record
+            await disk.save_record(old_record.model_copy(update={"position": position}))
+            assert LocalDisk(config).record.position == position
+            assert "old copy" in disk.copies.find_rollback(old_record)
     finally:
-        destroy_cluster(cluster)
-        volume.image_path.unlink()
+        subprocess.run(["umount", directory], check=True)
 
 
 def test_single_server_refuses_a_database_that_has_lost_commits(tmp_path):
