@@ -39,6 +39,8 @@ def test_single_runs_yield_releases_that_load_as_they_were_evaluated(tmp_path, l
                 kit_directory, Network(), train, evaluate, once=True, **options, **other_options
             )
             client.fetch_model(after_version=version, timeout=60)
+            # A late decision on the fourth winner would let the next run evaluate a fifth.
+            wait_until(lambda: not client.get_status()["releases"]["open_evaluation_count"])
             return client.get_release_report(4)
 
         with pytest.raises(NoReleaseError, match="no release yet"):
