@@ -29,7 +29,9 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.address_hints import read_address_hints
 from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.etcd_process import get_peer_listen_port
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
+from layerfair.supervisor.stores import get_local_host
 from layerfair.tls.acceptor import Acceptor
 from layerfair.tls.contexts import (
     create_peer_client_context,
@@ -259,17 +261,26 @@ class Peers:
             [self._request_hash(server, revision), self._wait_until_unresponsive(server)]
         )
 
+    def _get_etcd_peer_url(self, server: ServerAddress) -> str:
+        """Behind NAT or a proxy, this machine may not reach its own advertised address."""
+        if server.name != self._config.address.name:
+            return server.etcd_peer_url
+        return format_url(get_local_host(self._config), get_peer_listen_port(self._config))
+
     async def _wait_until_unresponsive(self, server: ServerAddress) -> None:
+        url = f"{self._get_etcd_peer_url(server)}/version"
         with suppress(aiohttp.ClientError, OSError):
             while True:
                 await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
-                async with self._session.get(f"{server.etcd_peer_url}/version") as response:
+                async with self._session.get(url, server_hostname=server.host) as response:
                     await response.read()
 
     async def _request_hash(self, server: ServerAddress, revision: int) -> tuple[int, int] | None:
-        url, body = f"{server.etcd_peer_url}/members/hashkv", {"revision": revision}
+        url, body = f"{self._get_etcd_peer_url(server)}/members/hashkv", {"revision": revision}
         try:
-            async with self._session.get(url, json=body, timeout=HASH_TIMEOUT) as response:
+            async with self._session.get(
+                url, json=body, timeout=HASH_TIMEOUT, server_hostname=server.host
+            ) as response:
                 reply = await response.json()
         except (aiohttp.ClientError, OSError, ValueError):
             return None

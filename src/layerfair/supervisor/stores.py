@@ -37,11 +37,14 @@ def get_sqlite_path(config: ServerConfig) -> Path:
     return config.metadata_directory / "metadata.sqlite"
 
 
+def get_local_host(config: ServerConfig) -> str:
+    return _LOOPBACK_BY_WILDCARD.get(config.listen_host, config.listen_host)
+
+
 def open_local_etcd(config: ServerConfig, condition: MetadataCondition | None = None) -> EtcdStore:
     context = create_peer_client_context(config)
     context.check_hostname = False  # The certificate need not name listen_host.
-    host = _LOOPBACK_BY_WILDCARD.get(config.listen_host, config.listen_host)
-    url = format_url(host, config.address.etcd_client_port)
+    url = format_url(get_local_host(config), config.address.etcd_client_port)
     return EtcdStore(_GuardedGateway(url, context, condition or MetadataCondition()))
 
 
