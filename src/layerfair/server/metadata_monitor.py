@@ -19,7 +19,7 @@ from layerfair.rpc.timing import (
     SLOW_REQUEST_SECONDS,
     STALE_SECONDS,
 )
-from layerfair.supervisor.leadership import EtcdLeadership
+from layerfair.supervisor.leadership import EtcdLeadership, RaftStatus
 from layerfair.supervisor.stores import open_local_etcd
 
 # Generous bounds on a read's cost, in requests that stay on this server and in synced writes.
@@ -47,6 +47,7 @@ class MetadataMonitor:
         self._confirmed_at = 0.0
         self._status_seconds = 0.0
         self._slow_since: float | None = None
+        self._term = 0
 
     def is_slow(self) -> bool:
         return time.monotonic() - (self._slow_since or math.inf) >= FAILURE_SECONDS
@@ -91,10 +92,7 @@ class MetadataMonitor:
         """A read is a Raft entry, so it is skipped while nothing has changed since the last one."""
         state = None
         if self._etcd:
-            started_at, self._status_seconds = time.monotonic(), math.inf
-            status = await self._etcd.read_status()
-            self._status_seconds = time.monotonic() - started_at
-            self.leader_index = status.leader_index
+            status = await self._read_status(self._etcd)
             if status.leader_index is None:
                 return False
             reports = self._table.get_reports(self._server_index)
@@ -109,7 +107,19 @@ class MetadataMonitor:
                 return True
         await self._read_metadata()
         self._confirmed_state, self._confirmed_at = state, time.monotonic()
+        if self._etcd and self._slow_since:
+            await self._read_status(self._etcd)
         return True
+
+    async def _read_status(self, etcd: EtcdLeadership) -> RaftStatus:
+        started_at, self._status_seconds = time.monotonic(), math.inf
+        status = await etcd.read_status()
+        self._status_seconds = time.monotonic() - started_at
+        self.leader_index = status.leader_index
+        if status.term != self._term:
+            # Reads that waited for an election show nothing about the link to the new leader.
+            self._term, self._slow_since = status.term, None
+        return status
 
     async def _transfer_leadership_if_due(self) -> None:
         roles = self._table.get_roles(self._server_index)

@@ -1,0 +1,50 @@
+"""Which slow reads count as a slow link to etcd's leader."""
+
+import asyncio
+from contextlib import suppress
+
+from support.cluster import start_cluster
+
+from layerfair.errors import UnavailableError
+from layerfair.rpc import PeerTable
+from layerfair.rpc.timing import SLOW_REQUEST_SECONDS
+from layerfair.server.metadata_monitor import MetadataMonitor
+from layerfair.supervisor.leadership import EtcdLeadership
+from layerfair.supervisor.stores import open_local_etcd
+
+
+async def elect_another_leader(members):
+    old = await members[0].read_status()
+    while (status := await members[0].read_status()).term == old.term:
+        if status.leader_index is not None:
+            with suppress(UnavailableError):
+                successor_index = (status.leader_index + 1) % len(members)
+                await members[status.leader_index].transfer_leadership(successor_index)
+        await asyncio.sleep(0.05)
+
+
+async def test_reads_that_waited_for_an_election_are_no_slow_link(tmp_path):
+    with start_cluster(tmp_path, server_count=3) as cluster:
+        configs = [server.config for server in cluster.servers]
+        names = [server.name for server in configs[0].servers]
+        members = [EtcdLeadership(open_local_etcd(config).gateway, names) for config in configs]
+        elections = []
+
+        async def read_metadata():
+            await asyncio.sleep(2 * SLOW_REQUEST_SECONDS)
+            if monitor.is_slow():
+                elections.append(asyncio.create_task(elect_another_leader(members)))
+                await asyncio.shield(elections[-1])
+
+        monitor = MetadataMonitor(configs[0], PeerTable(3), read_metadata)
+        # A busy machine would explain the delay of a read, which then would never count as slow.
+        monitor._estimate_load_delay = lambda: 0.0
+        try:
+            async with asyncio.timeout(60):
+                while not (elections and monitor.has_contact):
+                    await monitor._probe_contact()
+                assert not monitor.is_slow()
+                await asyncio.gather(*elections)
+        finally:
+            for member in (*members, monitor._etcd):
+                await member.gateway.close()
