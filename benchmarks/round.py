@@ -19,6 +19,7 @@ import sys
 import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import asdict, fields
 from pathlib import Path
 
@@ -116,8 +117,17 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> Run:
         process.start()
         # Sampling memory takes half a core, so it may run outside the cores that taskset selects.
         os.sched_setaffinity(process.pid, range(os.cpu_count()))
+        restarts = nullcontext()
+        if arguments.restart_seconds is not None:
+            restarts = monitor.restart_killed_servers(
+                cluster.servers,
+                arguments.restart_seconds,
+                arguments.kill_round,
+                arguments.monitor_path,
+            )
         try:
-            run_members(workload, options)
+            with restarts:
+                run_members(workload, options)
         finally:
             process.terminate()
             process.join()

@@ -93,6 +93,7 @@ def build_parser(description: str) -> ArgumentParser:
     _add_option(local, "--servers", parse_count, 5, "servers")
     _add_load_options(local)
     _add_kill_options(local)
+    _add_option(local, "--restart-seconds", float, None, "restart a killed server after this delay")
     _add_option(local, "--step-encoding", str, DEFAULT_STEP_ENCODING, "encoding of steps")
     _add_option(local, "--directory", Path, None, "keep data, logs and records in this directory")
 

@@ -5,13 +5,15 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
 
 from layerfair.client import Transport
+from layerfair.cluster.local import LocalServer
 from round_support.errors import BenchmarkError
 from round_support.records import append_record
 
@@ -19,6 +21,7 @@ _SAMPLE_SECONDS = 0.5
 # Frequent polls would load the servers, so the interval shrinks only as the close approaches.
 _POLL_SECONDS_PER_AWAITED_UPDATE = 0.01
 _MAX_POLL_SECONDS = 2.0
+_RESTART_POLL_SECONDS = 0.1
 
 
 @dataclass(frozen=True)
@@ -107,3 +110,30 @@ def kill_at_close(plan: KillPlan, group_ids: dict[str, int], output_path: Path) 
             is_coordinator=name == coordinator,
             time=time.time(),
         )
+
+
+@contextmanager
+def restart_killed_servers(
+    servers: list[LocalServer], delay_seconds: float, round_number: int, output_path: Path
+) -> Iterator[None]:
+    """Restart each server once, `delay_seconds` after its exit. Its usage is no longer sampled."""
+    stop_event = threading.Event()
+
+    def restart_server(server: LocalServer) -> None:
+        while server.is_running() and not stop_event.wait(_RESTART_POLL_SECONDS):
+            pass
+        if not stop_event.wait(delay_seconds):
+            server.start()
+            server.wait_until_ready()
+            name = server.config.address.name
+            append_record(
+                output_path, "restart", round_number=round_number, server=name, time=time.time()
+            )
+
+    with ThreadPoolExecutor(len(servers)) as executor:
+        results = executor.map(restart_server, servers)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        list(results)

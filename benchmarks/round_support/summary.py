@@ -131,6 +131,10 @@ def summarize_round(run: Run, round_number: int) -> Record:
             kill | {"seconds_after_close": kill["time"] - closed_at}
             for kill in run.select_records("kill", round_number)
         ],
+        "restarts": [
+            restart | {"seconds_after_close": restart["time"] - closed_at}
+            for restart in run.select_records("restart", round_number)
+        ],
     }
 
 
@@ -152,4 +156,9 @@ def print_summary(rounds: list[Record]) -> None:
         print(
             f"Killed {kill['server']}{' (coordinator)' if kill['is_coordinator'] else ''} "
             f"{kill['seconds_after_close']:.2f} s after round {kill['round_number']} closed"
+        )
+    for restart in (restart for figures in rounds for restart in figures["restarts"]):
+        print(
+            f"{restart['server']} was ready again {restart['seconds_after_close']:.2f} s "
+            f"after round {restart['round_number']} closed"
         )

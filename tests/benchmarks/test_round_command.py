@@ -41,6 +41,15 @@ def test_local_run_survives_the_kill_of_its_coordinator(tmp_path):
     assert first["peak_memory_gb"] > 0.01
 
 
+def test_killed_server_is_restarted(tmp_path):
+    json_path = tmp_path / "figures.json"
+    options = ("--kill-round", 2, "--restart-seconds", 0, "--json", json_path)
+    assert "Version 3 matches" in run_script("local", "--servers", 1, *WORKLOAD, *options)
+    second = json.loads(json_path.read_text())["rounds"][1]
+    (kill,), (restart,) = second["kills"], second["restarts"]
+    assert kill["time"] < restart["time"]
+
+
 def test_close_delay(tmp_path):
     json_path = tmp_path / "figures.json"
     run_script("local", "--servers", 1, *WORKLOAD, "--close-delay", 1, "--json", json_path)
