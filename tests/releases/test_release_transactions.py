@@ -9,7 +9,7 @@ from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation
 from layerfair.rounds.members import list_member_records
-from layerfair.rounds.records import Member, Published, RetainedVersion
+from layerfair.rounds.records import Member, OpenRound, Published, RetainedVersion
 from layerfair.rounds.releases import transitions
 from layerfair.rounds.releases.evaluations import record_pair
 from layerfair.rounds.releases.records import Releases
@@ -28,7 +28,7 @@ async def _deployment(store):
 
 async def plan_change(store, name):
     snapshot = await store.read(*transitions.CHANGE_RANGES)
-    change = transitions.ReleaseChange(snapshot, 0)
+    change = transitions.ReleaseChange(snapshot, 0, {})
     if name == "open":
         arguments = {"version": 9, "published_version": 9, "now": 0}
         return transitions.open_candidate(
@@ -67,7 +67,8 @@ async def test_decision_omits_no_acknowledged_evaluation(store):
 
 
 async def test_no_release_gets_a_number_that_a_restore_would_reuse(store):
-    backup = await store.read(*transitions.CHANGE_RANGES)
+    await store.commit(Transaction(puts={keys.OPEN_ROUND: encode_json(OpenRound(10, 0))}))
+    backup = await store.read(keys.build_range(""))
     restore = transitions.renumber_releases(backup, transitions.SKIPPED_VERSION_COUNT, now=0)
     first_number = decode_json(Releases, restore.puts[keys.RELEASES]).next_release_number
     releases = Releases(next_release_number=first_number - 2)

@@ -95,6 +95,34 @@ def test_late_evaluations_count_in_later_reports_and_survive_a_rollback(driver):
     assert driver.commit_round()["headline"]["all_members"]["mean"] == pytest.approx(1.7 / 4)
 
 
+def test_late_evaluation_counts_in_version_order_beside_newer_ones(driver):
+    hidden, overridden, _ = driver.others
+    models = [driver.model]
+    for accuracy, auc in ((0.5, None), (None, None), (None, 0.7), (None, None)):
+        models.append(driver.publish_version())
+        if accuracy or auc:
+            overridden.put_evaluation(driver.model, accuracy=accuracy, metrics=auc and {"auc": auc})
+        driver.commit_round()
+    hidden.put_evaluation(models[1], accuracy=0.3)
+    hidden.put_evaluation(models[4], accuracy=None)
+    overridden.put_evaluation(models[2], accuracy=0.6, metrics={"auc": 0.1})
+    for _ in range(2):
+        driver.publish_version()
+        report = driver.commit_round()
+        assert get_figures(report) == (3, 0.3)
+        entry = report["members"][overridden.member_id]
+        assert (entry["last_known_accuracy"], entry["last_known_metrics"]) == (0.6, {"auc": 0.7})
+
+
+def test_failed_member_is_behind_when_the_mean_is_0(driver):
+    driver.others[0].put_evaluation(driver.publish_version(), accuracy=0.8)
+    driver.trainer.put_evaluation(driver.model, accuracy=0)
+    driver.admin.wait_for_report(1)
+    driver.others[0].put_evaluation(driver.publish_version(), loss=None, accuracy=None)
+    driver.trainer.put_evaluation(driver.model, accuracy=0)
+    assert driver.admin.wait_for_report(2)["behind_member_ids"] == [driver.others[0].member_id]
+
+
 def test_rollback_to_version_0_keeps_its_scores(driver):
     driver.others[0].put_evaluation(driver.model, accuracy=0.55)
     driver.others[0].put_evaluation(driver.publish_version(), accuracy=0.99)

@@ -15,6 +15,7 @@ from layerfair.metadata import Range, Transaction
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.rounds import keys, transitions
 from layerfair.rounds.evaluations import BoundEvaluation, plan_evaluation
+from layerfair.rounds.last_known import EarlierScores
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import (
     Member,
@@ -78,7 +79,8 @@ async def act_as_coordinator(store, generator):
             yield transitions.close_round(state, state_snapshot, details, generator.random())
         case "commit":
             details = await store.read(*transitions.list_commit_ranges(state))
-            yield transitions.commit_round(state, state_snapshot, details, generator.random())
+            earlier, now = EarlierScores({}, {}), generator.random()
+            yield transitions.commit_round(state, state_snapshot, details, now, earlier)
         case "publish":
             number, digest = state.published.version + 1, str(generator.random())
             round_key = keys.build_key(keys.ROUNDS, number)

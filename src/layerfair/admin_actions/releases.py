@@ -19,9 +19,12 @@ def _describe_release(release: Release) -> dict[str, object]:
 
 
 def release_version(
-    version: int, evaluations: Sequence[StoredEvaluation], last_known: LastKnown
+    version: int,
+    evaluations: Sequence[StoredEvaluation],
+    earlier_scores: LastKnown,
+    last_known: LastKnown,
 ) -> Action:
-    """Release `version`, with a report of its `evaluations` and the others' `last_known` scores.
+    """Release `version`, with a report of its `evaluations` and the others' `earlier_scores`.
 
     Retention deletes the key that this compares, so a released model is never collected.
     """
@@ -33,18 +36,18 @@ def release_version(
             f"an administrator released version {version}",
         )
         retained = get_retained_version(snapshot, version)
-        release = change.add_release(retained, evaluations, "administrator", reason)
+        release = change.add_release(retained, evaluations, "administrator", reason, earlier_scores)
         comparison = Transaction(get_revisions(snapshot, version_key))
         return Change(change.build_transaction().merge(comparison), _describe_release(release))
 
     return Action("model.release", {"version": version}, [*CHANGE_RANGES, version_key], plan_change)
 
 
-def release_candidate(number: int) -> Action:
+def release_candidate(number: int, last_known: LastKnown) -> Action:
     results_key = keys.build_key(keys.CANDIDATE_RESULTS, number)
 
     def plan_change(snapshot: Snapshot) -> Change:
-        change = ReleaseChange(snapshot, time.time())
+        change = ReleaseChange(snapshot, time.time(), last_known)
         published = get_record(snapshot, keys.PUBLISHED, Published)
         candidate = change.releases.find_recommended_candidate(published)
         if candidate is None or candidate.number != number:
@@ -54,10 +57,11 @@ def release_candidate(number: int) -> Action:
                 + (f"candidate {candidate.number} does" if candidate else "none does"),
             )
         results = get_record(snapshot, results_key, CandidateResults)
-        pairs, change.last_known = results.pairs, results.last_known
         reason = f"an administrator approved candidate {number}"
-        evaluations = [pair.candidate for pair in pairs]
-        release = change.add_release(candidate, evaluations, "administrator", reason)
+        evaluations = [pair.candidate for pair in results.pairs]
+        release = change.add_release(
+            candidate, evaluations, "administrator", reason, results.last_known
+        )
         return Change(change.build_transaction(), _describe_release(release))
 
     return Action(

@@ -10,6 +10,7 @@ from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     LiveSettings,
@@ -135,7 +136,7 @@ def refuse_during_replacement(snapshot: Snapshot) -> None:
         )
 
 
-def request_rollback(version: int) -> Action:
+def request_rollback(version: int, last_known: LastKnown) -> Action:
     """Make the open round close at once and republish the weights of `version`.
 
     The release changes only with the publication, because `reject_round` can still cancel it.
@@ -166,7 +167,7 @@ def request_rollback(version: int) -> Action:
                 "`layerfair model replace` with that file",
             )
         details = {"version": version, "new_version": open_round.number}
-        change = ReleaseChange(snapshot, time.time())
+        change = ReleaseChange(snapshot, time.time(), last_known)
         change.close_candidate("withdrawn", "an administrator rolled training back")
         change.cancel_restore()
         request = Transaction(

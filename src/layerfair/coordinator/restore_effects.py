@@ -32,7 +32,7 @@ async def plan_restore_effects(
         return Transaction()
     version_key = keys.build_key(keys.VERSIONS, plan.base_version)
     snapshot = await term.metadata.read(*CHANGE_RANGES, *keys.SETTINGS_KEYS, version_key)
-    change = ReleaseChange(snapshot, time.time())
+    change = ReleaseChange(snapshot, time.time(), {})  # Its request has closed the candidate.
     if record.restore_version is None:
         change.cancel_restore()
     else:

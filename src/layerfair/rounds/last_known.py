@@ -1,7 +1,8 @@
 """Each member's latest scores of the versions that are neither discarded nor replaced."""
 
 from collections.abc import Iterable, Mapping
-from itertools import islice
+from dataclasses import dataclass
+from itertools import dropwhile, islice
 from operator import attrgetter
 
 from layerfair.metadata import Range, Snapshot
@@ -15,12 +16,16 @@ from layerfair.rounds.records import (
     RoundRecord,
     StoredEvaluation,
     find_record,
+    get_archive,
     get_record,
     list_evaluations,
     list_records,
 )
 
 LastKnown = Mapping[str, LastKnownScores | None]
+# More than accept evaluations by default. Of older ones, only each member's latest counts late.
+_TRACKED_VERSION_COUNT = 48
+_UNKNOWN_COUNT = -1
 _LATEST_PREFIXES = (keys.LATEST_EVALUATIONS, keys.LATEST_FAILURES)
 LATEST_RANGES = tuple(map(keys.build_range, _LATEST_PREFIXES))
 
@@ -89,6 +94,17 @@ def merge_evaluations(
     return merged
 
 
+def apply_evaluations(
+    last_known: Mapping[str, LastKnownScores], evaluations: Iterable[StoredEvaluation]
+) -> dict[str, LastKnownScores]:
+    """Return `last_known` with `evaluations` of one version, which override its scores."""
+    return dict(last_known) | {
+        entry.member_id: complete_evaluation(last_known.get(entry.member_id), entry)
+        for entry in evaluations
+        if entry.sample_count
+    }
+
+
 def select_needed_scores(
     last_known: LastKnown, member_ids: Iterable[str], evaluations: Iterable[StoredEvaluation]
 ) -> dict[str, LastKnownScores | None]:
@@ -109,14 +125,23 @@ def list_latest_evaluations(snapshot: Snapshot) -> list[StoredEvaluation]:
     ]
 
 
+def _list_tracked_versions(version: int) -> range:
+    return range(max(0, version - _TRACKED_VERSION_COUNT), version)
+
+
 def list_score_ranges(version: int) -> list[Range]:
-    """Return the ranges from which `collect_last_known` derives the scores before `version`."""
+    """Return the ranges from which `ScoreLineage` finds the evaluations that it must read."""
     numbers = range(max(0, version - 1), version + 1)
     return [
         *(Range(keys.build_key(keys.ROUNDS, number)) for number in numbers),
         *(keys.build_range(keys.EVALUATIONS, number) for number in numbers),
+        *(
+            keys.build_range(keys.EVALUATIONS, number, count_only=True)
+            for number in _list_tracked_versions(version)
+        ),
         *LATEST_RANGES,
         Range(keys.OPEN_ROUND),
+        Range(keys.ARCHIVE),
     ]
 
 
@@ -132,36 +157,102 @@ def find_lineage_version(snapshot: Snapshot, version: int) -> int:
     return previous.commitment.lineage_version if previous and previous.commitment else 0
 
 
-def collect_last_known(
-    snapshot: Snapshot,
-    published: Published,
-    restored: CommittedRound | None = None,
-    late_evaluations: Iterable[StoredEvaluation] = (),
-) -> dict[str, LastKnownScores]:
-    """Return the scores of versions before `published`, from a snapshot of `list_score_ranges`.
+@dataclass(frozen=True)
+class EarlierScores:
+    """The `last_known` scores before a version, and the `evaluation_counts` of its `Commitment`."""
 
-    If `published` restores weights, `restored` is their round, and `late_evaluations` include
-    those that arrived after its commit.
+    last_known: dict[str, LastKnownScores]
+    evaluation_counts: dict[int, int]
+
+
+class ScoreLineage:
+    """Derives the scores before `published` from those of the version that it continues.
+
+    A late evaluation must not override a newer one. So all evaluations are applied again in
+    order, from the oldest version that has gained one since the parent version's commit.
     """
-    version = published.version
-    schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
-    first_version = schema_version if schema_version <= version else 0
-    source, min_trusted_version = restored, 0
-    if (lineage_version := find_lineage_version(snapshot, version)) < version:
-        previous = find_record(snapshot, keys.build_key(keys.ROUNDS, version - 1), RoundRecord)
-        late_evaluations = list_evaluations(snapshot, version - 1)
-        source = CommittedRound(previous, late_evaluations) if previous else None
-        if lineage_version > published.lineage_version:  # `published` may lack what it discarded.
-            min_trusted_version = lineage_version
-    record = find_record(snapshot, keys.build_key(keys.ROUNDS, version), RoundRecord)
-    inherited: LastKnown = record.inherited_scores if record else {}
-    if source and source.record.commitment:
-        inherited = source.record.commitment.last_known
-    evaluations = [
-        entry
-        for entry in (*late_evaluations, *list_latest_evaluations(snapshot))
-        if first_version <= entry.version < version
-        and not published.is_discarded(entry.version)
-        and not (entry.version < min_trusted_version and entry.member_id in inherited)
-    ]
-    return merge_evaluations(inherited, (*(restored.evaluations if restored else ()), *evaluations))
+
+    def __init__(
+        self, snapshot: Snapshot, published: Published, restored: CommittedRound | None = None
+    ) -> None:
+        """`snapshot` has `list_score_ranges`. `restored` is the round that `published` restores."""
+        self._snapshot, self._published, version = snapshot, published, published.version
+        record = find_record(snapshot, keys.build_key(keys.ROUNDS, version), RoundRecord)
+        publication = record.publication if record else None
+        schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
+        self._first_version = schema_version if schema_version <= version else 0
+        self._min_trusted_version = 0
+        self._restored, source = restored, restored.record if restored else None
+        parent = publication.restored_version if publication else None
+        if (lineage_version := find_lineage_version(snapshot, version)) < version:
+            parent = version - 1
+            source = find_record(snapshot, keys.build_key(keys.ROUNDS, parent), RoundRecord)
+            if lineage_version > published.lineage_version:  # It may lack what that discarded.
+                self._min_trusted_version = lineage_version
+        commitment = source.commitment if source else None
+        self._inherited: LastKnown = record.inherited_scores if record else {}
+        counts = commitment.evaluation_counts if commitment else None
+        if commitment:
+            self._inherited = commitment.last_known
+        if counts is None:
+            first_version = max(self._first_version, self._min_trusted_version)
+            counts = {
+                number: _UNKNOWN_COUNT
+                for number in _list_tracked_versions(parent or 0)
+                if number >= first_version and not published.is_discarded(number)
+            }
+        self._parent = parent
+        self._counts = {} if parent is None else counts | {parent: _UNKNOWN_COUNT}
+
+    def _list_readable_versions(self, snapshot: Snapshot) -> list[int]:
+        """The evaluations of version 0 are not archived, but those of its successors are."""
+        watermark = get_archive(snapshot).watermark
+        return sorted(
+            n for n in self._counts if not watermark or n > watermark or n == self._parent
+        )
+
+    def _list_replayed_versions(self) -> list[int]:
+        def is_unchanged(number: int) -> bool:
+            prefix = keys.build_prefix(keys.EVALUATIONS, number)
+            return self._snapshot.count(prefix) == self._counts[number]
+
+        return list(dropwhile(is_unchanged, self._list_readable_versions(self._snapshot)))
+
+    def list_ranges(self) -> list[Range | str]:
+        """Return the ranges that `collect_scores` needs."""
+        numbers = self._list_replayed_versions()
+        return [keys.ARCHIVE, *(keys.build_range(keys.EVALUATIONS, n) for n in numbers)]
+
+    def _list_untracked_evaluations(self) -> list[StoredEvaluation]:
+        """Return the latest evaluations of members that the tracked versions may not cover."""
+        published, inherited = self._published, self._inherited
+        latest = [
+            entry
+            for entry in list_latest_evaluations(self._snapshot)
+            if entry.version >= self._first_version
+            and not published.is_discarded(entry.version)
+            and not (entry.version < self._min_trusted_version and entry.member_id in inherited)
+        ]
+        tracked = {*self._list_readable_versions(self._snapshot), published.version}
+        covered_ids = {e.member_id for e in latest if e.version in tracked} & inherited.keys()
+        return [
+            e for e in latest if e.version < published.version and e.member_id not in covered_ids
+        ]
+
+    def collect_scores(self, details: Snapshot) -> EarlierScores:
+        """`details` has `list_ranges`."""
+        scores = merge_evaluations(self._inherited, self._list_untracked_evaluations())
+        counts = {number: self._counts[number] for number in self._list_readable_versions(details)}
+        for number in filter(counts.__contains__, self._list_replayed_versions()):
+            evaluations = list_evaluations(details, number)
+            if self._restored and number == self._parent:
+                evaluations = self._restored.evaluations
+            counts[number] = len(evaluations)
+            scores = apply_evaluations(scores, evaluations)
+        tracked = _list_tracked_versions(self._published.version + 1)
+        return EarlierScores(scores, {n: count for n, count in counts.items() if n in tracked})
+
+
+def collect_last_known(snapshot: Snapshot, published: Published) -> dict[str, LastKnownScores]:
+    """Return the scores of versions before `published`, from a snapshot of all metadata."""
+    return ScoreLineage(snapshot, published).collect_scores(snapshot).last_known

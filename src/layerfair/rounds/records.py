@@ -248,6 +248,8 @@ class Commitment:
     """False before format version 4: `all_members` ignores failures and omitted scores."""
     newly_revoked_member_count: int | None = None
     """Those of `revoked_member_ids` that the previous round lacks. None if it recorded no IDs."""
+    evaluation_counts: dict[int, int] | None = None
+    """By recent ancestor version: the evaluations that `last_known` includes. Since format 4."""
 
 
 @dataclass(frozen=True)

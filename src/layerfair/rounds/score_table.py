@@ -136,20 +136,19 @@ class ScoreTable:
         }
 
     def list_behind_members(self, headline: Headline) -> list[str]:
-        """Return the members whose whole confidence interval is below the mean."""
+        """Return the members that fail, or whose whole confidence interval is below the mean."""
 
         def compute_interval(scores: LastKnownScores) -> tuple[float, float] | None:
-            if scores.failed_version is not None:
-                return 0.0, 0.0
             if headline["metric"] == "accuracy":
                 return _compute_interval(scores.accuracy, scores.sample_count)
             return compute_headline_interval(scores)
 
+        mean = headline["all_members"]["mean"]
         return sorted(
             member_id
             for member_id, scores in self.rows.items()
-            if (interval := compute_interval(scores))
-            and interval[1] < headline["all_members"]["mean"]
+            if scores.failed_version is not None
+            or ((interval := compute_interval(scores)) and interval[1] < mean)
         )
 
     def summarize_score(self, get_value: Getter) -> Score | None:

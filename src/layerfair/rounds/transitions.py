@@ -14,8 +14,7 @@ from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.keys import build_key, build_range
 from layerfair.rounds.last_known import (
-    LastKnown,
-    collect_last_known,
+    EarlierScores,
     find_lineage_version,
     list_latest_evaluations,
     list_score_ranges,
@@ -189,23 +188,20 @@ def commit_round(
     state_snapshot: Snapshot,
     details: Snapshot,
     now: float,
-    earlier_scores: LastKnown | None = None,
+    earlier: EarlierScores,
 ) -> Transaction:
     """Commit the published round, with the inputs of its report's first revision (P5).
 
-    `details` is a snapshot of `list_commit_ranges`, which suffices to derive `earlier_scores`
-    unless the round restores weights.
+    `details` is a snapshot of `list_commit_ranges`.
     """
     version = state.published.version
     round_key = build_key(keys.ROUNDS, version)
     record = get_record(details, round_key, RoundRecord)
     previous = find_record(details, build_key(keys.ROUNDS, version - 1), RoundRecord)
-    if earlier_scores is None:
-        earlier_scores = collect_last_known(details, state.published)
     members = list_records(details, keys.MEMBERS, Member)
     evaluations = list_evaluations(details, version)
     enrolled_ids = [member.member_id for member in members if member.revoked_at is None]
-    last_known = select_needed_scores(earlier_scores, enrolled_ids, evaluations)
+    last_known = select_needed_scores(earlier.last_known, enrolled_ids, evaluations)
     recent_evaluations = (*list_latest_evaluations(details), *evaluations)
     versions = _find_last_evaluated_versions(record, previous, recent_evaluations)
     revoked_ids = {member.member_id for member in members}.difference(
@@ -227,6 +223,7 @@ def commit_round(
         newly_revoked_member_count=_count_new_revocations(revoked_ids, previous),
         has_merged_scores=True,
         is_rollback_pending=state.has_pending_rollback,
+        evaluation_counts=earlier.evaluation_counts,
     )
     return Transaction(
         get_revisions(state_snapshot, keys.PUBLISHED, keys.COMMITTED),

@@ -20,10 +20,9 @@ from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
 from layerfair.rounds.last_known import (
-    LATEST_RANGES,
     LastKnown,
-    list_latest_evaluations,
-    merge_evaluations,
+    apply_evaluations,
+    collect_last_known,
     select_needed_scores,
 )
 from layerfair.rounds.records import (
@@ -36,6 +35,7 @@ from layerfair.rounds.records import (
     append_step,
     get_record,
     get_revisions,
+    list_evaluations,
     list_records,
 )
 from layerfair.rounds.releases.records import (
@@ -57,7 +57,7 @@ CHANGE_RANGES: tuple[Range | str, ...] = (
     keys.CANDIDATE_EVALUATED,
     keys.build_range(keys.CANDIDATE_EVALUATIONS),
     keys.build_range(keys.MEMBERS),
-    *LATEST_RANGES,
+    keys.build_range(keys.LATEST_EVALUATIONS),
 )
 
 # More than any usual max_staleness, so that an update trained on a lost version is stale.
@@ -95,8 +95,8 @@ class ReleaseChange:
 
     snapshot: Snapshot
     now: float
-    last_known: LastKnown | None = None
-    """For the reports. The default has only the scores of the snapshot's latest evaluations."""
+    last_known: LastKnown
+    """The scores up to the latest version, for the report of the open candidate."""
     _results: dict[str, bytes] = field(default_factory=dict)
     _has_closed_candidate: bool = False
 
@@ -105,14 +105,8 @@ class ReleaseChange:
         self.decision_state = get_decision_state(self.snapshot)
 
     def _select_last_known(
-        self, evaluations: Sequence[StoredEvaluation]
+        self, last_known: LastKnown, evaluations: Sequence[StoredEvaluation]
     ) -> dict[str, LastKnownScores | None]:
-        if (last_known := self.last_known) is None:
-            published = get_record(self.snapshot, keys.PUBLISHED, Published)
-            latest = list_latest_evaluations(self.snapshot)
-            last_known = merge_evaluations(
-                {}, (entry for entry in latest if not published.is_discarded(entry.version))
-            )
         member_ids = sorted(_list_member_ids(self.snapshot))
         return select_needed_scores(last_known, member_ids, evaluations)
 
@@ -123,7 +117,10 @@ class ReleaseChange:
         candidate = replace(candidate, outcome=outcome, reason=reason, decided_at=self.now)
         key = keys.build_key(keys.CANDIDATE_RESULTS, candidate.number)
         results = collect_results(self.snapshot, candidate)
-        last_known = self._select_last_known([pair.candidate for pair in results.pairs])
+        last_known = self._select_last_known(self.last_known, [p.candidate for p in results.pairs])
+        if candidate.release:  # An evaluation of the release may lack other scores.
+            evaluations = [pair.release for pair in results.pairs if pair.release]
+            last_known |= self._select_last_known(self.last_known, evaluations)
         self._results[key] = encode_json(replace(results, last_known=last_known))
         self._has_closed_candidate = True
         self.releases = replace(self.releases, open_candidate=None, last_candidate=candidate)
@@ -140,10 +137,11 @@ class ReleaseChange:
         evaluations: Sequence[StoredEvaluation],
         origin: ReleaseOrigin,
         reason: str,
+        last_known: LastKnown | None = None,
     ) -> Release:
         """Make the weights of `source`, which `evaluations` measured, the current release.
 
-        A `Release` keeps its report, which the snapshot must have.
+        Its report adds `last_known`. A `Release` keeps its report, which the snapshot must have.
         """
         number, steps = self.releases.next_release_number, self.releases.steps
         version = get_record(self.snapshot, keys.PUBLISHED, Published).version
@@ -172,12 +170,11 @@ class ReleaseChange:
             )
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(release, tuple(evaluations), missing_ids)
-        if isinstance(source, Candidate):
-            results = replace(results, last_known=self._select_last_known(evaluations))
-        elif isinstance(source, RetainedVersion):
-            last_known = None if origin == "rollback" else self._select_last_known(evaluations)
-            results = replace(results, last_known=last_known, source_version=source.version)
-        else:
+        if last_known is not None:
+            results = replace(results, last_known=self._select_last_known(last_known, evaluations))
+        if isinstance(source, RetainedVersion):
+            results = replace(results, source_version=source.version)
+        elif isinstance(source, Release):
             key = keys.build_key(keys.RELEASE_RESULTS, source.number)
             results = replace(get_record(self.snapshot, key, ReleaseResults), release=release)
         self._results[keys.build_key(keys.RELEASE_RESULTS, number)] = encode_json(results)
@@ -301,9 +298,8 @@ def _apply_decision(
     is_automatic = state.settings.release_approval == "automatic"
     if decision.outcome == "won" and is_automatic:
         pairs = collect_results(change.snapshot, candidate).pairs
-        change.add_release(
-            candidate, [pair.candidate for pair in pairs], "comparison", decision.reason
-        )
+        evaluations = [pair.candidate for pair in pairs]
+        change.add_release(candidate, evaluations, "comparison", decision.reason, change.last_known)
     elif decision.outcome == "won":
         change.releases = replace(change.releases, recommended_candidate=candidate)
         change.decision_state = reset_comparisons(change.decision_state)
@@ -340,8 +336,12 @@ def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transactio
 
     The restore skips `offset` versions, each of which had at most one candidate.
     """
-    first_version = get_record(snapshot, keys.PUBLISHED, Published).version + offset
-    change, reason = ReleaseChange(snapshot, now), "an administrator restored a backup"
+    published = get_record(snapshot, keys.PUBLISHED, Published)
+    first_version, reason = published.version + offset, "an administrator restored a backup"
+    last_known = apply_evaluations(
+        collect_last_known(snapshot, published), list_evaluations(snapshot, published.version)
+    )
+    change = ReleaseChange(snapshot, now, last_known)
     change.close_candidate("withdrawn", reason)
     previous = change.releases = replace(
         change.releases,

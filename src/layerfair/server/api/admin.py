@@ -297,10 +297,11 @@ async def _export_weights(
 @routes.post("/v1/admin/releases")
 async def add_release(request: web.Request) -> web.Response:
     node, body = request.app[NODE], await _read_body(request, documents.ReleaseRequest)
+    last_known = await read_last_known(node.lookup, node.network)
     if body.version is not None and body.candidate is None:
-        action = release_version(body.version, *await _read_scores(node, body.version))
+        action = release_version(body.version, *await _read_scores(node, body.version), last_known)
     elif body.candidate is not None and body.version is None:
-        action = release_candidate(body.candidate)
+        action = release_candidate(body.candidate, last_known)
     else:
         raise RequestError("invalid_request", "the body needs either version or candidate")
     await apply_action(node.metadata, action, origin := _parse_origin(request))
@@ -330,7 +331,8 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await _read_body(request, documents.Rollback)
-    return await _apply_action(request, round_control.request_rollback(body.version))
+    last_known = await read_last_known(request.app[NODE].lookup, request.app[NODE].network)
+    return await _apply_action(request, round_control.request_rollback(body.version, last_known))
 
 
 @routes.post("/v1/admin/rounds/{closed_round}/reject")

@@ -17,6 +17,7 @@ from layerfair.admin_actions.model_replacement import (
     import_replacement,
     request_replacement,
 )
+from layerfair.archive.last_known_lookup import read_last_known
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.errors import RequestError
 from layerfair.rounds import keys
@@ -87,6 +88,7 @@ async def _store_model(
         arguments = [upload_digest, asdict(options)]
         while True:
             best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
-            action = request_replacement(arguments, model, schema, intent, best_version)
+            last_known = await read_last_known(node.lookup, node.network)
+            action = request_replacement(arguments, model, schema, intent, best_version, last_known)
             with suppress(VersionExpiredError):
                 return await apply_action(node.metadata, action, origin)
