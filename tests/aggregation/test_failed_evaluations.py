@@ -85,6 +85,19 @@ def test_group_that_always_fails_and_never_evaluates_a_good_version_stops_causin
     assert aggregator.state.last_good_version > 55
 
 
+@pytest.mark.parametrize("absent_round_count", [3, 9, 15])
+def test_members_that_failed_on_a_discarded_version_count_when_they_return(absent_round_count):
+    aggregator = create_aggregator()
+    for _ in range(3):
+        run_round(aggregator, range(10))
+    assert run_round(aggregator, range(10), range(10)).restore_reason
+    for _ in range(absent_round_count):
+        assert not run_round(aggregator, range(3)).restore_reason
+    good_version = aggregator.state.last_good_version
+    result = run_round(aggregator, range(3, 10), range(3, 10))
+    assert (bool(result.restore_reason), result.base_version) == (True, good_version)
+
+
 def test_failures_in_late_updates_restore_without_an_evaluation_of_the_latest_version():
     aggregator = create_aggregator()
     for _ in range(3):

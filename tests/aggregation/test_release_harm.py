@@ -6,11 +6,11 @@ from layerfair.aggregation import EvaluationSummary
 from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
 
 
-def list_outcomes(*groups):
-    """Return the outcomes of five equal candidates. A group is (count, candidate, release)."""
+def list_decisions(*groups):
+    """Return the decisions on five equal candidates. A group is (count, candidate, release)."""
     pairs = [PairedEvaluation(new, old) for count, new, old in groups for _ in range(count)]
     evaluations = {f"m{index}": pair for index, pair in enumerate(pairs)}
-    state, outcomes = ReleaseState(), []
+    state, decisions = ReleaseState(), []
     for _ in range(5):
         decision, state = decide_candidate(
             state,
@@ -21,8 +21,12 @@ def list_outcomes(*groups):
             has_release=True,
             active_count=len(evaluations),
         )
-        outcomes.append(decision.outcome)
-    return outcomes
+        decisions.append(decision)
+    return decisions
+
+
+def list_outcomes(*groups):
+    return [decision.outcome for decision in list_decisions(*groups)]
 
 
 def create_summary(loss=0.5, accuracy=None, auc=None):
@@ -74,3 +78,44 @@ def test_failed_evaluation_of_one_member_delays_a_release(other_count):
     others = (other_count, create_summary(accuracy=0.902), release)
     assert list_outcomes((1, failed, release), others) == ["lost"] * 3 + ["won"] * 2
     assert list_outcomes((1, failed, failed), others) == ["won"] * 5
+
+
+@pytest.mark.parametrize("one_class", ["accuracy", "loss"])
+@pytest.mark.parametrize(("release_auc", "delay_count"), [(0.8, 0), (0.985, 3)])
+def test_member_without_the_deciding_metric_delays_only_a_smaller_gain(
+    one_class, release_auc, delay_count
+):
+    pairs = {
+        "accuracy": (create_summary(accuracy=0.7), create_summary(accuracy=1.0)),
+        "loss": (create_summary(0.5), create_summary(0.06)),
+    }
+    others = (19, create_summary(0.3, 0.94, 0.99), create_summary(0.3, 0.94, release_auc))
+    outcomes = list_outcomes(others, (1, *pairs[one_class]))
+    assert outcomes == ["lost"] * delay_count + ["won"] * (5 - delay_count)
+
+
+def create_classifier(balanced_accuracy, auc):
+    return EvaluationSummary(0.5, 0.9, 2000, balanced_accuracy, auc, 400)
+
+
+@pytest.mark.parametrize(
+    ("fallen_count", "balanced_accuracy", "auc", "expected_outcome"),
+    [
+        (20, 0.5, 0.91, "lost"),
+        (8, 0.5, 0.91, "lost"),
+        (20, 0.5, 0.99, "won"),  # Another threshold can restore the balance.
+        (20, 0.83, 0.91, "won"),
+        (1, 0.5, 0.91, "won"),  # One member may be lying.
+    ],
+)
+def test_higher_auc_does_not_hide_a_collapse_of_the_balanced_accuracy(
+    fallen_count, balanced_accuracy, auc, expected_outcome
+):
+    release = create_classifier(0.85, 0.9)
+    decisions = list_decisions(
+        (fallen_count, create_classifier(balanced_accuracy, auc), release),
+        (20 - fallen_count, create_classifier(0.85, auc), release),
+    )
+    assert [decision.outcome for decision in decisions] == [expected_outcome] * 5
+    is_stated = ["balanced accuracy is clearly worse" in decision.reason for decision in decisions]
+    assert is_stated == [fallen_count > 1 and balanced_accuracy == 0.5] * 5

@@ -5,7 +5,9 @@ from contextlib import ExitStack
 
 import pytest
 from support.cluster import start_cluster, wait_until
+from support.injection import Injector
 from support.members import EVALUATION, perturb_weights
+from support.raw_api import RawApi, connect_members
 
 from layerfair import Client, Evaluation
 
@@ -37,3 +39,25 @@ def test_guard_restores_a_version_that_is_evaluated_after_the_next_round_closed(
         clients[0].submit_evaluation(restored, EVALUATION)
         report = wait_until(lambda: administrator.get_report(restored.version))
         assert report["evaluations"].keys() == cluster.member_kits.keys()
+
+
+def test_round_that_the_guard_closes_early_aggregates_no_update(tmp_path, monkeypatch):
+    injector = Injector(tmp_path, monkeypatch)
+    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": 7}
+    with start_cluster(tmp_path, member_count=7, **settings) as cluster:
+        members = connect_members(cluster)
+        good = members[0].fetch_model()
+        for member in members:
+            assert member.put_update("first", good).status == 200
+        model = members[0].fetch_model(good.version)
+        assert members[0].put_update("alone", model).status == 200
+        injector.arm("before_close", "delay")
+        for member in members[1:3]:
+            assert member.put_evaluation(model, loss=None, accuracy=None).status == 204
+        injector.wait_for_fault(cluster, "before_close", "delay")
+        for member in members[3:]:
+            assert member.put_evaluation(model).status == 204
+        injector.resume()
+        assert members[0].put_evaluation(members[0].fetch_model(model.version)).status == 204
+        report = RawApi(cluster.admin_kit).wait_for_report(2)
+    assert (report["update_count"], report["restored_version"]) == (0, 0)

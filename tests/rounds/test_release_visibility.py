@@ -4,7 +4,6 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
-from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import (
@@ -23,8 +22,8 @@ METRICS = {"auc": 0.7, "fraud_recall": 0.4}
 EVALUATIONS = tuple(
     StoredEvaluation(f"m{index}", 2, 0.3, 0.9, 1000, 0.8, 0.3, 0.6, METRICS) for index in range(13)
 )
-CLASS_NAMES = {"recall", "precision", "fraud_recall"}
-ALL_NAMES = {"accuracy", "balanced_accuracy", "auc", *CLASS_NAMES}
+PUBLIC_NAMES = {"accuracy", "balanced_accuracy"}
+ALL_NAMES = {*PUBLIC_NAMES, "recall", "precision", *METRICS}
 
 
 def list_score_names(summary):
@@ -41,8 +40,8 @@ def create_candidate_reporter(step):
 @pytest.mark.parametrize("is_single_version", [True, False])
 def test_class_scores_of_the_same_weights_are_in_one_anonymous_report(is_single_version):
     candidate = create_candidate_reporter(None if is_single_version else STEP)
-    expected_names = ALL_NAMES - CLASS_NAMES if is_single_version else ALL_NAMES
-    assert list_score_names(candidate.build_report(ANONYMOUS)["release"]) == ALL_NAMES - CLASS_NAMES
+    expected_names = PUBLIC_NAMES if is_single_version else ALL_NAMES
+    assert list_score_names(candidate.build_report(ANONYMOUS)["release"]) == PUBLIC_NAMES
     assert list_score_names(candidate.build_report(NAMED)["release"]) == ALL_NAMES
     release = replace(RELEASE, is_single_version=is_single_version)
     for reporter in (candidate, ReleaseReporter(ReleaseResults(release, EVALUATIONS, (), {}))):
@@ -51,7 +50,6 @@ def test_class_scores_of_the_same_weights_are_in_one_anonymous_report(is_single_
         assert reporter.build_report(ANONYMOUS)["own_result"]["recall"] == 0.3
 
 
-@mark_known_issue("two reports of the same weights can differ by one member's named score")
 def test_difference_of_two_reports_is_no_named_score_of_one_member():
     release = ReleaseReporter(ReleaseResults(RELEASE, EVALUATIONS[:12], (), {}))
     summaries = (
@@ -59,4 +57,4 @@ def test_difference_of_two_reports_is_no_named_score_of_one_member():
         create_candidate_reporter(STEP).build_report(ANONYMOUS)["release"],
     )
     counts = [s["metrics"]["auc"]["all_members"]["member_count"] for s in summaries if s["metrics"]]
-    check_promise(counts != [12, 13], f"means of auc over {counts} members give the last one's")
+    assert counts == [12]

@@ -68,9 +68,11 @@ def test_decision_and_its_reason(fields, seconds, action, reason):
         ({"restoring_version": 3}, "wait"),  # That rollback is the published version.
     ],
 )
-def test_rollback_does_not_wait_for_evaluations(fields, action, evaluation_count):
+def test_rollback_waits_only_briefly_for_a_first_evaluation(fields, action, evaluation_count):
     state = create_state(is_committed=False, evaluation_count=evaluation_count, **fields)
-    assert decide_action(state, 0, 0).action == action
+    state = replace(state, settings=LiveSettings(evaluation_timeout=600))
+    assert decide_action(state, 0, 0 if evaluation_count else 10).action == action
+    assert evaluation_count or decide_action(state, 0, 9).action != "commit"
 
 
 def test_no_state_allows_a_transition_out_of_order():

@@ -6,6 +6,7 @@ from typing import get_args
 import numpy as np
 
 from layerfair.aggregation.paired_comparison import (
+    SCORE_TOLERANCE,
     Metric,
     PairedEvaluation,
     ScorePairs,
@@ -60,7 +61,12 @@ def list_uncompared_groups(
     return groups
 
 
-def is_group_harmed(pairs: ScorePairs, excused_loss: FloatArray, outlier_limit: int) -> bool:
+def is_group_harmed(
+    pairs: ScorePairs,
+    excused_loss: FloatArray | float,
+    outlier_limit: int,
+    tolerated_share: float = _TOLERATED_SHARE,
+) -> bool:
     """Return whether the group's clipped loss exceeds `excused_loss`, beyond its noise."""
     # Padding with zero gains ensures that `outlier_limit` members cannot decide for a small group.
     padding = (0, max(0, 2 * outlier_limit + 1 - len(pairs.member_ids)))
@@ -69,7 +75,15 @@ def is_group_harmed(pairs: ScorePairs, excused_loss: FloatArray, outlier_limit: 
         np.pad(pairs.weights, padding, constant_values=1),
         outlier_limit,
     )
-    return gain.mean + 2 * gain.standard_error < -_TOLERATED_SHARE * compute_clear_change(pairs)
+    return gain.mean + 2 * gain.standard_error < -tolerated_share * compute_clear_change(pairs)
+
+
+def has_balanced_accuracy_collapsed(
+    evaluations: Mapping[str, PairedEvaluation], outlier_limit: int
+) -> bool:
+    """Return whether the clipped balanced accuracy clearly falls, which the AUC does not show."""
+    pairs = collect_score_pairs(evaluations, "balanced_accuracy")
+    return bool(pairs.member_ids) and is_group_harmed(pairs, 0.0, outlier_limit, 1.0)
 
 
 def _estimate_noise(pairs: ScorePairs) -> FloatArray:
@@ -80,10 +94,20 @@ def _estimate_noise(pairs: ScorePairs) -> FloatArray:
     return 2 * np.sqrt(np.maximum(0, variances) / pairs.row_counts)
 
 
-def list_harmed_members(pairs: ScorePairs, excused_loss: FloatArray | float = 0.0) -> list[str]:
-    """Return the members with a clear loss, unless the unclipped mean gain is positive."""
+def count_clear_changes(pairs: ScorePairs) -> float:
+    """Return the unclipped sum of the gains, in a unit that is comparable between metrics."""
+    return float(pairs.gains.sum()) / max(compute_clear_change(pairs), SCORE_TOLERANCE)
+
+
+def list_harmed_members(
+    pairs: ScorePairs, excused_loss: FloatArray | float = 0.0, other_gain: float = 0.0
+) -> list[str]:
+    """Return the members with a clear loss, unless the unclipped sum of all gains is positive.
+
+    `other_gain` is the result of `count_clear_changes` for members that `pairs` lacks.
+    """
     gains = pairs.gains + excused_loss
-    if gains.mean() > 0:
+    if gains.sum() + other_gain * compute_clear_change(pairs) > 0:
         return []
     is_harmed = gains + _estimate_noise(pairs) < -compute_clear_change(pairs)
     return [pairs.member_ids[index] for index in np.flatnonzero(is_harmed)]

@@ -10,6 +10,8 @@ from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
 from layerfair.aggregation.member_harm import (
+    count_clear_changes,
+    has_balanced_accuracy_collapsed,
     is_group_harmed,
     is_rare_class_tradeoff,
     list_failing_members,
@@ -204,8 +206,9 @@ def _check_harm(
     """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`."""
     groups = list_uncompared_groups(measured, deciding, outlier_limit)
     harmed_ids = {*list_harmed_members(deciding), *list_failing_members(measured)}
+    other_gain = max(0.0, count_clear_changes(deciding))
     for pairs, excused_loss in groups:
-        harmed_ids.update(list_harmed_members(pairs, excused_loss))
+        harmed_ids.update(list_harmed_members(pairs, excused_loss, other_gain))
         if not is_group_harmed(pairs, excused_loss, outlier_limit):
             continue
         # A gain in `deciding` has no equivalent in loss, so a clear one is only delayed.
@@ -215,12 +218,17 @@ def _check_harm(
             reason = f"is worse for the members that report no {_name_metric(deciding)}"
             return _Result(False, f"its {_name_metric(pairs)} {reason}"), state
         harmed_ids.update(pairs.member_ids)
+    if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
+        win = win._replace(reason=win.reason + _CLIPPED_LOSS_NOTE)
+    if deciding.metric == "auc" and has_balanced_accuracy_collapsed(measured, outlier_limit):
+        reason = "its balanced accuracy is clearly worse"
+        if not win.is_clear:  # With a clearly better ranking, another threshold can restore it.
+            return _Result(False, reason), state
+        win = win._replace(reason=f"{win.reason}; {reason}")
     is_new_harm = not harmed_ids.issubset(state.overruled_member_ids)
     if is_new_harm and state.harm_delay_count < _MAX_HARM_DELAY_COUNT:
         state = replace(state, harm_delay_count=state.harm_delay_count + 1)
         return _Result(False, "it is clearly worse for a few members"), state
-    if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
-        win = win._replace(reason=win.reason + _CLIPPED_LOSS_NOTE)
     if any(pair.candidate.loss is None for pair in measured.values()):
         win = win._replace(reason=f"where its evaluation did not fail, {win.reason}")
     return win, replace(state, overruled_member_ids=tuple(sorted(harmed_ids)))

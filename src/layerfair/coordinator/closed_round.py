@@ -59,8 +59,9 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
     )
     record = get_record(snapshot, round_key, RoundRecord)
     # A round can close before any member has evaluated its predecessor's version.
-    summaries = summarize_evaluations(snapshot, previous.version)
-    record = replace(record, evaluations=record.evaluations | summaries)
+    if not record.is_closed_by_guard:
+        summaries = summarize_evaluations(snapshot, previous.version)
+        record = replace(record, evaluations=record.evaluations | summaries)
     updates = list_records(snapshot, admissions.key, Update)
     checkpoint = await term.load_checkpoint(previous)
     # Training continues without lost rows. Removing their members keeps the round replayable.

@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from layerfair.coordinator.closed_round import plan_closed_round
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
-from layerfair.rounds import transitions
+from layerfair.rounds import keys, transitions
+from layerfair.rounds.records import Update, list_records
 from layerfair.rounds.schedule import RoundState
 
 # Without a failed evaluation, members can probably still train, and get this long to do so.
@@ -22,7 +23,7 @@ _CHECK_INTERVAL_SECONDS = 1.0
 @dataclass
 class GuardCheck:
     term: Term
-    _checked_inputs: tuple[int, int, bool] | None = None
+    _checked_inputs: tuple[int, int, int, bool] | None = None
     _next_check_at: float = 0.0
 
     async def close_round_if_regressed(
@@ -31,7 +32,7 @@ class GuardCheck:
         """Call this when the schedule says to wait. `state_snapshot` gave `state`."""
         overdue_seconds = open_seconds - state.settings.round_seconds
         is_overdue = overdue_seconds >= _OVERDUE_SECONDS
-        inputs = (state.published.version, state.evaluation_count, is_overdue)
+        inputs = (state.published.version, state.evaluation_count, state.update_count, is_overdue)
         if (
             overdue_seconds < 0
             or state.settings.paused
@@ -43,7 +44,9 @@ class GuardCheck:
         details = await self.term.metadata.read(*transitions.list_close_ranges(state))
         if await self._would_restore(state, details, is_overdue):
             await self.term.commit(
-                transitions.close_round(state, state_snapshot, details, time.time())
+                transitions.close_round(
+                    state, state_snapshot, details, time.time(), is_closed_by_guard=True
+                )
             )
         else:
             self._checked_inputs = inputs
@@ -54,5 +57,8 @@ class GuardCheck:
         if not is_overdue and all(entry.loss is not None for entry in record.evaluations.values()):
             return False
         checkpoint = await self.term.load_checkpoint(state.published)
-        plan = await asyncio.to_thread(plan_closed_round, record, checkpoint, ())
+        # The losses in late updates can outvote the evaluations.
+        admissions = keys.build_range(keys.ADMISSIONS, record.number)
+        updates = list_records(await self.term.metadata.read(admissions), admissions.key, Update)
+        plan = await asyncio.to_thread(plan_closed_round, record, checkpoint, updates)
         return plan.restore_reason is not None

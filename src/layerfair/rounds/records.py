@@ -275,6 +275,8 @@ class RoundRecord:
     member_settings_digest: str | None = None
     current_release: ReleaseReference | None = None
     dropped_member_ids: tuple[str, ...] = ()
+    is_closed_by_guard: bool = False
+    """Later evaluations must not revoke its restore, since the round may lack `min_updates`."""
     inherited_scores: dict[str, LastKnownScores] = field(default_factory=dict)
     """Only in a round that a restore has renumbered, and thus separated from the previous one."""
 

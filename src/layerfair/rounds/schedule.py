@@ -12,6 +12,10 @@ SEALED_REASON = (
     "finishes or abandons the move"
 )
 
+# After its publication, a version gets this long for the evaluation that its report needs (P5).
+# Members may be unable to evaluate a broken version, so a rollback waits no longer.
+_MAX_ROLLBACK_WAIT_SECONDS = 10.0
+
 
 @dataclass(frozen=True)
 class RoundState:
@@ -71,9 +75,15 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
         if requested_at := state.replacement_requested_at:
             # The versions before a replacement share one timeout.
             remaining -= max(0.0, state.published.published_at - requested_at)
-        if state.has_pending_rollback:  # Members may be unable to evaluate a broken version.
-            return Decision("commit", f"round {version} is being committed before a rollback")
-        if state.replacement_version and not state.evaluation_count:
+        if state.has_pending_rollback:
+            remaining = min(remaining, _MAX_ROLLBACK_WAIT_SECONDS - published_seconds)
+            if state.evaluation_count or remaining <= 0:
+                return Decision("commit", f"round {version} is being committed before a rollback")
+            evaluation_wait = (
+                f"the rollback continues in {format_duration(remaining)}, or once version "
+                f"{version} is evaluated"
+            )
+        elif state.replacement_version and not state.evaluation_count:
             # The replacement may correct a model that no member can load.
             if remaining <= 0:
                 return Decision("commit", f"round {version} is being committed")

@@ -103,14 +103,18 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
 
 
 def close_round(
-    state: RoundState, state_snapshot: Snapshot, details: Snapshot, now: float
+    state: RoundState,
+    state_snapshot: Snapshot,
+    details: Snapshot,
+    now: float,
+    is_closed_by_guard: bool = False,
 ) -> Transaction:
     """Freeze the open round and open the next. `state_snapshot` gave `state`.
 
     Admissions compare the open round's key, so none joins this round afterwards.
     """
     number = state.open_round.number
-    record = freeze_inputs(state, details, now)
+    record = replace(freeze_inputs(state, details, now), is_closed_by_guard=is_closed_by_guard)
     schema_version = state.replacement_version or state.open_round.schema_version
     next_round = OpenRound(number + 1, now, state.rollback_version, schema_version)
     puts = {

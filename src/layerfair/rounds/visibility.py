@@ -131,14 +131,10 @@ def anonymize_scores(
     return anonymous
 
 
-def omit_class_scores(summary: ScoreSummary) -> ScoreSummary:
-    """Return `summary` without statistics of recall and precision, named ones included."""
-    scores, metrics = summary["scores"], summary["metrics"]
-    return {
-        **summary,
-        "scores": {name: scores[name] for name in scores if not _CLASS_SCORE_NAME.search(name)},
-        "metrics": {name: metrics[name] for name in metrics if not _CLASS_SCORE_NAME.search(name)},
-    }
+def omit_private_scores(summary: ScoreSummary) -> ScoreSummary:
+    """Return `summary` without statistics of recall, precision and named scores."""
+    scores = {name: s for name, s in summary["scores"].items() if name in PUBLIC_SCORE_NAMES}
+    return {**summary, "scores": scores, "metrics": {}}
 
 
 def anonymize_summary(

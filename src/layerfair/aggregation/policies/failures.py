@@ -11,6 +11,10 @@ from layerfair.aggregation.ranks import compute_outlier_limit, compute_quorum
 from layerfair.aggregation.records import AggregatorState, MemberFailure
 
 
+def _is_discarded(state: AggregatorState, version: int) -> bool:
+    return any(first <= version <= last for first, last in state.discarded_versions)
+
+
 @dataclass(frozen=True)
 class FailureCounts:
     """Of the reports after the good version: those of the latest version, or up to a quorum."""
@@ -20,7 +24,7 @@ class FailureCounts:
     exempt_count: int = 0
     outlier_limit: int = 0
     has_new_failure: bool = False
-    """Whether one began after the good version. Otherwise a restore would cure none."""
+    """Whether one began after the good version or on a discarded one, so a restore may cure it."""
 
     @classmethod
     def from_state(cls, state: AggregatorState) -> Self:
@@ -43,7 +47,10 @@ class FailureCounts:
             len(failures),
             len(member_ids & exempt_ids),
             compute_outlier_limit(len(versions)),
-            any(failure.first_version > state.last_good_version for failure in failures),
+            any(
+                version > state.last_good_version or _is_discarded(state, version)
+                for version in (failure.first_version for failure in failures)
+            ),
         )
 
     @property
@@ -75,11 +82,18 @@ def record_failures(state: AggregatorState, reports: Reports) -> AggregatorState
 
 
 def exempt_lasting_failures(state: AggregatorState) -> AggregatorState:
-    """Exempt the members that have failed for long. They may never evaluate a good version."""
-    max_version = state.version - RECENT_ROUND_COUNT
+    """Exempt the members that have failed for long. They may never evaluate a good version.
+
+    Absence after a failure on a discarded version does not count: that version can be the cause.
+    """
+
+    def count_failed_versions(failure: MemberFailure) -> int:
+        last_version = failure.version if _is_discarded(state, failure.version) else state.version
+        return last_version - failure.first_version
+
     failures = {
         member_id: replace(failure, is_exempt=True)
         for member_id, failure in state.failures.items()
-        if failure.first_version <= max_version
+        if count_failed_versions(failure) >= RECENT_ROUND_COUNT
     }
     return replace(state, failures=state.failures | failures)

@@ -21,7 +21,7 @@ from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
 from layerfair.rounds.reports import describe_member, describe_own_results
 from layerfair.rounds.score_table import build_score_table
-from layerfair.rounds.visibility import anonymize_scores, omit_class_scores, round_fraction
+from layerfair.rounds.visibility import anonymize_scores, omit_private_scores, round_fraction
 
 
 @dataclass(frozen=True)
@@ -45,7 +45,7 @@ class _Scores:
         last_known: LastKnown | None,
         has_other_report: bool,
     ) -> None:
-        """With `has_other_report`, the difference from that report could be one member's recall."""
+        """With `has_other_report`, the difference from that report could be one member's score."""
         self._has_other_report = has_other_report
         self._digest, self._is_merged = digest, last_known is not None
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
@@ -90,7 +90,7 @@ class _Scores:
                 summary, results["own_scores"], results["own_metrics"], self.delayed
             )
             if self._has_other_report:
-                summary = omit_class_scores(summary)
+                summary = omit_private_scores(summary)
         return {**summary, "own_result": describe_member(own, None) if own else None}
 
     def describe_members(self, reader: Reader) -> dict[str, MemberResult]:
