@@ -6,10 +6,17 @@
 - **Cause:** Clipping raised the loss to the next member's gain, and the reason described the clipped gains.
 - **Fix:** A clear loss that outweighs all gains delays a release by up to three candidates. The reason is built from
   the unclipped mean and worst 10%, and says when losses were clipped.
-- **Rejected:** A veto: the two kinds of member send the same reports, so one liar could stop all releases.
+- **No rule keeps both promises:** A liar can send exactly the updates and evaluations of the ruined member, for example by holding
+  such rows. The servers then decide alike in both cases. If they refuse the honest member's candidate n times, the liar delays a
+  release by n. Release 0.3.0 had n = 0, and a veto would let one member stop all releases. With n = 3, a passing harm is never
+  released, and an operator has 40 rounds to see the reason in `status` and choose `release_approval=manual`.
+- **Rejected:** Ignoring a member whose score of the release differs from its earlier one. The earlier test of liars would pass
+  unchanged, but only because its liars are inconsistent, and an honest member whose data has changed would lose its protection.
+  A member that keeps its older release would satisfy both promises, but members would then deploy different releases.
 - **Cost:** A liar can make the same claim. One that keeps claiming it delays one release by three candidates, and liars
   that take turns delay each release by that much. The fourth candidate still wins over an honest member. The test of
-  liars, which required an immediate win, now requires exactly this delay.
+  liars, which required an immediate win, now requires exactly this delay. Any other claim still delays nothing
+  (`test_liars_delay_no_release_unless_a_clear_loss_outweighs_the_gains`).
 - **Test:** `tests/aggregation/test_release_decisions.py`,
   `test_clear_loss_of_one_member_delays_a_release_whose_reason_states_it` and
   `test_reason_agrees_with_the_unclipped_scores`.

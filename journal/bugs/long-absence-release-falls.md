@@ -18,6 +18,10 @@
 
   Counting members for 80 candidates, but delaying a release by at most 15, changed the fall by only -0.7 ± 0.4 on 20 seeds.
   Not tried: estimating an absent member's change from its stored update.
+- **No rule keeps both bounds:** Until a group returns, its absence for days equals a departure in everything that the servers
+  receive. So a rule that protects it for n candidates also waits that long for a group that has left. The earlier 15 candidates are
+  25 hours, and members stay away for days. A revocation ends the wait, whereas nothing replaces the protection. No fall at all would
+  need no release while any member is absent, which with 600 members is always.
 - **Cost:** Members that have left for good delay a small gain by up to 80 candidates instead of 15, unless they are revoked.
   Where groups never return, the present members' mean over the run is 0.5 ± 0.1 lower. Paired changes, ± the standard error:
 

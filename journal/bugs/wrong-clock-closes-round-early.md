@@ -1,13 +1,15 @@
-# A new coordinator whose clock is ahead closes the round at once (open)
+# A new coordinator whose clock was ahead closed the round at once
 
 **Found by** a model tester that recorded and checked histories.
 
-**Symptom.** With `round_seconds = 600` and a successor whose clock is an hour ahead, the round is published at the takeover.
-Nothing is lost, but members that would have reported in time wait for the next round.
+**Symptom.** With `round_seconds = 600` and a successor whose clock was an hour ahead, the round was published at the takeover.
+Nothing was lost, but members that would have reported in time waited for the next round.
 
-**Cause.** `_Stopwatch` in `coordinator/round_loop.py` subtracts the predecessor's wall time from its own.
+**Cause.** The coordinator subtracted its predecessor's wall time from its own, also for `evaluation_timeout`.
 
-**Not attempted yet.** The coordinator could put the round's opening time in its heartbeats, and each server could note on its
-monotonic clock when that value changed. The wall time would remain the fallback after a restart of all servers.
+**Fix.** Every server repeats the ages of the open round and of the latest version in its heartbeats, and continues them on its
+monotonic clock. The wall time is the fallback if no running server knows them, as after a restart of all.
 
-**Test,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_round_stays_open_when_the_clock_of_the_next_coordinator_is_ahead`
+**Cost.** Ages are rounded down to 5 s, so that few heartbeats change. A restarted server's timers can be that much late.
+
+**Test.** `tests/coordinator/test_wrong_clocks.py`.

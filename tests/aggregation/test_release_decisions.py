@@ -74,6 +74,19 @@ def test_liars_neither_force_nor_block_a_release(member_count, liar_count, gain,
         assert (decision.outcome == "won", decision.should_restore) == (is_win_expected, False)
 
 
+@each_report
+@pytest.mark.parametrize(("member_count", "liar_count"), [(3, 1), (5, 1), (40, 1), (600, 12)])
+@pytest.mark.parametrize(("claimed_loss", "gain"), [(0.04, 0.001), (0.5, 0.26)])
+def test_liars_delay_no_release_unless_a_clear_loss_outweighs_the_gains(
+    member_count, liar_count, claimed_loss, gain, report
+):
+    release, is_liar = np.full(member_count, 0.6), np.arange(member_count) < liar_count
+    decisions = Decisions(release, report, np.where(is_liar, 10**12, 100))
+    candidate = release + np.where(is_liar, -claimed_loss, gain)
+    for _ in range(3):
+        assert decisions.decide_candidate(candidate, release).outcome == "won"
+
+
 @pytest.mark.parametrize(
     ("worst_gain", "other_gain", "outcome"),
     [(0.05, -0.002, "won"), (-0.05, 0.02, "lost"), (0.05, -0.02, "lost"), (0, 0, "lost")],

@@ -1,14 +1,11 @@
 """Open bugs of restores, upgrades and clocks. README.md lists them under "Known issues"."""
 
 import json
-from contextlib import closing, suppress
+from contextlib import closing
 
-import pytest
-from faults.namespaces import find_libfaketime
 from support.backups import restore_cluster
-from support.cluster import start_cluster, wait_until
+from support.cluster import start_cluster
 from support.commands import run_command
-from support.injection import wait_until_healthy
 from support.known_issues import check_promise, mark_known_issue
 from support.raw_api import RawApi, connect_members
 from support.released import extract_release, open_released_cluster
@@ -40,29 +37,6 @@ def test_revocation_through_the_http_api_survives_a_restore(tmp_path):
         status = member.request("GET", "/v1/status").status
     assert status in (200, 401)
     check_promise(status == 401, "the revoked credential is valid again")
-
-
-@mark_known_issue("a new coordinator subtracts its predecessor's wall time from its own")
-def test_round_stays_open_when_the_clock_of_the_next_coordinator_is_ahead(tmp_path):
-    if not (library_path := find_libfaketime()):
-        pytest.skip("needs libfaketime")
-    environment = {
-        "LD_PRELOAD": str(library_path),
-        "FAKETIME": "+3600",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-    }
-    with start_cluster(tmp_path, server_count=3, round_seconds=1800) as cluster:
-        member = connect_members(cluster)[0]
-        assert member.put_update("pending", member.fetch_model()).status == 200
-        for server in cluster.servers:
-            server.stop()
-            server.start(environment)
-            wait_until_healthy(cluster)
-        with suppress(TimeoutError):
-            wait_until(lambda: member.request("GET", "/v1/status").json.get("published_version"))
-        response = wait_until(lambda: (r := member.request("GET", "/v1/model")).status == 200 and r)
-    check_promise(response.headers["Layerfair-Version"] == "0", "the round closed early")
 
 
 @mark_known_issue("0.1.0 does not handle a newer format, and cannot be changed")

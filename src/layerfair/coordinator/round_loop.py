@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from dataclasses import dataclass
 
 from layerfair._support.concurrency import (
     gather_or_cancel,
@@ -20,6 +19,7 @@ from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.bootstrap import bootstrap_deployment
 from layerfair.coordinator.commit import commit_published_round
+from layerfair.coordinator.event_ages import EventAges
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.guard_check import GuardCheck
 from layerfair.coordinator.maintenance import run_maintenance
@@ -59,23 +59,14 @@ def _get_counted_prefixes(state: RoundState) -> tuple[str, str]:
     )
 
 
-@dataclass
-class _Stopwatch:
-    """The age of an event from another server's clock, immune to later clock changes."""
-
-    event_time: float | None = None
-    started_at: float = 0.0
-
-    def measure_age(self, event_time: float) -> float:
-        if event_time != self.event_time:
-            self.event_time = event_time
-            self.started_at = time.monotonic() - max(0.0, time.time() - event_time)
-        return time.monotonic() - self.started_at
-
-
 class Coordinator:
     def __init__(
-        self, term: Term, lookup: RoundLookup, pool: WorkerPool, attempts: AttemptHistory
+        self,
+        term: Term,
+        lookup: RoundLookup,
+        pool: WorkerPool,
+        attempts: AttemptHistory,
+        ages: EventAges,
     ) -> None:
         self.term = term
         self._lookup = lookup
@@ -90,8 +81,7 @@ class Coordinator:
         self._abort_count = 0
         self._idle_seconds = 0.0
         self._excluded_indexes: set[int] = set()
-        self._open_age = _Stopwatch()
-        self._published_age = _Stopwatch()
+        self._ages = ages
         self._grams = GramMemory(term.schema)
         self._guard_check = GuardCheck(term)
         self._precomputer = Precomputer(term, self._create_job)
@@ -162,8 +152,8 @@ class Coordinator:
     def _measure_ages(self, state: RoundState) -> tuple[float, float]:
         """Return the seconds since the round opened, and since the version was published."""
         return (
-            self._open_age.measure_age(state.open_round.opened_at),
-            self._published_age.measure_age(state.published.published_at),
+            self._ages.open_round.measure_age(state.open_round.number, state.open_round.opened_at),
+            self._ages.published.measure_age(state.published.version, state.published.published_at),
         )
 
     async def _wait_for_progress(self, state: RoundState, state_snapshot: Snapshot) -> None:

@@ -66,6 +66,11 @@ class ServerHealth:
     leader_index: int | None = None
     """The leader that its etcd member follows."""
 
+    round_age: tuple[int, float] = (-1, 0.0)
+    """The latest round that it knows to have opened, and the seconds since, rounded down."""
+    version_age: tuple[int, float] = (-1, 0.0)
+    """The same for the latest version's publication."""
+
     ranks: Ranks | None = None
     claimed_term: int = 0
     """The revision of the term that it coordinates, or 0 if it has none or resigns."""

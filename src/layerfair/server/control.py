@@ -16,6 +16,7 @@ from layerfair.compute.running_stages import RunningStages
 from layerfair.compute.worker import WorkerPool
 from layerfair.coordinator.attempts import AttemptHistory
 from layerfair.coordinator.election import Election
+from layerfair.coordinator.event_ages import EventAges
 from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.round_loop import Coordinator
 from layerfair.processes.supervision import SupervisedWorker
@@ -75,6 +76,7 @@ class ControlPlane:
         self._links = LinkProbes(node.config, node.network.peers)
         self._metadata_monitor = MetadataMonitor(node.config, node.table, self._election.read_term)
         self._attempts = AttemptHistory(node.config.server_index)
+        self._ages = EventAges()
         self._coordinator: Coordinator | None = None
         self._were_all_complete = False
 
@@ -156,7 +158,9 @@ class ControlPlane:
             term_revision,
             node.schema_version,
         )
-        coordinator = self._coordinator = Coordinator(term, node.lookup, self._pool, self._attempts)
+        coordinator = self._coordinator = Coordinator(
+            term, node.lookup, self._pool, self._attempts, self._ages
+        )
         try:
             await coordinator.run(self._health.task_failures)
         finally:
@@ -176,6 +180,7 @@ class ControlPlane:
         monitor, coordinator = self._metadata_monitor, self._coordinator
         is_confirmed = self._identity.stored_identity and self._election.is_deployment_initialized
         previous = table.get_health(own_index)
+        self._ages.adopt_reports(map(table.get_health, table.list_up()))
         # The free space is 0 until the first probe, and `disk_full` covers a real 0.
         is_too_full = 0 < previous.free_disk_bytes < self._min_coordinator_bytes
         report = replace(
@@ -191,6 +196,8 @@ class ControlPlane:
             slow_indexes=self._links.list_slow(),
             is_responsive=self._links.is_responsive,
             failed_links=self._attempts.list_failed_links(time.monotonic()),
+            round_age=self._ages.open_round.build_report(),
+            version_age=self._ages.published.build_report(),
             running_stage_ids=self._stages.list_ids(),
             failed_attempt_count=coordinator.failed_attempt_count if coordinator else 0,
             last_attempt_error=coordinator.last_attempt_error if coordinator else "",
