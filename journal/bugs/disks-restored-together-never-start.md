@@ -4,9 +4,8 @@
 - **Symptom:** Every server waited for a majority of intact disks, and `--confirm-disk` refused. 0.3 continued from the
   snapshots.
 - **Cause:** The copies of the position outside the data directory showed each rollback, and the fault was permanent.
-- **Fix:** `layerfair server DIRECTORY --accept-rollback` deletes those copies and their fault, and the waiting server
-  names it. The disk is then unproven, so a mistaken use on one server loses nothing, except with
-  [a copy from before the upgrade](accepted-pre-upgrade-disk-votes.md).
+- **Fix:** `layerfair server DIRECTORY --accept-rollback` overrides those copies and their fault, and the waiting server
+  names it. The disk [stays unproven](accepted-pre-upgrade-disk-votes.md), so a mistaken use on one server loses nothing.
 - **Rejected:** Continuing without an operator loses confirmed writes silently. `--confirm-disk` would let one reverted
   disk vote while its witnesses are absent.
 - **Cost:** One command on each server.

@@ -4,7 +4,6 @@ import asyncio
 import os
 import re
 import shutil
-import time
 
 import psutil
 import pytest
@@ -14,11 +13,13 @@ from support.etcd_versions import parametrize_etcd
 from support.injection import wait_until_healthy
 from support.metadata_cluster import (
     copy_disk,
+    destroy_cluster,
     read_member_id,
     read_record,
     read_value,
     restore_disk,
     start_servers,
+    use_metadata_server,
     wait_for_log,
     wait_until_recorded,
     write_value,
@@ -145,17 +146,41 @@ async def test_evidence_of_a_peer_outlasts_that_peer(start_metadata_cluster):
     await assert_waits_for_second_server(cluster, "server-2 has recorded", b"2")
 
 
-def test_disk_of_an_earlier_release_is_not_exempt(tmp_path, monkeypatch):
+def test_disk_of_an_earlier_release_is_not_exempt(tmp_path):
+    """The fixture's files have just been copied."""
     cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
     cluster.close()
     config = cluster.servers[0].config
     copies, record = PositionCopies(config), read_record(cluster.servers[0])
-    assert copies.is_proven(record)
-    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() + 1)
     assert not copies.is_proven(record)
     copies.save_position(record.position._replace(sequence=record.position.sequence + 1))
     copies.directory_path.unlink()
     assert "old copy" in copies.find_rollback(record)
+
+
+@pytest.mark.parametrize("is_whole_directory", [False, True])
+async def test_copy_from_before_the_upgrade_does_not_vote(tmp_path, is_whole_directory):
+    cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
+    a, b, c = cluster.servers
+    for server in cluster.servers:
+        use_metadata_server(server)
+    try:
+        copy_directory = copy_disk(a)
+        for server in (a, b):
+            run_command(None, "server", server.config.directory, "--confirm-disk")
+        await start_servers([a, b])
+        await commit_without_third_server(cluster, b"2")
+        restore_disk(a, copy_directory)
+        if is_whole_directory:
+            simulate_reboot(a)
+            PositionCopies(a.config).directory_path.unlink()
+        else:
+            run_command(None, "server", a.config.directory, "--accept-rollback")
+        run_command(None, "server", c.config.directory, "--confirm-disk")
+        a.log_path.unlink()
+        await assert_waits_for_second_server(cluster, "server-2 cannot be reached", b"2")
+    finally:
+        destroy_cluster(cluster)
 
 
 async def test_all_servers_resume_after_a_reboot(start_metadata_cluster):

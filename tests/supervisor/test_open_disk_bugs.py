@@ -13,7 +13,6 @@ from support.metadata_cluster import (
     wait_until_recorded,
     write_value,
 )
-from support.released import open_released_cluster
 
 from layerfair.cluster.local import stop_servers
 from layerfair.supervisor.disk_proof import PositionCopies
@@ -32,15 +31,6 @@ async def test_machine_that_is_reverted_with_its_memory_does_not_vote(start_meta
     PositionCopies(a.config).save_position(read_record(a).position)
     await start_servers([a, c])
     check_promise(await read_value(c) == b"2", "an acknowledged write is lost")
-
-
-@mark_known_issue("a copied directory of an earlier release looks like one that is being upgraded")
-def test_copy_of_an_earlier_release_is_unproven_after_a_reboot(tmp_path):
-    cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
-    cluster.close()
-    server = cluster.servers[0]
-    is_proven = PositionCopies(server.config).is_proven(read_record(server))
-    check_promise(not is_proven, "the copy may vote while the servers that know better are absent")
 
 
 @mark_known_issue("a value of an earlier release has no checksum")

@@ -18,8 +18,10 @@ from support.metadata_cluster import (
 )
 from support.raw_api import connect_members
 
+from layerfair.errors import ConfigurationError
 from layerfair.metadata.revision_file import get_revision_path
-from layerfair.supervisor.disk import Position
+from layerfair.supervisor.disk import Position, save_record
+from layerfair.supervisor.disk_proof import accept_disk_rollback, save_disk_confirmation
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.stores import get_sqlite_path
 
@@ -28,7 +30,10 @@ def accept_rollback(server, **options):
     return run_command(None, "server", server.config.directory, "--accept-rollback", **options)
 
 
-async def test_disks_that_were_restored_together_continue_once_accepted(start_metadata_cluster):
+@pytest.mark.parametrize("started_count", [3, 2])
+async def test_disks_that_were_restored_together_continue_once_accepted(
+    start_metadata_cluster, started_count
+):
     servers = (await start_metadata_cluster(3)).servers
     for server in servers:
         server.kill()
@@ -47,6 +52,7 @@ async def test_disks_that_were_restored_together_continue_once_accepted(start_me
     for server in servers:
         server.kill()
         accept_rollback(server)
+    await start_servers(servers[:started_count])
     await start_servers(servers)
     assert [await read_value(server) for server in servers] == [b"1"] * 3
 
@@ -61,14 +67,38 @@ async def test_accepted_rollback_of_one_disk_loses_no_write(start_metadata_clust
     a.kill(), b.kill()
     restore_disk(a, copy_directory)
     accept_rollback(a)
+    assert "It is unchanged" in accept_rollback(c)
     a.start(), c.start()
     await wait_for_log(a, "waiting to start etcd: .*server-2 cannot be reached")
+    assert "--confirm-disk" not in a.log_path.read_text()
     c.kill(), b.start()
     wait_until(lambda: read_record(a).fault, 120)
     a.kill()
     assert "server-2 has recorded" in accept_rollback(a, expected_code=1)
     await start_servers([a, c])
     assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+@pytest.mark.parametrize("later_event", [None, "loss of the copies", "second restore"])
+@pytest.mark.parametrize("old_position", [Position(), Position(0, 5)])
+async def test_accepted_disk_is_never_proven_or_confirmed(tmp_path, old_position, later_event):
+    """The first position is that of a copy from before etcd's first start."""
+    cluster = start_cluster(tmp_path, server_count=3)
+    cluster.close()
+    server = cluster.servers[0]
+    disk = LocalDisk(server.config)
+    old_record = disk.record.model_copy(update={"position": old_position})
+    await disk.save_record(old_record.model_copy(update={"position": Position(0, 9)}))
+    save_record(server.config, old_record)
+    accept_disk_rollback(server.config)
+    if later_event == "loss of the copies":
+        disk.copies.memory_path.unlink(missing_ok=True)
+        disk.copies.directory_path.unlink(missing_ok=True)
+    elif later_event == "second restore":
+        save_record(server.config, old_record)
+    with pytest.raises(ConfigurationError, match="old copy"):
+        save_disk_confirmation(server.config)
+    assert not disk.copies.is_proven(read_record(server))
 
 
 async def test_full_disk_keeps_recording_its_position(tmp_path):

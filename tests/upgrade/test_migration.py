@@ -124,6 +124,7 @@ def test_reports_stay_anonymous_if_a_file_that_the_migration_cannot_read_says_so
     with closing(cluster), ExitStack() as stack:
         for server in edited:
             stack.enter_context(edit_file(server.config.directory / "layerfair.toml", set_named))
+            run_command(None, "server", server.config.directory, "--confirm-disk")
             server.start()
         edited[0].wait_until_ready()
         assert get_when_available(member, "/v1/reports/42")["visibility"] == "anonymous"

@@ -45,7 +45,10 @@ def start_server(
         from layerfair.supervisor.disk_proof import accept_disk_rollback
 
         asyncio.run(lock_data_directory(config))
-        accept_disk_rollback(config)
+        if not accept_disk_rollback(config):
+            typer.echo(
+                f"Nothing shows that the disk of {config.address.name} is old. It is unchanged."
+            )
         typer.echo("Do the same on the other servers, and then start all of them.")
         return
     if confirm_disk:

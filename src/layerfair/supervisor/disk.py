@@ -51,11 +51,13 @@ class DiskRecord(BaseModel):
     observed_positions: dict[str, Position] = {}
     """The latest committed position of every server, this one included."""
     deployment_id: str | None = None
-    """None if an earlier release wrote the record. Such a release ignores this and the next two."""
+    """None if an earlier release wrote the record. Such a release ignores this and the rest."""
     log_index: int = 0
     """A committed entry that the Raft log holds durably."""
     fault: str | None = None
     """Why the member must never vote again."""
+    is_rollback_accepted: bool = False
+    """The disk is an old copy that the operator wants to use. Ends with its first quorum."""
 
     @property
     def is_founding(self) -> bool:
@@ -86,10 +88,6 @@ def save_record(config: ServerConfig, record: DiskRecord) -> None:
             file.write(content.ljust(path.stat().st_size))
             file.flush()
             sync_descriptor(file.fileno())
-
-
-def read_change_time(config: ServerConfig) -> float:
-    return _get_record_path(config).stat().st_ctime
 
 
 def read_record(config: ServerConfig) -> DiskRecord | None:

@@ -106,7 +106,7 @@ async def _check_against_quorum(
 
 
 def _describe_obstacle(
-    config: ServerConfig, is_proven: bool, reports: Collection[PeerReport]
+    config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]
 ) -> str | None:
     """Return why a member without a known fault may not start while there is no quorum."""
     minority_count = get_minority_count(len(config.servers))
@@ -118,10 +118,18 @@ def _describe_obstacle(
     present_names = {config.address.name, *(report.server_name for report in reports)}
     absent_names = [server.name for server in config.servers if server.name not in present_names]
     proven_count = sum(report.has_usable_disk and report.is_disk_proven for report in reports)
-    if is_proven or not absent_names or len(config.servers) - proven_count <= minority_count:
+    if disk.is_proven or not absent_names or len(config.servers) - proven_count <= minority_count:
         return None
+    if disk.record and disk.record.is_rollback_accepted:
+        records = (report.record for report in reports if report.has_usable_disk)
+        if 1 + sum(bool(item and item.is_rollback_accepted) for item in records) > minority_count:
+            return None
+        return (
+            f"the disk is an old copy, and {', '.join(absent_names)} cannot be reached and may "
+            "hold the later writes. Start the missing servers, or restore a backup"
+        )
     return (
-        "after a reboot, this server cannot tell whether its disk was reverted while "
+        "after a reboot or an upgrade, this server cannot tell whether its disk was reverted while "
         f"{', '.join(absent_names)} cannot be reached. Start the missing servers or, if this disk "
         "was not restored from a snapshot or copy, run on this machine: "
         f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
@@ -140,7 +148,8 @@ async def find_disk_fault(
     A member with a `defect` has a valid Raft log, so it resumes if the others lack a quorum.
     """
     if record := disk.record:
-        await disk.save_fault(None if record.fault else disk.copies.find_rollback(record))
+        if not (record.fault or record.is_rollback_accepted):
+            await disk.save_fault(disk.copies.find_rollback(record))
         disk.set_fault(disk.get_fault() or await _find_log_fault(config, record))
     elif not config.metadata_directory.exists():
         return disk.get_fault()
@@ -162,7 +171,7 @@ async def find_disk_fault(
         if suspicion:
             obstacle = f"{suspicion}; {describe_recovery(config, suspicion)}"
         else:
-            obstacle = _describe_obstacle(config, disk.is_proven, reports.values()) or ""
+            obstacle = _describe_obstacle(config, disk, reports.values()) or ""
         if obstacle:
             wait_log.report(obstacle)
             ready_time = time.monotonic()

@@ -13,21 +13,14 @@ import stat
 from contextlib import suppress
 from pathlib import Path
 
-import psutil
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
-from layerfair._support.files import delete_file, replace_file
+from layerfair._support.files import replace_file
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
-from layerfair.supervisor.disk import (
-    DiskRecord,
-    Position,
-    read_change_time,
-    read_record,
-    save_record,
-)
+from layerfair.supervisor.disk import DiskRecord, Position, read_record, save_record
 from layerfair.supervisor.etcd_process import has_raft_log
 
 _MEMORY_ROOT = Path("/dev/shm")
@@ -79,10 +72,6 @@ class PositionCopies:
         replace_file(path := _get_confirmation_path(self._config), self._encode_position(position))
         path.chmod(0o644)
 
-    def delete_copies(self) -> None:
-        for path in (*self._list_paths(), _get_confirmation_path(self._config)):
-            delete_file(path)
-
     def find_rollback(self, record: DiskRecord) -> str | None:
         for path in self._list_paths():
             if (copy := self._read_copy(path)) and copy.position > record.position:
@@ -93,13 +82,14 @@ class PositionCopies:
         return None
 
     def is_proven(self, record: DiskRecord) -> bool:
-        """Return whether the disk is current, given that `find_rollback` has found nothing."""
-        if record.is_founding and not has_raft_log(self._config):
-            return True
-        # An earlier release kept no copies. A snapshot of the machine has an older change time.
-        if record.deployment_id is None and read_change_time(self._config) > psutil.boot_time():
-            return True
+        """Return whether the disk is current. An earlier release has left no such proof."""
+        if self.find_rollback(record):
+            return False
         if self.memory_path in self._list_paths() and self._read_copy(self.memory_path):
+            return True
+        if record.is_rollback_accepted:
+            return False
+        if record.is_founding and not has_raft_log(self._config):
             return True
         copy = self._read_copy(_get_confirmation_path(self._config))
         return bool(copy and (copy.position, copy.boot_id) == (record.position, self._boot_id))
@@ -150,10 +140,11 @@ def _read_member_record(config: ServerConfig) -> DiskRecord:
     return record
 
 
-def accept_disk_rollback(config: ServerConfig) -> None:
-    """Delete this machine's evidence of a rollback. The caller holds the data directory's lock.
+def accept_disk_rollback(config: ServerConfig) -> bool:
+    """Return False if the disk is not known to be old. The caller holds the data directory's lock.
 
-    The disk is then unproven, as after a reboot, so a peer with a later position still stops it.
+    The disk stays unproven, and a peer with a later position still stops it. The copies keep their
+    evidence until etcd starts, in case the data directory is restored again.
     """
     record = _read_member_record(config)
     if (owner_id := config.metadata_directory.stat().st_uid) != os.geteuid():
@@ -163,14 +154,20 @@ def accept_disk_rollback(config: ServerConfig) -> None:
             f"cannot use {config.data_directory}, because {record.fault}; "
             f"{describe_recovery(config, record.fault)}"
         )
-    PositionCopies(config).delete_copies()
-    if record.fault:
-        save_record(config, record.model_copy(update={"fault": None}))
+    if not (record.fault or PositionCopies(config).find_rollback(record)):
+        return record.is_rollback_accepted
+    save_record(config, record.model_copy(update={"fault": None, "is_rollback_accepted": True}))
+    return True
 
 
 def save_disk_confirmation(config: ServerConfig) -> None:
     """Record the operator's statement that the disk was not reverted, until the next reboot."""
     record, copies = _read_member_record(config), PositionCopies(config)
+    if record.is_rollback_accepted and not record.fault:
+        raise ConfigurationError(
+            f"cannot confirm {config.data_directory}, because it is an old copy whose rollback "
+            "was accepted; start the missing servers, or restore a backup"
+        )
     if fault := record.fault or copies.find_rollback(record):
         raise ConfigurationError(
             f"cannot confirm {config.data_directory}, because {fault}; "
