@@ -8,7 +8,6 @@
   stops answering, gives that peer the leadership, and rejoins once the others have a quorum. It never outvotes anyone.
 - **Rejected:** Stopping its vote at once: with two damaged copies, the intact server would have no quorum through which
   to repair them.
-- **Cost:** With one more server down, rounds wait. Values of earlier releases have no checksum; for those, both servers
-  answer 503 until a third decides, which can still be a copy.
+- **Cost:** With one more server down, rounds wait. Values of earlier releases have
+  [digests](old-value-copies-outvote-intact-one.md) instead of a checksum.
 - **Test:** `tests/supervisor/test_metadata_scrubs.py`, `test_corrupt_value_never_replaces_the_intact_one`.
-- **Still open:** The remaining case is an expected failure in `tests/supervisor/test_open_disk_bugs.py`.

@@ -11,3 +11,5 @@
 - **Test:** `tests/supervisor/test_restored_and_full_disks.py`, `test_full_disk_keeps_recording_its_position`.
 - **Failed attempt:** A first test filled the disk of a running etcd member, and showed the bug. It was replaced, because
   up to 59 MB became free again in some runs, probably when etcd deleted its preallocated segment.
+  Its replacement no longer ran the supervisor, so a review added `test_peers_see_the_position_of_a_full_disk_advance`, which
+  does, with etcd's files on another file system.

@@ -10,6 +10,6 @@
 - **Rejected:** The file's size (segments are preallocated), etcd's commit index (not synced), and following frames
   without their CRC (a zeroed sector inside a record passes).
 - **Cost:** Each start reads the log. A new dependency, `google-crc32c`. The loss of the last second of both log and
-  database stays undetectable.
+  database [needs other evidence](damaged-log-end-votes.md).
 - **Test:** `tests/supervisor/test_disk_evidence.py`, `test_shortened_log_does_not_vote` and
   `test_only_copy_of_committed_writes_is_kept`.

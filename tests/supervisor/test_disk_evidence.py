@@ -22,6 +22,7 @@ from support.metadata_cluster import (
     use_metadata_server,
     wait_for_log,
     wait_until_recorded,
+    write_unrecorded_value,
     write_value,
 )
 from support.raw_api import RawApi
@@ -30,6 +31,9 @@ from support.released import open_released_cluster
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.raft_log import read_log_end
+
+LONG_VALUE = b"long value " * 2000
 
 
 def simulate_reboot(server):
@@ -86,6 +90,50 @@ async def test_shortened_log_does_not_vote(start_metadata_cluster, damage, etcd_
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), bytes(512), offset)
     await assert_waits_for_second_server(cluster, "the Raft log ends at", value)
+
+
+async def write_unapplied_value(cluster):
+    """Return the offset of a value that only the first server's log and the second server have."""
+    a = cluster.servers[0]
+    copy_directory = await write_unrecorded_value(cluster, LONG_VALUE)
+    name = "metadata/etcd/member/snap/db"  # etcd writes it up to 100 ms after the log.
+    shutil.copy(copy_directory / name, a.data_directory / name)
+    return get_log_path(a).read_bytes().index(LONG_VALUE)
+
+
+@pytest.mark.parametrize("damage", ["truncation", "zeroed sector"])
+async def test_log_that_has_lost_an_unrecorded_write_does_not_vote(start_metadata_cluster, damage):
+    a, b, c = (cluster := await start_metadata_cluster(3)).servers
+    offset = (await write_unapplied_value(cluster) // 4096 + 2) * 4096
+    with get_log_path(a).open("r+b") as file:
+        if damage == "truncation":
+            file.truncate(offset)
+        else:
+            os.pwrite(file.fileno(), bytes(512), offset)
+    a.start(), c.start()
+    await wait_for_log(a, "waiting to start etcd: .*damage to the end of its Raft log")
+    assert not is_etcd_running(a)
+    await start_servers([b])
+    assert [await read_value(server) for server in cluster.servers] == [LONG_VALUE] * 3
+
+
+async def test_write_that_a_kill_interrupted_needs_no_operator(start_metadata_cluster):
+    a, _, c = (cluster := await start_metadata_cluster(3)).servers
+    value_offset = await write_unapplied_value(cluster)
+    directory = get_etcd_directory(a.config)
+    content = get_log_path(a).read_bytes().rstrip(b"\0")
+    torn_offset = (value_offset // 4096 + 2) * 4096
+    torn_content = content[:torn_offset].ljust(len(content) + 2**20, b"\0")
+    log_end = await read_log_end(directory, lambda path: torn_content)
+    assert log_end.offset < value_offset
+    assert not log_end.is_damaged()
+    for bit_index in range(56):  # The same record is complete, and its size is wrong.
+        flipped = bytearray(content + bytes(2**20))
+        flipped[log_end.offset + bit_index // 8] ^= 1 << bit_index % 8
+        assert log_end._replace(content=bytes(flipped)).is_damaged()
+    with get_log_path(a).open("r+b") as file:
+        os.pwrite(file.fileno(), torn_content, 0)
+    await start_servers([a, c])
 
 
 @parametrize_etcd

@@ -20,22 +20,26 @@ from support.metadata_cluster import (
     write_value,
 )
 from support.raw_api import RawApi, connect_members
+from support.released import open_released_cluster
 
 from layerfair.cluster.local import stop_servers
 from layerfair.config import Limits
 from layerfair.metadata import Transaction
 from layerfair.metadata.checksums import add_checksum
+from layerfair.rounds import keys
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.file_scrub import find_damaged_file
 from layerfair.supervisor.peers import Peers
+from layerfair.supervisor.value_digests import DIGESTS_KEY
 
 SHORTEN_SCRUB_INTERVAL = """
 import runpy, sys
 from layerfair.supervisor import scrub
 scrub.SCRUB_INTERVAL_SECONDS = 1.0
 """
+RUN_MODULE = "runpy.run_module('layerfair.cli', run_name='__main__')"
 RUN_SCRIPT = "sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')"
 
 
@@ -160,8 +164,7 @@ def test_workers_are_restarted_after_a_damaged_database_is_discarded(tmp_path):
     """Their caches may hold its values, which have no checksum if an earlier release wrote them."""
     cluster = start_cluster(tmp_path, server_count=3)
     server = cluster.servers[0]
-    script = SHORTEN_SCRUB_INTERVAL + "runpy.run_module('layerfair.cli', run_name='__main__')"
-    server.command[1:3] = ["-c", script]
+    server.command[1:3] = ["-c", SHORTEN_SCRUB_INTERVAL + RUN_MODULE]
     with cluster:
         asyncio.run(write_value(server, b"original value", "score"))
         # Later keys fill its page, which etcd then no longer copies.
@@ -248,6 +251,31 @@ async def test_corrupt_value_never_replaces_the_intact_one(start_metadata_cluste
     for server in cluster.servers:
         assert await read_value(server, "score") == b"original value"
     assert "rejoining" not in intact.log_path.read_text()
+
+
+def test_copies_of_a_value_without_a_checksum_outvote_nobody(tmp_path):
+    """The second damaged server stands for one that received the first's Raft snapshot."""
+    cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
+    intact, *damaged = cluster.servers
+
+    def list_rejoined_servers():
+        return [s for s in cluster.servers if "promoted to voter" in s.log_path.read_text()]
+
+    with cluster:
+        for server in cluster.servers:
+            wait_until(lambda server=server: asyncio.run(read_value(server, DIGESTS_KEY)), 120)
+        key = keys.build_key(keys.VERSIONS, 42)
+        value = asyncio.run(read_value(intact, key))
+        stop_servers(cluster.servers)
+        assert add_checksum(key, value) not in get_database_path(intact).read_bytes()
+        for server in damaged:
+            overwrite_text(get_database_path(server), value, value.replace(b"42", b"43"))
+            server.command[1:3] = ["-c", SHORTEN_SCRUB_INTERVAL + RUN_MODULE]
+        for server in cluster.servers:
+            server.start()
+        wait_until(lambda: list_rejoined_servers() in (damaged, [intact]), 240)
+        assert list_rejoined_servers() == damaged
+        assert [asyncio.run(read_value(server, key)) for server in cluster.servers] == [value] * 3
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,9 @@ from contextlib import closing
 from http.client import HTTPException, HTTPSConnection
 
 import pytest
-from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
+from support.cluster import copy_deployment, edit_file, restart_server, start_cluster, wait_until
+from support.commands import run_command
+from support.injection import wait_until_healthy
 from support.metadata_cluster import (
     connect,
     read_value,
@@ -16,7 +18,8 @@ from support.metadata_cluster import (
     wait_for_log,
     write_value,
 )
-from support.raw_api import RawApi
+from support.raw_api import RawApi, connect_members
+from support.released import open_released_cluster
 
 from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import replace_machine
@@ -81,6 +84,56 @@ def test_running_machine_is_retired_only_once_the_others_are_healthy(tmp_path, c
         absent.start()
         wait_until(lambda: get_third_server() == (1, "healthy"), 180)
         wait_until(lambda: not old.is_running())
+
+
+@pytest.mark.parametrize("is_lost_for_good", [False, True])
+def test_silent_machine_is_not_retired_while_another_needs_its_shards(
+    tmp_path, create_replacement, is_lost_for_good
+):
+    def has_taken_over():
+        return new.config.read_learned_addresses() == (new.config.address,)
+
+    def set_repair_rate(document):
+        document["limits"]["repair_bytes_per_second"] = 1
+
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.05) as cluster:
+        _, repairing, old = cluster.servers
+        for _ in range(2):
+            connect_members(cluster)[0].complete_round()
+        wait_until_healthy(cluster)
+        new = create_replacement(cluster, "server-3")
+        repairing.wipe()
+        with edit_file(repairing.config.directory / CONFIG_FILE_NAME, set_repair_rate):
+            repairing.start()
+            repairing.wait_until_ready()
+        old.kill()
+        new.start()
+        wait_until(lambda: has_taken_over() or "--give-up-shards" in new.log_path.read_text(), 120)
+        assert not has_taken_over()
+        if is_lost_for_good:
+            run_command(None, "server", new.config.directory, "--give-up-shards")
+        else:
+            old.start()
+            old.wait_until_ready()
+            restart_server(repairing)
+        wait_until(has_taken_over, 180)
+
+
+def test_empty_disk_of_the_first_release_learns_the_addresses_of_replaced_peers(
+    tmp_path, create_replacement
+):
+    """That release wrote no identity into the server directory."""
+    cluster, _ = open_released_cluster("0.1.0", tmp_path, 3)
+    with cluster:
+        emptied, *replaced = cluster.servers
+        for old in replaced:
+            new = create_replacement(cluster, old.config.address.name)
+            new.start()
+            wait_until(lambda old=old: not old.is_running(), 180)
+            wait_until(lambda new=new: "promoted to voter" in new.log_path.read_text(), 180)
+        emptied.wipe()
+        emptied.start()
+        emptied.wait_until_ready()
 
 
 @pytest.mark.parametrize(("code", "is_complete"), [("disk_full", True), ("disk_failing", False)])

@@ -1,7 +1,6 @@
 """The disks of all servers are restored together, a disk is full, or SQLite's log is damaged."""
 
 import shutil
-import subprocess
 
 import pytest
 from support.cluster import start_cluster, wait_until
@@ -11,12 +10,14 @@ from support.metadata_cluster import (
     read_record,
     read_value,
     restore_disk,
+    retry_until,
     start_servers,
     wait_for_log,
     wait_until_recorded,
     write_value,
 )
 from support.raw_api import connect_members
+from support.volumes import mount_memory_directory
 
 from layerfair.errors import ConfigurationError
 from layerfair.metadata.revision_file import get_revision_path
@@ -24,6 +25,12 @@ from layerfair.supervisor.disk import Position, save_record
 from layerfair.supervisor.disk_proof import accept_disk_rollback, save_disk_confirmation
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.stores import get_sqlite_path
+
+
+def fill_directory(directory):
+    with pytest.raises(OSError, match="No space left"):
+        (directory / "filler").write_bytes(bytes(2**17))
+    assert shutil.disk_usage(directory).free == 0
 
 
 def accept_rollback(server, **options):
@@ -107,20 +114,40 @@ async def test_full_disk_keeps_recording_its_position(tmp_path):
     cluster.close()
     config = cluster.servers[0].config
     disk, directory = LocalDisk(config), config.metadata_directory
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "tmpfs", directory]).returncode:
-        pytest.skip("needs permission to mount a file system")
-    try:
+    with mount_memory_directory(directory, 2**16):
         await disk.save_record(disk.record)
-        with pytest.raises(OSError, match="No space left"):
-            (directory / "filler").write_bytes(bytes(2**17))
-        assert shutil.disk_usage(directory).free == 0
+        fill_directory(directory)
         for position in (Position(0, 10**9), Position(1, 0)):  # A longer and a shorter record.
             old_record = disk.record
             await disk.save_record(old_record.model_copy(update={"position": position}))
             assert LocalDisk(config).record.position == position
             assert "old copy" in disk.copies.find_rollback(old_record)
-    finally:
-        subprocess.run(["umount", directory], check=True)
+
+
+async def test_peers_see_the_position_of_a_full_disk_advance(start_metadata_cluster, tmp_path):
+    """etcd's own files are on another file system, so the free space stays zero."""
+    full, other, _ = (await start_metadata_cluster(3)).servers
+    full.kill()
+    directory = full.config.metadata_directory
+    moved_directory = directory.rename(tmp_path / "metadata")
+    directory.mkdir()
+    with mount_memory_directory(directory, 2**16):
+        for name in ("record.json", "etcd-version-v1"):
+            shutil.copy(moved_directory / name, directory)
+        (directory / "etcd").symlink_to(moved_directory / "etcd")
+        fill_directory(directory)
+        await start_servers([full])
+        for _ in range(3):
+            position = read_record(other).observed_positions["server-1"]
+
+            async def has_advanced(position=position):
+                await write_value(other, b"2")
+                return read_record(other).observed_positions["server-1"] > position
+
+            await retry_until(has_advanced)
+        full.kill()
+        assert shutil.disk_usage(directory).free == 0
+    shutil.rmtree(moved_directory)
 
 
 def test_single_server_refuses_a_database_that_has_lost_commits(tmp_path):

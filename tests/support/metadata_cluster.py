@@ -8,6 +8,7 @@ import time
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
+import psutil
 from support.cluster import start_cluster, wait_until
 
 from layerfair.errors import UnavailableError
@@ -102,6 +103,27 @@ def copy_disk(server):
     time.sleep(0.2)  # Signals are delivered asynchronously.
     shutil.copytree(server.data_directory, copy_directory)
     server.resume()
+    return copy_directory
+
+
+async def write_unrecorded_value(cluster, value):
+    """Kill all three servers before any has recorded a write that only the first two have.
+
+    Returns a copy of the first one's data directory from before the write.
+    """
+    a, b, c = cluster.servers
+    c.kill()
+    await wait_until_recorded(a, [b])
+    for server in (a, b):
+        psutil.Process(server.pid).suspend()  # This stands for the time until its next record.
+    copy_directory = a.data_directory.with_name("data-copy")
+    a.pause()
+    time.sleep(0.2)
+    shutil.copytree(a.data_directory, copy_directory)
+    for child in psutil.Process(a.pid).children():
+        child.resume()
+    await write_value(a, value)
+    a.kill(), b.kill()
     return copy_directory
 
 

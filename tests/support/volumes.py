@@ -4,6 +4,7 @@ import mmap
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -46,3 +47,15 @@ def mount_volume(server, image_path, size="128M"):
         pytest.skip("the kernel cannot mount an image")
     server.command = [*mount, *server.command]
     return Volume(server, image_path, mount)
+
+
+@contextmanager
+def mount_memory_directory(directory, size_bytes):
+    if subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", directory]
+    ).returncode:
+        pytest.skip("needs permission to mount a file system")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)

@@ -27,6 +27,14 @@ def start_server(
             "writes of this stopped server, and exit. Their version numbers are used again.",
         ),
     ] = False,
+    give_up_shards: Annotated[
+        bool,
+        typer.Option(
+            "--give-up-shards",
+            help="On a waiting replacement: state that the previous machine is lost for good, and "
+            "exit. Data that only it could have completed is lost.",
+        ),
+    ] = False,
 ) -> None:
     """Run one server. The same command starts, restarts and rejoins it."""
     import asyncio
@@ -50,6 +58,12 @@ def start_server(
                 f"Nothing shows that the disk of {config.address.name} is old. It is unchanged."
             )
         typer.echo("Do the same on the other servers, and then start all of them.")
+        return
+    if give_up_shards:
+        from layerfair.supervisor.replacement import give_up_previous_shards
+
+        give_up_previous_shards(config)
+        typer.echo(f"{config.address.name} takes over once its previous machine is stopped.")
         return
     if confirm_disk:
         from layerfair.supervisor.disk_proof import save_disk_confirmation

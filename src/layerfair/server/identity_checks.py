@@ -35,6 +35,7 @@ from layerfair.rpc.handshake import IDENTITY_PATH
 from layerfair.server.node import Node
 from layerfair.supervisor.disk import read_record
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
+from layerfair.supervisor.waiting import WaitLog
 from layerfair.tensors import ModelSchema
 from layerfair.tls.certificates import read_serial
 
@@ -107,7 +108,9 @@ async def wait_for_confirmation(config: ServerConfig, table: PeerTable) -> None:
 
     With a wrong list, a rejoining supervisor could remove another server's etcd member.
     """
+    wait_log = WaitLog("start etcd", table.metadata_condition)
     while not read_stored_identities(config) and table.server_count > 1 >= len(table.list_up()):
+        wait_log.report("no other server has confirmed the list of servers")
         await _check_peers(config)
         await asyncio.sleep(_RETRY_SECONDS)
 

@@ -88,15 +88,14 @@ async def _serve(config: ServerConfig, ticks: ctypes.c_int64) -> None:
     ShardStore(config.data_directory, table.server_count).prepare()
     prepare_index(config.data_directory)
 
-    async def run_supervisor() -> None:
-        await wait_for_confirmation(config, table)
-        await supervise_metadata(
-            config, table.metadata_condition, partial(list_machines, config, table)
-        )
-
     await _run_until_failure(
         _serve_until_moved(config, table),
-        run_supervisor(),
+        supervise_metadata(
+            config,
+            table.metadata_condition,
+            partial(list_machines, config, table),
+            partial(wait_for_confirmation, config, table),
+        ),
         count_ticks(ticks, SAMPLE_SECONDS),
         reload_certificates(config),
     )

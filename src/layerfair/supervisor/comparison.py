@@ -4,7 +4,6 @@ etcd's own check raises an alarm that stops the whole cluster; this one costs a 
 """
 
 import random
-from base64 import b64decode, b64encode
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -14,13 +13,12 @@ from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerAddress
 from layerfair.errors import UnavailableError
 from layerfair.metadata import CorruptValueError, Range
-from layerfair.metadata.checksums import verify_entry
-from layerfair.metadata.etcd import LARGE_READ_TIMEOUT_SECONDS, EtcdStore
+from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.peers import PeerReport, Peers
+from layerfair.supervisor.value_digests import list_corrupt_keys
 
 _POSITIONS = Range(POSITIONS_PREFIX, is_prefix=True)
-_PAGE_KEY_COUNT = 1000
 
 
 class _Relation(Enum):
@@ -76,26 +74,6 @@ async def _compare_members(
     return _Relation.EQUAL if first_hash == second_hash else _Relation.OTHER_HASH
 
 
-async def _find_corrupt_key(store: EtcdStore) -> str | None:
-    """Read in pages, since decoding one large reply would delay this process's heartbeats."""
-    start_key = b"\0"
-    while True:
-        body = {"key": b64encode(start_key).decode(), "range_end": "AA==", "serializable": True}
-        reply = await store.gateway.call(
-            "kv/range", body | {"limit": _PAGE_KEY_COUNT}, LARGE_READ_TIMEOUT_SECONDS
-        )
-        for entry in reply.get("kvs", ()):
-            key = b64decode(entry["key"])
-            try:
-                verify_entry(key, b64decode(entry.get("value", "")))
-            except CorruptValueError as error:
-                return error.key
-        # A damaged key must not move the scan backward.
-        if not reply.get("more") or key < start_key:
-            return None
-        start_key = key + b"\0"
-
-
 async def _do_peers_agree(peers: Peers, servers: list[ServerAddress]) -> bool:
     """Return whether a majority of all servers has the database of one of `servers`."""
     majority_count = get_majority_count(len(peers.servers))
@@ -124,14 +102,13 @@ async def compare_with_peers(
                 outcome = Outcome.PARTLY_AGREED
                 continue
             async with peers.connect_to_server(voter) as peer_store:
-                if key := await _find_corrupt_key(store):
-                    with suppress(CorruptValueError):
-                        await peer_store.read(key)
-                        return Comparison(Outcome.CORRUPT, (voter.name,), voter.name)
-                # Snapshots copy damage, so peers with a corrupt value never outvote this server.
-                if await _find_corrupt_key(peer_store):
-                    outcome = Outcome.AGREED if relation is _Relation.OTHER_HASH else outcome
-                    continue
+                peer_corrupt_keys = await list_corrupt_keys(peer_store)
+            if await list_corrupt_keys(store) - peer_corrupt_keys:
+                return Comparison(Outcome.CORRUPT, (voter.name,), voter.name)
+            # Snapshots copy damage, so peers with a corrupt value never outvote this server.
+            if peer_corrupt_keys:
+                outcome = Outcome.AGREED if relation is _Relation.OTHER_HASH else outcome
+                continue
             differing.append(voter)
             is_verified = reports[voter.name].database_state == "verified"
             if is_verified or relation is _Relation.LOWER_REVISIONS:

@@ -22,7 +22,7 @@ from layerfair.supervisor.disk_proof import describe_recovery
 from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
-from layerfair.supervisor.raft_log import read_last_index
+from layerfair.supervisor.raft_log import read_log_end
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
 ABSENT_PEER_TIMEOUT_SECONDS = 2.0
@@ -42,23 +42,25 @@ def find_rollback(record: DiskRecord, reports: Iterable[PeerReport]) -> str | No
     return None
 
 
-async def _find_log_fault(config: ServerConfig, record: DiskRecord) -> str | None:
+async def _check_log(config: ServerConfig, record: DiskRecord) -> tuple[str | None, bool]:
+    """Return a fault, and whether the log may have lost entries that are too recent for one."""
     directory = get_etcd_directory(config)
     if not has_raft_log(config):
-        return None if record.is_founding else "the Raft log is missing"
+        return None if record.is_founding else "the Raft log is missing", False
     try:
         applied_index = await asyncio.to_thread(read_applied_index, directory / "member/snap/db")
-        last_index = await read_last_index(directory, lambda path: path.read_bytes())
+        log_end = await read_log_end(directory, lambda path: path.read_bytes())
     except OSError as error:
         if error.errno not in DAMAGE_ERRORS:
             raise
-        return f"a file in {directory} is unreadable: {error.strerror}"
-    if last_index < record.log_index:
-        return f"the Raft log ends at entry {last_index}, and it had entry {record.log_index}"
+        return f"a file in {directory} is unreadable: {error.strerror}", True
+    description = f"the Raft log ends at entry {log_end.last_index}"
+    if log_end.last_index < record.log_index:
+        return f"{description}, and it had entry {record.log_index}", True
     # etcd would skip the entries in between, and apply the later ones to an older state.
-    if last_index < applied_index:
-        return f"the Raft log ends at entry {last_index}, and the database at {applied_index}"
-    return None
+    if log_end.last_index < applied_index:
+        return f"{description}, and the database at {applied_index}", True
+    return None, await asyncio.to_thread(log_end.is_damaged)
 
 
 async def _check_for_lost_writes(
@@ -105,6 +107,12 @@ async def _check_against_quorum(
     return None
 
 
+def _is_dispensable(config: ServerConfig, disk: LocalDisk, reports: Iterable[PeerReport]) -> bool:
+    """Return whether the disk is unproven, and a majority of proven ones may start without it."""
+    count = sum(item.has_usable_disk and item.is_disk_proven is not False for item in reports)
+    return not disk.is_proven and count >= get_majority_count(len(config.servers))
+
+
 def _describe_obstacle(
     config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]
 ) -> str | None:
@@ -117,7 +125,7 @@ def _describe_obstacle(
     # A rollback goes unnoticed only if each server that has recorded it is absent or reverted.
     present_names = {config.address.name, *(report.server_name for report in reports)}
     absent_names = [server.name for server in config.servers if server.name not in present_names]
-    proven_count = sum(report.has_usable_disk and report.is_disk_proven for report in reports)
+    proven_count = sum(bool(item.has_usable_disk and item.is_disk_proven) for item in reports)
     if disk.is_proven or not absent_names or len(config.servers) - proven_count <= minority_count:
         return None
     if disk.record and disk.record.is_rollback_accepted:
@@ -129,9 +137,10 @@ def _describe_obstacle(
             "hold the later writes. Start the missing servers, or restore a backup"
         )
     return (
-        "after a reboot or an upgrade, this server cannot tell whether its disk was reverted while "
-        f"{', '.join(absent_names)} cannot be reached. Start the missing servers or, if this disk "
-        "was not restored from a snapshot or copy, run on this machine: "
+        "after a reboot, an upgrade or damage to the end of its Raft log, this server cannot tell "
+        f"whether its disk has lost writes while {', '.join(absent_names)} cannot be reached. "
+        "Start the missing servers or, if this disk was neither damaged nor restored from a "
+        "snapshot or copy, run on this machine: "
         f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
     )
 
@@ -147,10 +156,13 @@ async def find_disk_fault(
 
     A member with a `defect` has a valid Raft log, so it resumes if the others lack a quorum.
     """
+    is_log_suspect = False
     if record := disk.record:
         if not (record.fault or record.is_rollback_accepted):
             await disk.save_fault(disk.copies.find_rollback(record))
-        disk.set_fault(disk.get_fault() or await _find_log_fault(config, record))
+        if not disk.get_fault():
+            fault, is_log_suspect = await _check_log(config, record)
+            disk.set_fault(fault)
     elif not config.metadata_directory.exists():
         return disk.get_fault()
     wait_log, ready_time = WaitLog("start etcd", condition), time.monotonic()
@@ -160,7 +172,7 @@ async def find_disk_fault(
             # A record of an earlier release has no checksum, so its evidence is not made permanent.
             verified = (r for r in reports.values() if r.record and r.record.deployment_id)
             await disk.save_fault(find_rollback(record, verified))
-            disk.is_proven = disk.copies.is_proven(record)
+            disk.is_proven = disk.copies.is_proven(record, is_log_suspect)
         fault = disk.get_fault()
         suspicion = fault or (record and find_rollback(record, reports.values()))
         may_have_quorum = len(peers.list_voters(reports)) >= get_majority_count(len(peers.servers))
@@ -177,7 +189,9 @@ async def find_disk_fault(
             ready_time = time.monotonic()
         else:
             timeout = ABSENT_PEER_TIMEOUT_SECONDS if len(reports) < len(peers.servers) - 1 else 0.0
-            timeout = BARRIER_TIMEOUT_SECONDS if may_have_quorum else timeout
+            # No peer has recorded a disk's last second, so only a barrier makes its loss safe.
+            if may_have_quorum or _is_dispensable(config, disk, reports.values()):
+                timeout = BARRIER_TIMEOUT_SECONDS
             if time.monotonic() - ready_time >= timeout:
                 return None
         await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -21,7 +21,8 @@ from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor.disk import DiskRecord, Position, read_record, save_record
-from layerfair.supervisor.etcd_process import has_raft_log
+from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
+from layerfair.supervisor.raft_log import read_log_extent
 
 _MEMORY_ROOT = Path("/dev/shm")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -35,6 +36,7 @@ class _PositionFile(BaseModel):
     server_name: str
     position: Position
     boot_id: str
+    log_extent: tuple[str, int]
 
 
 def _read_boot_id() -> str:
@@ -81,12 +83,14 @@ class PositionCopies:
                 )
         return None
 
-    def is_proven(self, record: DiskRecord) -> bool:
+    def is_proven(self, record: DiskRecord, is_log_suspect: bool = False) -> bool:
         """Return whether the disk is current. An earlier release has left no such proof."""
         if self.find_rollback(record):
             return False
-        if self.memory_path in self._list_paths() and self._read_copy(self.memory_path):
-            return True
+        if self.memory_path in self._list_paths() and (copy := self._read_copy(self.memory_path)):
+            log_extent = read_log_extent(get_etcd_directory(self._config))
+            if log_extent >= copy.log_extent and not is_log_suspect:
+                return True
         if record.is_rollback_accepted:
             return False
         if record.is_founding and not has_raft_log(self._config):
@@ -109,6 +113,7 @@ class PositionCopies:
             server_name=self._config.address.name,
             position=position,
             boot_id=self._boot_id,
+            log_extent=read_log_extent(get_etcd_directory(self._config)),
         )
         return add_checksum(copy.model_dump_json().encode())
 

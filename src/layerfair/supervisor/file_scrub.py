@@ -7,7 +7,7 @@ from pathlib import Path
 from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
 from layerfair.config import ServerConfig
 from layerfair.supervisor.etcd_process import get_etcd_directory
-from layerfair.supervisor.raft_log import is_snapshot_intact, read_last_index
+from layerfair.supervisor.raft_log import is_snapshot_intact, read_log_end
 
 _CHUNK_BYTES = 2**20
 _MIN_MISMATCH_COUNT = 3
@@ -40,7 +40,8 @@ async def find_damaged_file(config: ServerConfig, log_index: int) -> str | None:
     directory = get_etcd_directory(config)
     database_path = directory / "member/snap/db"
     try:
-        if (last_index := await read_last_index(directory, _read_whole_file)) < log_index:
+        last_index = (await read_log_end(directory, _read_whole_file)).last_index
+        if last_index < log_index:
             return f"the Raft log is damaged after entry {last_index} of {log_index}"
         # etcd does not create a snapshot file atomically, so the newest may be incomplete.
         for path in sorted(directory.glob("member/snap/*.snap"))[-1:]:

@@ -16,14 +16,14 @@ class LocalDisk:
         self._config = config
         self.copies = PositionCopies(config)
         self.record = load_record(config)
-        self.is_proven = False
-        """Whether the disk is known to be the one that this server wrote last."""
+        self.is_proven: bool | None = None
+        """Whether the disk is known to be the one that this server wrote last, once checked."""
         self._write_lock = asyncio.Lock()
 
     def reload_record(self) -> None:
         """A fault is kept, since it may not be stored."""
         if self.record is None or self.record.fault is None:
-            self.record, self.is_proven = load_record(self._config), False
+            self.record, self.is_proven = load_record(self._config), None
 
     async def save_record(self, record: DiskRecord) -> None:
         """Write `record`, and then the copies of its position. A fault that is set is kept."""

@@ -72,9 +72,11 @@ class PeerReport(_PeerMessage):
     record: DiskRecord | None
     is_etcd_running: bool
     is_migrated: bool = False
-    is_disk_proven: bool = True
+    is_disk_proven: bool | None = True
+    """None until the server has checked its disk."""
     database_state: DatabaseState = "verified"
-    running_machines: dict[str, Machine] = {}
+    running_machines: dict[str, Machine] | None = None
+    """None if the server does not report on shards."""
 
     @property
     def has_usable_disk(self) -> bool:

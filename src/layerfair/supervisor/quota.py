@@ -1,13 +1,16 @@
 """Ends etcd's NOSPACE alarm, under which every put fails until the alarm is deactivated."""
 
 import logging
+import shutil
 from contextlib import suppress
 from typing import NoReturn
 
 from layerfair._support.concurrency import sleep_until_tick
+from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore, parse_alarms
 from layerfair.metadata.gateway import QuotaExceededError
+from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.waiting import WaitLog
 
 CHECK_INTERVAL_SECONDS = 2.0
@@ -39,9 +42,10 @@ async def _deactivate_alarms(store: EtcdStore) -> None:
 
 
 class QuotaMaintainer:
-    def __init__(self, store: EtcdStore, quota_bytes: int) -> None:
+    def __init__(self, store: EtcdStore, config: ServerConfig) -> None:
         self._store = store
-        self._quota_bytes = quota_bytes
+        self._quota_bytes = config.etcd_quota_bytes
+        self._database_directory = get_etcd_directory(config) / "member/snap"
         self._has_defragmented = False  # During the current alarm.
 
     async def run(self) -> NoReturn:
@@ -57,7 +61,7 @@ class QuotaMaintainer:
                 continue
             try:
                 await self._reclaim_space(has_alarm)
-            except UnavailableError as error:
+            except (UnavailableError, OSError) as error:
                 wait_log.report(error)
 
     async def _reclaim_space(self, has_alarm: bool) -> None:
@@ -73,6 +77,12 @@ class QuotaMaintainer:
             has_alarm and not self._has_defragmented
         )
         if quota_bytes - file_bytes < min_free_bytes and may_shrink:
+            # Older etcd releases crash if the copy does not fit (etcd's issue 18810).
+            if (free_bytes := shutil.disk_usage(self._database_directory).free) < used_bytes:
+                raise UnavailableError(
+                    f"a defragmentation needs {used_bytes} bytes of disk, and {free_bytes} are "
+                    f"free; free some, or raise etcd_quota_bytes, which is {quota_bytes}"
+                )
             logger.warning("defragmenting etcd's database of %d bytes", file_bytes)
             await store.gateway.call("maintenance/defragment", {}, MAINTENANCE_TIMEOUT_SECONDS)
             self._has_defragmented = True

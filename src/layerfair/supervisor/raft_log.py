@@ -6,7 +6,9 @@ etcd takes a damaged or missing end of the log for a torn write, and silently dr
 import asyncio
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import google_crc32c
 
@@ -14,6 +16,35 @@ _FRAME_HEADER = struct.Struct("<Q")
 _ENTRY_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 4, 5
 _INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
 _RECORDS_PER_YIELD = 1000
+_PAGE_BYTES = 4096
+_MAX_RECORD_BYTES = 2**26
+
+
+class LogEnd(NamedTuple):
+    last_index: int
+    """Of the last entry or snapshot before the first invalid record."""
+    content: bytes
+    """The last segment that was read."""
+    offset: int
+    """In `content`, after the last valid record."""
+
+    def is_damaged(self) -> bool:
+        """Return whether the remainder has bytes that no killed process could have left.
+
+        A write that a kill interrupts ends at a page boundary inside one record.
+        """
+        used_size = len(self.content.rstrip(b"\0"))
+        if used_size <= self.offset:
+            return False
+        start = self.offset + _FRAME_HEADER.size
+        size = int.from_bytes(self.content[self.offset : start - 1], "little")
+        if used_size + -used_size % _PAGE_BYTES >= start + size or size > _MAX_RECORD_BYTES:
+            return True
+        try:  # A damaged size disagrees with the record's own.
+            integers, _ = _decode_message(self.content[start : start + size].ljust(size, b"\0"))
+        except IndexError:
+            return True
+        return set(integers) != {1, 2}
 
 
 def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:
@@ -48,6 +79,8 @@ class _LogReader:
     def __init__(self) -> None:
         self._checksum: int | None = None
         self._last_records: dict[int, bytes] = {}
+        self.offset = 0
+        """In the current segment, after the last valid record."""
 
     def get_last_index(self) -> int:
         return max(
@@ -57,7 +90,7 @@ class _LogReader:
 
     async def read_segment(self, content: bytes) -> bool:
         """Return False at the first invalid record."""
-        offset = record_count = 0
+        self.offset = offset = record_count = 0
         while offset + _FRAME_HEADER.size <= len(content):
             (header,) = _FRAME_HEADER.unpack_from(content, offset)
             if header == 0:  # The preallocated remainder.
@@ -66,7 +99,8 @@ class _LogReader:
             end_offset = offset + size + (header >> 56 & 7 if header >> 63 else 0)
             if end_offset > len(content) or not self._read_record(content[offset : offset + size]):
                 return False
-            offset, record_count = end_offset, record_count + 1
+            self.offset = offset = end_offset
+            record_count += 1
             if record_count % _RECORDS_PER_YIELD == 0:
                 await asyncio.sleep(0)
         return record_count > 0
@@ -86,13 +120,24 @@ class _LogReader:
         return True
 
 
-async def read_last_index(etcd_directory: Path, read_file: Callable[[Path], bytes]) -> int:
-    """Return the index of the last entry or snapshot before the first invalid record."""
-    reader = _LogReader()
-    for path in sorted(etcd_directory.glob("member/wal/*.wal")):
-        if not await reader.read_segment(await asyncio.to_thread(read_file, path)):
+def _list_segments(etcd_directory: Path) -> list[Path]:
+    return sorted(etcd_directory.glob("member/wal/*.wal"))
+
+
+def read_log_extent(etcd_directory: Path) -> tuple[str, int]:
+    """Return the last segment's name and size, which decrease only when etcd repairs the log."""
+    with suppress(IndexError, OSError):
+        path = _list_segments(etcd_directory)[-1]
+        return path.name, path.stat().st_size
+    return "", 0
+
+
+async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes]) -> LogEnd:
+    reader, content = _LogReader(), b""
+    for path in _list_segments(etcd_directory):
+        if not await reader.read_segment(content := await asyncio.to_thread(read_file, path)):
             break
-    return reader.get_last_index()
+    return LogEnd(reader.get_last_index(), content, reader.offset)
 
 
 def is_snapshot_intact(content: bytes) -> bool:

@@ -73,7 +73,7 @@ async def _advance_rejoin(
 ) -> Learner:
     """Run steps until the learner is added. Raises UnavailableError when one must be retried."""
     address = config.address
-    await announce_machine(address, peers, store)
+    await announce_machine(config, peers, store, has_previous_disk=False)
     while True:
         state = await etcd_cluster.read_cluster_state(store)
         peers.learn_addresses(state.addresses)

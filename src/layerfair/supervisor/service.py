@@ -5,7 +5,7 @@ import logging
 import shutil
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -15,6 +15,7 @@ from pydantic import ValidationError
 from layerfair._support.concurrency import gather_or_cancel, get_first_result, sleep_until_tick
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import ServerConfig, list_revoked_serials
+from layerfair.deployment_identity import is_provisioned_without_id
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
@@ -42,6 +43,7 @@ from layerfair.supervisor.replacement import announce_machine
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.standalone import prepare_database, watch_database
 from layerfair.supervisor.stores import open_local_etcd
+from layerfair.supervisor.value_digests import store_value_digests
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 from layerfair.tls.certificates import warn_before_expiry
 
@@ -67,7 +69,7 @@ class _Supervisor:
         config: ServerConfig,
         peers: Peers,
         condition: MetadataCondition,
-        list_machines: Callable[[], dict[str, Machine]],
+        list_machines: Callable[[], dict[str, Machine]] | None,
     ) -> None:
         self._config = config
         self._peers = peers
@@ -91,7 +93,7 @@ class _Supervisor:
             is_disk_proven=self._disk.is_proven,
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
             replaced_addresses=self._peers.list_replaced_addresses(),
-            running_machines=self._list_machines(),
+            running_machines=self._list_machines() if self._list_machines else None,
         )
 
     async def run(self) -> NoReturn:
@@ -151,6 +153,9 @@ class _Supervisor:
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
             await self._monitor_process(etcd.child, record)
         is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
+        if is_disk_full and self._disk.record and self._disk.record.fault is None:
+            # etcd truncates its log when it starts, and may have failed to preallocate it again.
+            await asyncio.to_thread(self._disk.copies.save_position, self._disk.record.position)
         is_damaged = etcd.has_reported_damage and not is_disk_full
         self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
         logger.warning(
@@ -166,8 +171,9 @@ class _Supervisor:
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
             asyncio.create_task(self._scrub_database(scrubber)),
             asyncio.create_task(self._scrub_files(scrubber)),
-            asyncio.create_task(QuotaMaintainer(store, self._config.etcd_quota_bytes).run()),
+            asyncio.create_task(QuotaMaintainer(store, self._config).run()),
             asyncio.create_task(self._poll_peers()),
+            asyncio.create_task(self._protect_old_values(store, scrubber)),
             asyncio.create_task(self._disconnect_revoked_machines(process)),
         ]
         try:
@@ -181,6 +187,13 @@ class _Supervisor:
                 task.cancel()
             await asyncio.wait(tasks)
             await store.close()
+
+    async def _protect_old_values(self, store: EtcdStore, scrubber: Scrubber) -> None:
+        """Never returns, since that would stop etcd."""
+        if is_provisioned_without_id(self._config):
+            await scrubber.first_verified.wait()
+            await store_value_digests(self._peers, store)
+        await asyncio.Event().wait()
 
     async def _poll_peers(self) -> NoReturn:
         """Raise ConfigurationError once this machine is replaced, which etcd may never learn."""
@@ -285,7 +298,7 @@ class _Supervisor:
                     # etcd has synced the entries that were committed before that request.
                     log_index = int(status["raftIndex"])
                 if previous is None:  # A disk that was moved to a new machine needs no rejoin.
-                    await announce_machine(self._config.address, self._peers, store)
+                    await announce_machine(self._config, self._peers, store, has_previous_disk=True)
                 wait_log = WaitLog("reach a majority of servers")
             except (UnavailableError, OSError, ValidationError) as error:
                 wait_log.report(error)
@@ -325,11 +338,13 @@ def _check_etcd_ports(config: ServerConfig) -> None:
 async def supervise_metadata(
     config: ServerConfig,
     condition: MetadataCondition | None = None,
-    list_machines: Callable[[], dict[str, Machine]] = dict,
+    list_machines: Callable[[], dict[str, Machine]] | None = None,
+    wait_for_confirmation: Callable[[], Awaitable[None]] | None = None,
 ) -> NoReturn:
     """Run the metadata backend until cancelled. The caller must hold the data directory's lock.
 
     `list_machines` returns the running machines by server name, this one included.
+    `wait_for_confirmation` delays etcd. Meanwhile, peers can announce their addresses.
     Raises ConfigurationError when only an operator can make this server run.
     """
     if len(config.servers) == 1:
@@ -343,6 +358,8 @@ async def supervise_metadata(
         peers.learn_addresses(())
         supervisor = _Supervisor(config, peers, condition or MetadataCondition(), list_machines)
         async with serve_report(config, peers, supervisor.get_report):
+            if wait_for_confirmation:
+                await wait_for_confirmation()
             await supervisor.run()
     finally:
         expiry_task.cancel()
