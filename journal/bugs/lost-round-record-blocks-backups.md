@@ -9,8 +9,8 @@
 
 **Fix.** Once every server has answered and the object is unreadable, the coordinator deletes the record of a round
 before the last committed one, and adds it to `lost_rounds`. Archiving keeps the round's receipts in a frame without a
-report. A backup that meets such a record gets 503 until then. Other large values, such as the report of a release, are
-not covered.
+report. A backup that meets such a record gets 503 until then. The [reports of releases](lost-release-report-blocks-backups.md)
+are treated alike.
 
 **Cost.** None.
 

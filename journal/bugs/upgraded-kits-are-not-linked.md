@@ -7,5 +7,6 @@
 - **Cost:** Any command may write these files once.
 - **Test:** `tests/admin/test_kits_of_earlier_releases.py`,
   `test_revocations_with_the_old_and_a_copied_kit_survive_a_restore`.
-- **Still open:** A copy that was made before that first command names no original. It is an expected failure in the
-  same file. A restore by 0.3 recorded no source either.
+- **A copy from before that first command** names no original, and neither does a named kit outside `credentials/`. A kit whose
+  links reach no deployment directory therefore also records in the user's state directory, which a restore reads
+  (`test_revocation_with_a_kit_that_was_copied_before_the_upgrade_survives_a_restore`). That needs the same user and machine.

@@ -7,7 +7,6 @@ from contextlib import ExitStack
 import pytest
 from support.cluster import copy_deployment, start_cluster, wait_until
 from support.commands import run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.moves import finish_move, prepare_move
 
 from layerfair.admin.restore import RestorePlan, provision_restore
@@ -44,15 +43,19 @@ def test_revocations_with_the_old_and_a_copied_kit_survive_a_restore(tmp_path):
     assert list_restored_members(moved, tmp_path) == ["member-003"]
 
 
-@mark_known_issue("a copy of an earlier release's kit does not name its original")
-def test_revocation_with_a_kit_that_was_copied_before_the_upgrade_survives_a_restore(tmp_path):
+def test_revocation_with_a_kit_that_was_copied_before_the_upgrade_survives_a_restore(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     with start_cluster(tmp_path / "cluster") as cluster:
         delete_links(cluster.admin_kit)
         copied_kit = shutil.copytree(cluster.admin_kit, tmp_path / "copy" / "admin")
+        options = ("--role", "administrator", "--output", tmp_path / "elsewhere")
+        run_command(cluster.admin_kit, "credential", "add", "colleague", *options)
         run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
         run_command(copied_kit, "member", "revoke", "member-001")
-    member_ids = list_restored_members(cluster, tmp_path)
-    check_promise("member-001" not in member_ids, "a revoked member has access again")
+        run_command(tmp_path / "elsewhere" / "colleague", "member", "revoke", "member-002")
+    assert list_restored_members(cluster, tmp_path) == ["member-003"]
 
 
 def test_restore_that_can_record_nothing_names_the_setting(tmp_path, monkeypatch):
@@ -67,7 +70,6 @@ def test_restore_that_can_record_nothing_names_the_setting(tmp_path, monkeypatch
     assert list_restored_members(cluster, tmp_path) == list(cluster.member_kits)
 
 
-@mark_known_issue("only a replacement's own directory gets its address")
 def test_file_that_the_restore_of_0_3_reads_lists_a_replacement_that_has_joined(tmp_path):
     ((port, reservation),) = reserve_free_blocks(1).items()
     with reservation, start_cluster(tmp_path / "running", server_count=3) as cluster:
@@ -78,5 +80,4 @@ def test_file_that_the_restore_of_0_3_reads_lists_a_replacement_that_has_joined(
         new.start()
         wait_until(new.is_ready, 180)
         run_command(deployment.admin_kit, "cluster", "wait", "--timeout", 300)
-    url = deployment.load_server_configs()[0].servers[2].url
-    check_promise(url == config.address.url, "0.3 would restore server-3 at its retired address")
+    assert {item.servers[2] for item in deployment.load_server_configs()} == {config.address}

@@ -1,7 +1,11 @@
 """A move belongs to one old deployment and one snapshot of it."""
 
 import json
-from contextlib import ExitStack
+import ssl
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from support.backups import restore_cluster
@@ -14,7 +18,7 @@ from layerfair.admin import move
 from layerfair.client import Transport
 from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
-from layerfair.cluster.provisioning import Deployment
+from layerfair.cluster.provisioning import Deployment, parse_addresses
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
@@ -109,10 +113,16 @@ def test_old_server_answers_only_administrators_about_the_move(
     assert request_state(member, **unknown) == 401
 
 
-def test_old_server_follows_the_replacement_of_new_machines(cluster, tmp_path, stack):
-    def get_announced_urls():
-        return set(member.request("GET", "/healthz").headers["Layerfair-Servers"].split())
+def get_announced_urls(member):
+    return set(member.request("GET", "/healthz").headers["Layerfair-Servers"].split())
 
+
+def is_listening(member):
+    with suppress(OSError):
+        return member.request("GET", "/healthz").status == 200
+
+
+def test_old_server_follows_the_replacement_of_new_machines(cluster, tmp_path, stack):
     finish_move(target := prepare_move(stack, cluster, tmp_path / "moved", 3))
     wait_until(lambda: "forwarding to" in cluster.servers[0].log_path.read_text())
     member, retired = connect_members(cluster)[0], target.servers[2]
@@ -122,9 +132,69 @@ def test_old_server_follows_the_replacement_of_new_machines(cluster, tmp_path, s
     stack.enter_context(reservation)
     config = replace_machine(Deployment(target.directory), "server-3", f"127.0.0.1:{port}")
     retired.start()  # Its directory is now that of the new machine.
-    wait_until(lambda: config.address.url in get_announced_urls(), 180)
+    wait_until(lambda: config.address.url in get_announced_urls(member), 180)
     wait_until(
-        lambda: member.request("GET", "/v1/status") and retired.url not in get_announced_urls()
+        lambda: (
+            member.request("GET", "/v1/status") and retired.url not in get_announced_urls(member)
+        )
     )
     restart_server(cluster.servers[0])
-    assert config.address.url in get_announced_urls()
+    assert config.address.url in get_announced_urls(member)
+
+
+def test_old_server_sends_no_credential_to_a_replaced_machine(cluster, tmp_path, stack):
+    """No member has used the old server since the replacement, so it has relayed no status."""
+
+    class RecordingHandler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            credentials.append(self.headers["Authorization"])
+            self.send_error(503)
+
+    finish_move(target := prepare_move(stack, cluster, tmp_path / "moved", 3))
+    forwarder, retired, credentials = cluster.servers[0], target.servers[0], []
+    wait_until(lambda: "forwarding to" in forwarder.log_path.read_text())
+    target.wait_until_ready()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(retired.config.identity_path)
+    retired.wipe()
+    ((port, reservation),) = reserve_free_blocks(1).items()
+    stack.enter_context(reservation)
+    config = replace_machine(Deployment(target.directory), "server-1", f"127.0.0.1:{port}")
+    retired.start()  # Its directory is now that of the new machine.
+    member = connect_members(cluster)[0]
+    wait_until(lambda: config.address.url in get_announced_urls(member), 180)
+
+    server = ThreadingHTTPServer(("127.0.0.1", retired.config.address.api_port), RecordingHandler)
+    server.socket = context.wrap_socket(stack.enter_context(server).socket, server_side=True)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    stack.callback(server.shutdown)
+    for other in (retired, *target.servers[1:]):
+        other.kill()  # The old server now tries every address.
+    for _ in range(2):
+        assert {member.request("GET", "/v1/model").status for _ in range(8)} == {503}
+        assert not any(credentials)
+        forwarder.kill()
+        forwarder.start()
+        wait_until(lambda: is_listening(member))
+
+
+def test_rotation_with_the_old_kit_reaches_the_moved_directory(cluster, tmp_path, stack):
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    rehearsal = restore_cluster(
+        cluster, tmp_path / "backup", tmp_path / "rehearsal", server_count=1
+    )
+    stack.enter_context(rehearsal)
+    finish_move(target := prepare_move(stack, cluster, tmp_path / "moved", 1))
+    run_command(cluster.admin_kit, "cluster", "rotate-admin", "--timeout", 120)
+    for deployment in (target, rehearsal):
+        run_command(deployment.admin_kit, "member", "list", "--timeout", 120)
+
+
+def test_overlapping_preparations_write_one_directory(cluster, tmp_path, stack):
+    ((port, reservation),) = reserve_free_blocks(1).items()
+    stack.enter_context(reservation)
+    arguments = (Deployment(cluster.directory), tmp_path / "moved")
+    arguments += (parse_addresses([f"127.0.0.1:{port}"]), 120)
+    with ThreadPoolExecutor() as pool:
+        for future in [pool.submit(move.prepare_move, *arguments) for _ in range(3)]:
+            future.result()

@@ -1,5 +1,7 @@
 """A restored deployment describes the versions and scores of its backup as the source did."""
 
+import json
+
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
@@ -23,6 +25,26 @@ def test_old_rollback_does_not_mark_later_versions_as_discarded(cluster, tmp_pat
         member.complete_round()
         expected = [[2, 4], [last_version + 1, last_version + 99]]
         assert admin.get_json("/v1/status")["discarded_versions"] == expected
+
+
+def test_expired_good_versions_are_not_discarded_after_many_rollbacks(tmp_path):
+    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "retained_versions": 2}
+    with start_cluster(tmp_path / "source", **settings) as cluster:
+        member, admin, expected = connect_members(cluster)[0], RawApi(cluster.admin_kit), []
+        good = member.fetch_model()
+        for _ in range(40):
+            discarded = member.complete_round()
+            body = json.dumps({"version": good.version}).encode()
+            path = f"/v1/admin/rollback?request_id=to-{good.version}"
+            assert admin.request("POST", path, body).status < 300
+            member.put_evaluation(good := member.fetch_model(discarded.version))
+            expected.append([discarded.version] * 2)
+        member.wait_for_report(good.version)
+        assert admin.get_json("/v1/status")["discarded_versions"] == expected
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        status = RawApi(restored.admin_kit).get_json("/v1/status")
+        assert status["discarded_versions"][:-1] == expected
 
 
 def test_backup_and_restore_can_be_repeated_after_an_object_was_lost(tmp_path):

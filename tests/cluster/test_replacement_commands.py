@@ -6,6 +6,7 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
 from support.commands import add_credential, read_json, run_command
+from support.released import extract_release
 
 from layerfair.cluster import maintenance
 from layerfair.cluster.local import LocalServer
@@ -134,3 +135,28 @@ def test_replacement_gets_the_settings_of_the_running_machines(tmp_path):
     with edit_file(path, lambda document: document["rounds"].update(values)), cluster:
         run_command(cluster.admin_kit, "cluster", "set", "retained_versions=7")
         assert replace_server(deployment, 0).rounds.model_dump(include=set(values)) == values
+
+
+def test_cancellation_restores_the_listening_address(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        status = Status.model_validate(read_json(cluster.admin_kit, "status"))
+    deployment = Deployment(tmp_path)
+    for host in ("[2001:db8::1]", "192.0.2.1"):  # These functions open no connection.
+        assert maintenance.replace_machine(deployment, "server-1", host).listen_host != "127.0.0.1"
+    assert maintenance.cancel_replacement(deployment, "server-1", status).listen_host == "127.0.0.1"
+
+
+def test_cancellation_undoes_a_replacement_that_0_3_prepared(tmp_path, monkeypatch):
+    with start_cluster(tmp_path / "running", server_count=3) as cluster:
+        deployment = copy_deployment(cluster, tmp_path / "operator")
+        addresses = deployment.list_addresses()
+        ((port, reservation),) = reserve_free_blocks(1).items()
+        with reservation, monkeypatch.context() as context:
+            context.setenv("PYTHONPATH", extract_release("0.3.0", tmp_path / "old")["PYTHONPATH"])
+            options = ("--host", f"127.0.0.1:{port}", "--directory", deployment.directory)
+            run_command(None, "cluster", "replace", "server-3", *options)
+            assert list_generations(deployment.load_server_configs()[0]) == [0, 0, 1]
+            context.undo()
+            replace_server(deployment, 2, "--cancel")
+    assert {config.servers for config in deployment.load_server_configs()} == {addresses}
+    assert load_kit(deployment.admin_kit).server_urls == tuple(item.url for item in addresses)

@@ -1,10 +1,9 @@
-"""Open limits of releases and of the list of discarded versions."""
+"""Open limits of releases."""
 
 from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.aggregation import EvaluationSummary
 from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
-from layerfair.rounds.discarded_versions import MAX_RANGE_COUNT, merge_ranges
 
 
 @mark_known_issue("one member's clear loss delays a release by only three candidates")
@@ -22,9 +21,3 @@ def test_candidate_that_ruins_one_member_never_wins():
         )
         outcomes.append(decision.outcome)
     check_promise("won" not in outcomes, outcomes)
-
-
-@mark_known_issue("beyond 32 restores, expired good versions are listed as discarded")
-def test_expired_good_version_is_not_listed_as_discarded():
-    ranges = tuple((version, version) for version in range(0, 2 * (MAX_RANGE_COUNT + 1), 2))
-    check_promise(merge_ranges(ranges) == ranges, merge_ranges(ranges)[0])

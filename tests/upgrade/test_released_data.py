@@ -3,14 +3,17 @@
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
+from support.backups import restore_cluster
 from support.cluster import wait_until
 from support.commands import run_command
-from support.raw_api import RawApi
-from support.released import extract_fixture, open_released_cluster
+from support.moves import finish_move, list_server_options, prepare_move
+from support.raw_api import RawApi, connect_members
+from support.released import extract_fixture, extract_release, open_released_cluster
 from support.released_checks import (
     EVALUATION,
     LAST_VERSION,
@@ -28,6 +31,8 @@ from layerfair.archive.index import ArchiveIndex, prepare_index
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.client.best_versions import load_best_version
 from layerfair.cluster.local import LocalCluster
+from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.cluster.provisioning import Deployment
 from layerfair.config import load_server_config
 from layerfair.protocol.kit import derive_directory_name
 from layerfair.tensors import ModelSchema
@@ -127,3 +132,28 @@ def test_released_archive_index_answers_receipts_and_reports_without_a_rebuild(r
     ((summary, own_results),) = index.list_summaries(range(1, 2), "regular")
     assert summary["version"] == 1
     assert own_results["own_accuracy"] is not None
+
+
+def test_model_that_init_now_refuses_is_restored_and_moved(tmp_path, monkeypatch):
+    """Its equal tensors could be tied or be copies, which the stored schema has already decided."""
+    generator = np.random.default_rng(0)
+    shared = generator.standard_normal((64, 32), np.float32)
+    weights = dict.fromkeys(("embeddings.0.weight", "embeddings.1.weight", "output.weight"), shared)
+    weights["output.bias"] = generator.standard_normal(64, np.float32)
+    save_file(weights, path := tmp_path / "initial.safetensors")
+    reservations = reserve_free_blocks(1)
+    command = ["init", "--model", path, "--members=1", *list_server_options(reservations)]
+    error = run_command(None, *command, "--directory", tmp_path / "refused", expected_code=1)
+    assert "could be tied" in error
+    with monkeypatch.context() as context:
+        context.setenv("PYTHONPATH", extract_release("0.3.0", tmp_path / "old")["PYTHONPATH"])
+        run_command(None, *command, "--directory", tmp_path / "deployment")
+    cluster = LocalCluster(Deployment(tmp_path / "deployment"), reservations.values())
+    with ExitStack() as stack:
+        stack.enter_context(cluster)
+        digest = connect_members(cluster)[0].fetch_model().digest
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        assert connect_members(moved)[0].fetch_model().digest == digest
+    with restore_cluster(moved, tmp_path / "backup", tmp_path / "new", server_count=1) as restored:
+        assert connect_members(restored)[0].fetch_model().digest == digest

@@ -2,14 +2,15 @@
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
-from layerfair.admin.kit_record import list_linked_kits
+from layerfair.admin.kit_record import is_in_deployment, list_linked_kits
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError, RetryableError, ServerFailedError
 from layerfair.client.pool import Probe
 from layerfair.cluster.replacements import get_replacement_path, read_replacements
-from layerfair.errors import UnavailableError
+from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.protocol.status import Status
 
 _POLL_SECONDS = 0.25
@@ -101,6 +102,16 @@ def _find_problem(session: AdminSession, url: str) -> str | None:
     )
 
 
+def _update_deployment_directory(session: AdminSession, status: Status) -> None:
+    if is_in_deployment(kit := session.transport.kit):
+        # `layerfair status` imports this module, and should not wait for NumPy.
+        from layerfair.cluster.maintenance import record_joined_machines
+        from layerfair.cluster.provisioning import Deployment
+
+        with suppress(OSError, ConfigurationError):  # It may be read-only or incomplete.
+            record_joined_machines(Deployment(kit.directory.resolve().parent), status)
+
+
 def wait_until_healthy(
     session: AdminSession, timeout: float, on_wait: Callable[[str], None]
 ) -> int:
@@ -114,6 +125,7 @@ def wait_until_healthy(
             status = session.transport.get_status(_REQUEST_TIMEOUT_SECONDS)
             problems = (_find_problem(session, url) for url in session.transport.pool.urls)
             if (problem := next(filter(None, problems), None)) is None:
+                _update_deployment_directory(session, Status.model_validate(status))
                 return len(status["servers"])
         except RequestTimeoutError as error:
             problem = str(error)

@@ -110,11 +110,17 @@ def encode_link(source_directory: Path, target_directory: Path) -> frozenset[str
     return frozenset([quote(os.fsencode(path))])
 
 
+def is_in_deployment(kit: Kit) -> bool:
+    """Return whether `kit` is the administrator kit of a deployment directory."""
+    directory = kit.directory.resolve()
+    return directory.name == "admin" and os.path.isdir(directory.with_name("servers"))
+
+
 def repair_links(kit: Kit) -> None:
     """Link a deployment directory's kit, if a release before 0.4 wrote it or it was renamed."""
-    directory = kit.directory.resolve()
-    if not (directory.name == "admin" and os.path.isdir(directory.with_name("servers"))):
+    if not is_in_deployment(kit):
         return
+    directory = kit.directory.resolve()
     with suppress(OSError, ConfigurationError):  # A read-only kit stays as it is.
         origin_path = directory / ORIGIN_FILE_NAME
         if not (origin_path.exists() and os.path.exists(origin_path.read_bytes())):
@@ -166,7 +172,10 @@ def read_record(kit: Kit) -> KitRecord:
 
 
 def extend_record(kit: Kit, addition: KitRecord) -> None:
-    """Add `addition` durably, also to the linked kits, which may outlive this one."""
+    """Add `addition` durably, also to the linked kits, which may outlive this one.
+
+    If no link leads to a deployment directory, a restore finds it in the user's state directory.
+    """
     if extend_file(directory := get_record_directory(kit), addition) and not is_writable(kit):
         logger.warning(
             "%s is not writable, so the change is recorded in %s. Only a restore by this user on "
@@ -174,5 +183,10 @@ def extend_record(kit: Kit, addition: KitRecord) -> None:
             kit.directory,
             directory,
         )
-    for linked in filter(is_writable, list_linked_kits(kit)[1:]):
+    linked_kits = list(filter(is_writable, list_linked_kits(kit)))
+    for linked in linked_kits:
         extend_file(linked.directory, addition)
+    if addition != KitRecord() and not any(map(is_in_deployment, linked_kits)):
+        with suppress(OSError, ConfigurationError):  # The deployment directory may be elsewhere.
+            create_directory(directory := _get_fallback_directory(kit))
+            extend_file(directory, addition)

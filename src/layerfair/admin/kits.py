@@ -14,13 +14,19 @@ from typing import Any
 
 from layerfair._support.files import delete_file, replace_file, sync_path
 from layerfair.admin.access import CREDENTIALS_PATH, record_revocations, save_access_list
-from layerfair.admin.kit_record import get_record_directory
+from layerfair.admin.kit_record import (
+    get_record_directory,
+    is_in_deployment,
+    is_writable,
+    list_linked_kits,
+)
 from layerfair.admin.session import AdminSession
 from layerfair.client.call import Call
 from layerfair.client.errors import ApiError, AuthenticationError
 from layerfair.cluster.locks import lock_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import (
+    Kit,
     derive_directory_name,
     generate_credential,
     hash_credential,
@@ -96,19 +102,34 @@ def issue_named_kit(session: AdminSession, name: str, role: str, directory: Path
         save_access_list(session)
 
 
+def _update_running_successor(kit: Kit, deployment_id: str | None, credential: str) -> None:
+    """Write `credential` to the moved or restored directory of the deployment that accepts it."""
+    # `member revoke` imports this module, and should not wait for NumPy.
+    from layerfair.cluster.provisioning import Deployment
+    from layerfair.deployment_id import read_deployment_id
+
+    for successor in list_linked_kits(kit, includes_predecessors=False)[1:]:
+        shares_credential = successor.credential == kit.credential
+        if shares_credential and is_writable(successor) and is_in_deployment(successor):
+            config = Deployment(successor.directory.parent).load_server_configs()[0]
+            if read_deployment_id(config) == deployment_id:
+                content = f"{credential}\n".encode()
+                replace_file(successor.directory / "credential", content, inherits_owner=True)
+
+
 def rotate_administrator_credential(session: AdminSession) -> None:
     directory = session.transport.kit.directory
     pending_path = directory / ".credential.pending"
 
-    def is_accepted(call: Call) -> bool:
+    def request_status(call: Call) -> Any:
         call.credential = credential
         with suppress(AuthenticationError), call.open_response("GET", "/v1/status") as connection:
-            return bool(connection.read_body())
-        return False
+            return connection.read_json("servers")
+        return None
 
     with _lock_kits(session):
-        session.transport.kit = load_kit(directory)  # The previous command may have rotated it.
-        old_hash = hash_credential(session.transport.kit.credential)
+        old_kit = session.transport.kit = load_kit(directory)  # Another may have rotated it.
+        old_hash = hash_credential(old_kit.credential)
         if not pending_path.exists():
             replace_file(pending_path, f"{generate_credential()}\n".encode())
         credential = pending_path.read_text().strip()
@@ -116,8 +137,9 @@ def rotate_administrator_credential(session: AdminSession) -> None:
         with suppress(AuthenticationError):
             body = {"credential_hash": hash_credential(credential)}
             session.apply("PUT", "/v1/admin/credential", body)
-        if not session.transport.execute("GET /v1/status", is_accepted, timeout=None):
+        if not (status := session.transport.execute("GET /v1/status", request_status, None)):
             raise ConfigurationError(f"the credential in {directory} is unknown or was rotated")
+        _update_running_successor(old_kit, status.get("deployment_id"), credential)
         pending_path.replace(directory / "credential")
         sync_path(directory)
         record_revocations(session, *{old_hash} - {hash_credential(credential)})

@@ -24,6 +24,7 @@ from layerfair.admin.kit_record import (
     MOVE_KIT_NAME,
     MOVE_SOURCE_FILE_NAME,
     extend_file,
+    get_record_directory,
     read_record,
 )
 from layerfair.admin.session import AdminSession, open_session
@@ -33,6 +34,7 @@ from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.state import lock_file
 from layerfair.client.transport import Transport
+from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.maintenance import check_deployment_id
 from layerfair.cluster.provisioning import Deployment, stage_deployment
 from layerfair.config import ServerAddress
@@ -93,7 +95,10 @@ def prepare_move(
 ) -> tuple[Deployment, set[str]]:
     """Write the new deployment's directory, and announce it. Also return the old servers' URLs."""
     deployment, urls = Deployment(directory.absolute()), tuple(server.url for server in servers)
-    with open_session(source.admin_kit, timeout) as session:
+    with (
+        open_session(source.admin_kit, timeout) as session,
+        lock_directory(get_record_directory(session.transport.kit)),
+    ):
         status, kit_directory = fetch_status(session), _get_move_kit(deployment)
         old_urls = {server.url for server in status.servers}
         if status.move and status.move.state == "activated":

@@ -21,7 +21,6 @@ from layerfair.cluster.provisioning import (
     DeploymentPlan,
     write_deployment,
     write_identity,
-    write_schema,
 )
 from layerfair.cluster.replacements import read_replacements
 from layerfair.config import ServerAddress
@@ -72,13 +71,15 @@ def write_successor(
     """Write server directories with the source's authority, schema and settings."""
     addresses = _revoke_old_machines(source, manifest, servers)
     settings = _copy_settings(source, manifest, servers)
-    write_deployment(staged, DeploymentPlan(model_path, addresses, (), settings))
+    schema = manifest.model_schema.encode()
+    write_deployment(
+        staged, DeploymentPlan(model_path, addresses, (), settings, encoded_schema=schema)
+    )
     shutil.copytree(source.authority_directory, staged.authority_directory, dirs_exist_ok=True)
     authority = load_authority(staged.authority_directory)
     for config in staged.load_server_configs():
         config.ca_path.write_bytes(authority.certificate_pem)
         write_identity(config, authority)
-        write_schema(config, manifest.model_schema.encode())
         config.bootstrap_path.write_bytes(encode_json(bootstrap))
 
 

@@ -16,7 +16,7 @@ from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import merge_ranges
+from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.last_known import collect_last_known, find_lineage_version
 from layerfair.rounds.records import (
     ArchiveSegment,
@@ -62,15 +62,12 @@ def renumber_rounds(
     encoded = encode_json(replace(checkpoint, state=_shift_state(checkpoint.state, offset)))
     checkpoint_reference = create_reference("checkpoint", len(encoded))
     lost_versions = (published.version + 1, first_version - 1)
-    retained_versions = [int(keys.parse_last_part(e.key)) for e in snapshot.list(keys.VERSIONS)]
     restored = replace(
         published,
         version=first_version,
         published_at=now,
         checkpoint=checkpoint_reference,
-        discarded_versions=merge_ranges(
-            [*published.discarded_versions, lost_versions], retained_versions
-        ),
+        discarded_versions=join_ranges([*published.discarded_versions, lost_versions]),
     )
     values = _shift_records(snapshot, set(archived_keys), published.version, offset)
     if committed_version == published.version:

@@ -83,7 +83,10 @@ def _choose_listen_host(config: ServerConfig, host: str) -> str:
 
 
 def _render_replacement(
-    config: ServerConfig, addresses: Sequence[ServerAddress], round_settings: Mapping[str, Any]
+    config: ServerConfig,
+    addresses: Sequence[ServerAddress],
+    round_settings: Mapping[str, Any],
+    listen_host: str | None = None,
 ) -> bytes:
     """Edit the values that have changed, keeping the operator's other settings and comments."""
     path = config.directory / CONFIG_FILE_NAME
@@ -95,7 +98,7 @@ def _render_replacement(
     for name, value in config.rounds:
         if round_settings.get(name, value) != value:
             document.setdefault("rounds", {})[name] = round_settings[name]
-    listen_host = _choose_listen_host(config, addresses[config.server_index].host)
+    listen_host = listen_host or _choose_listen_host(config, addresses[config.server_index].host)
     if listen_host != config.listen_host:
         document["listen_host"] = listen_host
     parse_settings(ConfigFile, document.unwrap(), f"cannot update {path}")
@@ -162,10 +165,13 @@ def _record_replacement(
     if deployment.admin_kit.exists():
         kits.append(load_kit(deployment.admin_kit))
         # After an interrupted attempt, only some kits have the URL that it chose.
+        listen_hosts = {target.address.url: target.listen_host}
         if previous := read_replacements(deployment.admin_kit).get(address.name):
             old_urls = old_urls.union(previous.urls)
+            listen_hosts = previous.listen_hosts | listen_hosts
         urls = (*sorted(old_urls - {address.url}), address.url)
-        replacement = Replacement(1, read_deployment_id(target), address.generation, urls)
+        deployment_id = read_deployment_id(target)
+        replacement = Replacement(1, deployment_id, address.generation, urls, listen_hosts)
         write_replacement(deployment.admin_kit, address.name, replacement)
     old_urls = old_urls - {s.url for s in deployment.list_addresses() if s.name != address.name}
     for kit in kits:
@@ -233,6 +239,34 @@ def _replace_machine(
     return replacement
 
 
+def _write_confirmed_address(configs: Sequence[ServerConfig], address: ServerAddress) -> None:
+    """Give the directories of the other servers the address of a machine that has joined."""
+    for config in configs:
+        addresses = [
+            address
+            if item.name == address.name != config.address.name
+            and item.generation != address.generation
+            else item
+            for item in config.configured_servers
+        ]
+        if tuple(addresses) != config.configured_servers:
+            content = _render_replacement(config, addresses, {})
+            replace_file(config.directory / CONFIG_FILE_NAME, content, 0o644, inherits_owner=True)
+
+
+def record_joined_machines(deployment: Deployment, status: Status) -> None:
+    """List each replacement that `status` confirms in every directory. 0.3 reads only the first."""
+    configs = deployment.load_server_configs()
+    if status.deployment_id != read_deployment_id(configs[0]):
+        return
+    for index, server in enumerate(status.servers):
+        if any(item.configured_servers[index].generation < server.generation for item in configs):
+            with _lock_deployment(deployment):
+                configs = deployment.load_server_configs()
+                if (address := configs[index].address).generation == server.generation:
+                    _write_confirmed_address(configs, address)
+
+
 def cancel_replacement(deployment: Deployment, server_name: str, status: Status) -> ServerConfig:
     """Give the directory of `server_name` and the kits the address of the machine in `status`."""
     with _lock_deployment(deployment):
@@ -256,10 +290,13 @@ def cancel_replacement(deployment: Deployment, server_name: str, status: Status)
                 f"{server_name} has no replacement to cancel: its latest machine, at "
                 f"{address.url}, has joined"
             )
-        content = _render_replacement(target, addresses, {})
+        replacement = read_replacements(deployment.admin_kit).get(server_name)
+        listen_host = replacement.listen_hosts.get(address.url) if replacement else None
+        content = _render_replacement(target, addresses, {}, listen_host)
 
         _record_serials(deployment, target)
         write_address_hints(target, known)
+        _write_confirmed_address(configs, address)  # 0.3 wrote the new one to every directory.
         replace_file(target.directory / CONFIG_FILE_NAME, content, 0o644)
         config = load_server_config(target.directory)
         write_identity(config, authority)

@@ -117,6 +117,8 @@ class DeploymentPlan:
     layers: Mapping[str, Sequence[str]] | None = None
     buffers: Sequence[str] = ()
     frozen: Sequence[str] = ()
+    encoded_schema: bytes | None = None
+    """That of an existing deployment, whose `model_path` is used as it is and not validated."""
 
 
 def parse_address(name: str, text: str, default_port: int = DEFAULT_BASE_PORT) -> ServerAddress:
@@ -178,9 +180,12 @@ def _write_servers(deployment: Deployment, plan: DeploymentPlan) -> list[ServerC
         (directory / CONFIG_FILE_NAME).write_text(render_config(config_file), encoding="utf-8")
         configs.append(load_server_config(directory))
     model_path = configs[0].initial_model_path
-    schema = _import_initial_model(plan, model_path)
+    if encoded_schema := plan.encoded_schema:
+        link_file(plan.model_path, model_path)
+    else:
+        encoded_schema = encode_json(_import_initial_model(plan, model_path))
     for config in configs:
-        write_schema(config, encode_json(schema))
+        write_schema(config, encoded_schema)
         config.bootstrap_marker_path.write_text(_MARKER_TEXT)
     for config in configs[1:]:
         link_file(model_path, config.initial_model_path)

@@ -1,6 +1,6 @@
 """The replacements that `cluster replace` has prepared, one file each in the administrator kit."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
@@ -17,6 +17,8 @@ class Replacement:
     generation: int
     urls: tuple[str, ...]
     """Every URL that the server has had. The last is the new machine's."""
+    listen_hosts: dict[str, str] = field(default_factory=dict)
+    """By URL, the `listen_host` that the directory had for an earlier machine."""
 
 
 def get_replacement_path(kit_directory: Path, server_name: str) -> Path:

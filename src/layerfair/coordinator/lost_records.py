@@ -1,4 +1,4 @@
-"""Declare an old round lost if its record is a large value that too few servers can read.
+"""Give up a record that is a large value, that too few servers can read, and that can be spared.
 
 Until then, every read of all metadata fails, and with it archiving, backups and moves.
 """
@@ -12,31 +12,59 @@ from layerfair.metadata import Entry, MetadataStore, Snapshot, Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import find_record, get_archive, get_revisions
+from layerfair.rounds.releases.records import (
+    CandidateResults,
+    ReleaseResults,
+    Releases,
+    get_releases,
+)
 from layerfair.storage.confirmation import confirm_snapshot
 from layerfair.storage.large_values import OWNER_PREFIX
 from layerfair.storage.reader import ObjectLostError, open_reader
 
 logger = logging.getLogger(__name__)
 
+_RELEASE_PREFIXES = (keys.RELEASE_RESULTS, keys.CANDIDATE_RESULTS, keys.DECISION_STATE)
+_LOSS_NOTE = "; its evaluations were lost on too many servers"
 
-async def _read_old_records(metadata: MetadataStore) -> tuple[Snapshot, dict[str, Entry]]:
-    """Return the owner entries of the rounds that no later round needs, by object ID."""
-    snapshot = await metadata.read(keys.build_range(OWNER_PREFIX), keys.COMMITTED, keys.ARCHIVE)
+
+async def _read_dispensable_records(metadata: MetadataStore) -> tuple[Snapshot, dict[str, Entry]]:
+    """Return the owner entries of the records that no later round needs, by object ID."""
+    snapshot = await metadata.read(
+        keys.build_range(OWNER_PREFIX), keys.COMMITTED, keys.ARCHIVE, keys.RELEASES
+    )
     stop_key = keys.build_key(keys.ROUNDS, find_record(snapshot, keys.COMMITTED, int) or 0)
     return snapshot, {
         owner.key.removeprefix(OWNER_PREFIX): owner
         for owner in snapshot.list(OWNER_PREFIX)
-        if keys.ROUNDS < owner.value.decode() < stop_key
+        if keys.ROUNDS < (key := owner.value.decode()) < stop_key
+        or key.startswith(_RELEASE_PREFIXES)
     }
 
 
-async def is_old_round_record(metadata: MetadataStore, object_id: str) -> bool:
+async def is_dispensable_record(metadata: MetadataStore, object_id: str) -> bool:
     """Return whether the coordinator drops the object if it is lost."""
-    return object_id in (await _read_old_records(metadata))[1]
+    return object_id in (await _read_dispensable_records(metadata))[1]
+
+
+def _list_empty_results(releases: Releases) -> dict[str, bytes]:
+    """Return results without evaluations for the two records that must exist."""
+    values = {}
+    if release := releases.current:
+        # The report of a released version has the evaluations of its round.
+        results = ReleaseResults(release, (), (), source_version=release.version)
+        if release.candidate_number is not None:
+            results = ReleaseResults(replace(release, reason=release.reason + _LOSS_NOTE), (), ())
+        values[keys.build_key(keys.RELEASE_RESULTS, release.number)] = encode_json(results)
+    if candidate := releases.recommended_candidate:
+        candidate = replace(candidate, reason=candidate.reason + _LOSS_NOTE)
+        key = keys.build_key(keys.CANDIDATE_RESULTS, candidate.number)
+        values[key] = encode_json(CandidateResults(candidate, (), ()))
+    return values
 
 
 async def drop_lost_records(term: Term) -> None:
-    snapshot, owners = await _read_old_records(term.metadata)
+    snapshot, owners = await _read_dispensable_records(term.metadata)
     if not owners:
         return
     reader = await open_reader(term.network, owners, is_intact_required=True)
@@ -52,12 +80,14 @@ async def drop_lost_records(term: Term) -> None:
     if not revisions:
         return
     await confirm_snapshot(term.network, snapshot)
-    archive, numbers = get_archive(snapshot), [int(keys.parse_last_part(k)) for k in revisions]
-    lost_rounds = join_ranges([*archive.lost_rounds, *((n, n) for n in numbers)])
-    puts = {keys.ARCHIVE: encode_json(replace(archive, lost_rounds=lost_rounds))}
-    expected_revisions = revisions | get_revisions(snapshot, keys.ARCHIVE)
-    if await term.commit(Transaction(expected_revisions, puts, list(revisions))):
+    empty_results = _list_empty_results(get_releases(snapshot))
+    puts = {key: empty_results[key] for key in revisions if key in empty_results}
+    if numbers := [int(keys.parse_last_part(k)) for k in revisions if k.startswith(keys.ROUNDS)]:
+        archive = get_archive(snapshot)
+        lost_rounds = join_ranges([*archive.lost_rounds, *((n, n) for n in numbers)])
+        puts[keys.ARCHIVE] = encode_json(replace(archive, lost_rounds=lost_rounds))
+    expected_revisions = revisions | get_revisions(snapshot, keys.ARCHIVE, keys.RELEASES)
+    if await term.commit(Transaction(expected_revisions, puts, list(revisions.keys() - puts))):
         logger.error(
-            "the reports of rounds %s are lost: they were damaged on too many servers",
-            sorted(numbers),
+            "the records %s are lost: they were damaged on too many servers", sorted(revisions)
         )

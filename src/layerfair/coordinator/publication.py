@@ -25,7 +25,7 @@ from layerfair.coordinator.restore_effects import plan_restore_effects
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import join_ranges, merge_ranges
+from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import (
     Checkpoint,
     Publication,
@@ -78,8 +78,6 @@ async def publish_closed_round(
         publication = _build_publication(computed, stored, job.timings)
         published = _build_version(state.published, computed.plan, stored, publication)
         published = replace(published, checkpoint=checkpoint_reference, direction=objects.direction)
-        if computed.plan.restore_reason:
-            published = await _limit_discarded_ranges(term, published)
         transaction = publish_round(
             state_snapshot, closed.record, publication, published, closed.rejections_revision
         )
@@ -100,16 +98,6 @@ async def publish_closed_round(
                 format_count(len(job.server_indexes), "server"),
                 publication.timings,
             )
-
-
-async def _limit_discarded_ranges(term: Term, published: Published) -> Published:
-    entries = (await term.metadata.read(keys.build_range(keys.VERSIONS, keys_only=True))).list(
-        keys.VERSIONS
-    )
-    versions = [int(keys.parse_last_part(entry.key)) for entry in entries]
-    return replace(
-        published, discarded_versions=merge_ranges(published.discarded_versions, versions)
-    )
 
 
 async def _compute_round(term: Term, job: RoundJob, state: RoundState) -> _ComputedRound:

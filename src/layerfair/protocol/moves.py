@@ -5,6 +5,10 @@ from typing import Literal
 
 # During a move, every response lists the old and the new servers' URLs, separated by spaces.
 SERVERS_HEADER = "Layerfair-Servers"
+# The IDs of the moves that a request has followed. A new server may have an old one's address.
+FORWARDED_HEADER = "Layerfair-Forwarded"
+# In the response to a forwarded `GET /readyz`: the serial numbers, separated by spaces.
+REVOKED_SERIALS_HEADER = "Layerfair-Revoked-Serials"
 MoveState = Literal["copying", "sealed", "activated", "abandoned"]
 
 

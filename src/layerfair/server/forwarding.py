@@ -19,7 +19,7 @@ from layerfair.admin_actions.moves import check_outcome
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.protocol.kit import hash_credential
-from layerfair.protocol.moves import SERVERS_HEADER, Move
+from layerfair.protocol.moves import FORWARDED_HEADER, REVOKED_SERIALS_HEADER, SERVERS_HEADER, Move
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import list_named_credentials
 from layerfair.rounds.records import find_record
@@ -28,10 +28,11 @@ from layerfair.server.api.admin_moves import read_move_change
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, MAX_JSON_BYTES
 from layerfair.server.api.problems import report_problems
 from layerfair.server.api.status import get_health
+from layerfair.server.forwarding_connector import RevocationConnector
 from layerfair.server.listener import start_listener
 from layerfair.supervisor.stores import open_metadata_store
 from layerfair.tls.acceptor import mark_authenticated
-from layerfair.tls.contexts import create_api_context, create_peer_client_context
+from layerfair.tls.contexts import create_api_context
 
 logger = logging.getLogger(__name__)
 
@@ -39,9 +40,10 @@ _FILE_NAME = "moved-v1.json"
 _ADMINISTRATORS_FILE_NAME = "moved-administrators-v1.json"  # Credential hashes, as of the seal.
 _RETRY_SECONDS = 0.5
 _ADDRESS_REFRESH_SECONDS = 2.0
-# The IDs of the moves that a request has followed. A new server may have an old one's address.
-_FORWARDED_HEADER = "Layerfair-Forwarded"
-_HOP_HEADERS = {"connection", "expect", "host", "keep-alive", "transfer-encoding"}
+_HOP_HEADERS = {
+    *("connection", "expect", "host", "keep-alive", "transfer-encoding"),
+    REVOKED_SERIALS_HEADER.lower(),  # They include the certificate of this server.
+}
 _TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=300)
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2)
 
@@ -90,7 +92,14 @@ def _filter_headers(headers: Mapping[str, str]) -> list[tuple[str, str]]:
 class _Forwarder:
     """Uses one new server until it fails, since an upload can be resumed only on the same one."""
 
-    def __init__(self, config: ServerConfig, move: Move, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self,
+        config: ServerConfig,
+        move: Move,
+        session: aiohttp.ClientSession,
+        connector: RevocationConnector,
+    ) -> None:
+        self._connector = connector
         self._config = config
         self._move = move
         self._session = session
@@ -116,12 +125,14 @@ class _Forwarder:
 
     async def _list_ready_servers(self) -> set[str]:
         """Return the URLs of the new servers that are ready, and of those that these reach."""
-        headers, urls = {_FORWARDED_HEADER: self._move.move_id}, set[str]()
+        headers, urls = {FORWARDED_HEADER: self._move.move_id}, set[str]()
 
         async def probe_server(url: str) -> None:
             with suppress(aiohttp.ClientError, TimeoutError):
                 async with self._session.get(f"{url}/readyz", headers=headers) as response:
                     if response.status == 200:
+                        serials = response.headers.get(REVOKED_SERIALS_HEADER, "").split()
+                        self._connector.add_revoked_serials(serials)
                         reachable_urls = response.headers.get("Layerfair-Reachable-Servers", "")
                         urls.update([url], reachable_urls.split())
 
@@ -149,7 +160,7 @@ class _Forwarder:
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
         urls, index = self._move.server_urls, self._target_index
         description = f"the deployment has moved to {', '.join(urls)}"
-        if self._move.move_id in request.headers.getall(_FORWARDED_HEADER, ()):
+        if self._move.move_id in request.headers.getall(FORWARDED_HEADER, ()):
             raise UnavailableError(f"{description}; an old server has {self._config.address.url}")
         url, status = urls[index % len(urls)], 503
         try:
@@ -159,7 +170,7 @@ class _Forwarder:
                 URL(url + request.rel_url.raw_path_qs, encoded=True),
                 headers=[
                     *_filter_headers(request.headers),
-                    (_FORWARDED_HEADER, self._move.move_id),
+                    (FORWARDED_HEADER, self._move.move_id),
                 ],
                 data=request.content if request.body_exists else None,
                 allow_redirects=False,
@@ -184,7 +195,7 @@ class _Forwarder:
         if not (authorization := request.headers.get("Authorization")):
             return
         if (digest := hash_credential(authorization)) not in self._accepted_hashes:
-            headers = {"Authorization": authorization, _FORWARDED_HEADER: self._move.move_id}
+            headers = {"Authorization": authorization, FORWARDED_HEADER: self._move.move_id}
             async with self._session.get(f"{url}/v1/status", headers=headers) as response:
                 if response.status != 200:
                     return
@@ -221,15 +232,16 @@ class _Forwarder:
 
 
 async def forward_requests(config: ServerConfig, move: Move) -> None:
+    connector = RevocationConnector(config)
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=create_peer_client_context(config), limit=0),
+        connector=connector,
         cookie_jar=aiohttp.DummyCookieJar(),
         timeout=_PROBE_TIMEOUT,
         auto_decompress=False,
         skip_auto_headers=("Accept-Encoding", "Content-Type"),
         max_field_size=MAX_JSON_BYTES,
     ) as session:
-        forwarder = _Forwarder(config, move, session)
+        forwarder = _Forwarder(config, move, session, connector)
         application = web.Application(middlewares=[report_problems], client_max_size=MAX_JSON_BYTES)
         application.on_response_prepare.extend([close_unauthenticated, forwarder.add_server_urls])
         application.router.add_get("/healthz", get_health)

@@ -8,7 +8,7 @@ from aiohttp import web
 from layerfair._support.serialization import encode_json
 from layerfair.backup.snapshot import end_backup, start_backup
 from layerfair.coordinator.backup_holds import RENEWAL_SECONDS, renew_hold
-from layerfair.coordinator.lost_records import is_old_round_record
+from layerfair.coordinator.lost_records import is_dispensable_record
 from layerfair.errors import RequestError
 from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token
@@ -32,7 +32,7 @@ async def put_backup(request: web.Request) -> web.Response:
     try:
         manifest = await start_backup(node.config, node.metadata, node.network, backup_id, origin)
     except ObjectLostError as error:
-        if await is_old_round_record(node.metadata, error.object_id):
+        if await is_dispensable_record(node.metadata, error.object_id):
             raise  # A retry succeeds once the coordinator has dropped it.
         raise RequestError("conflict", f"the latest version cannot be copied: {error}") from None
     return web.Response(body=encode_json(manifest), content_type="application/json")

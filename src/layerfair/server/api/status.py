@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from layerfair.protocol.moves import FORWARDED_HEADER, REVOKED_SERIALS_HEADER
 from layerfair.protocol.readiness import DISK_FAILING_HEADER
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.problems import create_problem
@@ -41,6 +42,9 @@ async def get_readiness(request: web.Request) -> web.Response:
         response = create_problem("unavailable", f"{name} is not ready: {details}")
     response.headers[DISK_FAILING_HEADER] = str(health.has_problem("disk_failing")).lower()
     response.headers["Layerfair-Reachable-Servers"] = " ".join(server.url for server in reachable)
+    if FORWARDED_HEADER in request.headers:
+        serials = {serial for server in node.config.servers for serial in server.revoked_serials}
+        response.headers[REVOKED_SERIALS_HEADER] = " ".join(sorted(serials))
     return response
 
 
