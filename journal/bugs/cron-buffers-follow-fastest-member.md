@@ -5,3 +5,5 @@ the four that followed, in every job.
 
 The cause, fix, cost and tests are those of [late-group-never-shapes-buffers](late-group-never-shapes-buffers.md). In the tester's
 case, `running_mean` fell from 8 to 1.92 in eight jobs, and now ends at 6.32.
+
+The rule of [three-groups-lock-buffers](three-groups-lock-buffers.md) has since replaced this fix.

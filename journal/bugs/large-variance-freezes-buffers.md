@@ -7,7 +7,6 @@
   sent the same change before.
 - **Fix:** The limit applies only while one member's norm is known for that layer. From the second member on, the median
   of their latest norms bounds the change.
-- **Cost:** None. The first such change is still dropped, and a deployment with a single member cannot exceed the limit.
+  A deployment's only member confirms a change by sending it again, if its update of the weights was plausible.
+- **Cost:** None. The first such change is still dropped.
 - **Test:** `tests/aggregation/test_buffer_averages.py`.
-  The open case is `test_only_member_can_set_a_variance_above_1e12` in
-  `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

@@ -15,3 +15,5 @@ needs the buffers of every base version, which the servers do not keep.
 
 **Tests.** `test_groups_that_upload_in_turn_all_contribute_to_a_buffer` and
 `test_punctual_minority_does_not_exclude_a_late_majority_from_a_buffer` in `tests/aggregation/test_buffer_averages.py`
+
+The rule of [three-groups-lock-buffers](three-groups-lock-buffers.md) has since replaced this fix.

@@ -12,3 +12,5 @@
   [late-group-never-shapes-buffers](late-group-never-shapes-buffers.md)). A minority that is always later than the others
   does not contribute to them.
 - **Test:** `tests/aggregation/test_buffer_averages.py`.
+
+The rule of [three-groups-lock-buffers](three-groups-lock-buffers.md) has since replaced this fix.

@@ -2,10 +2,12 @@
 
 import json
 from dataclasses import replace
+from itertools import count
 
 import numpy as np
 import pytest
 from pydantic import TypeAdapter
+from support.known_issues import check_promise, mark_known_issue
 
 from layerfair import FairAggregator, MemberUpdate
 from layerfair.aggregation import AggregatorState
@@ -131,3 +133,108 @@ def test_late_update_is_still_recognized_after_a_backup_is_renumbered():
     restored = FairAggregator(aggregator.weights, initial_version=101)
     restored.state = replace(_shift_state(aggregator.state, 100), history={}, has_direction=False)
     assert restored.aggregate([create_update(0, 1, base_version=100)]).weights[NAME][0] == 1
+
+
+def run_job(aggregator, groups):
+    """All members train from the latest version, and each group of means uploads in one round."""
+    base_version, base, members = aggregator.version, aggregator.weights[NAME][0], count()
+    for means in groups:
+        aggregator.aggregate(
+            [create_update(next(members), 0.3 * (mean - base), base_version) for mean in means]
+        )
+
+
+@pytest.mark.parametrize("strategy", ["projected", "average"])
+@pytest.mark.parametrize(
+    "groups",
+    [
+        [[10], [0], [10]],
+        [[0] * 3, [0] * 3, [10] * 3],
+        [[0], [10] * 4],
+        [[10] * 8, [0]],
+        [[2], [9, 7, 8], [1, 1], [4], [10]],
+        [[mean] for mean in range(14)],
+    ],
+)
+def test_members_that_start_together_have_equal_weights_in_any_round(strategy, groups):
+    aggregator = create_aggregator(strategy=strategy, max_staleness=20)
+    for _ in range(25):
+        run_job(aggregator, groups)
+    assert aggregator.weights[NAME][0] == pytest.approx(np.concatenate(groups).mean(), abs=0.01)
+
+
+@pytest.mark.parametrize("lateness", [1, 2, 6])
+@pytest.mark.parametrize(
+    "late_count",
+    [5, 9, pytest.param(2, marks=mark_known_issue("no share is left for a late minority"))],
+)
+def test_punctual_and_late_members_have_equal_weights_in_a_buffer(lateness, late_count):
+    aggregator, means = create_aggregator(strategy="average"), [0.0]
+    for version in range(80):
+        base_version = max(0, version - lateness)
+        change = 1 - means[base_version]
+        updates = [create_update(index, change, base_version) for index in range(late_count)]
+        updates += [create_update(index, -means[-1]) for index in range(late_count, 10)]
+        means.append(aggregator.aggregate(updates).weights[NAME][0])
+    check_promise(abs(means[-1] - late_count / 10) < 0.01, f"late members have weight {means[-1]}")
+
+
+def test_one_late_member_of_forty_does_not_delay_a_buffer():
+    aggregator = create_aggregator()
+    for version in range(20):
+        updates = [
+            create_update(index, version - aggregator.weights[NAME][0]) for index in range(39)
+        ]
+        result = aggregator.aggregate([*updates, create_update(39, 0, max(0, version - 6))])
+    assert result.weights[NAME][0] == pytest.approx(19)
+
+
+def test_buffer_follows_punctual_members_at_once_after_late_updates_end():
+    aggregator = create_aggregator()
+    for _ in range(3):
+        run_job(aggregator, [[1], [2], [3]])
+    for _ in range(15):
+        run_round(aggregator, range(3), 2)
+    assert run_round(aggregator, range(3), 3).weights[NAME][0] == pytest.approx(3)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_member_has_a_negative_weight_in_a_buffer(seed):
+    """Each update's value is another unit vector, so the buffer holds the updates' weights."""
+    generator, size = np.random.default_rng(seed), 400
+    weights = {NAME: np.eye(size)[0], "n.weight": np.zeros(1)}
+    aggregator = FairAggregator(weights, strategy="average", max_staleness=15)
+    versions, values = [weights[NAME]], iter(np.eye(size)[1:])
+    max_lateness, late_share = generator.integers(1, 16), generator.random()
+    for version in range(60):
+        updates = []
+        for member in range(generator.integers(0, 6)):
+            lateness = generator.integers(1, max_lateness + 1) * (generator.random() < late_share)
+            base_version = max(0, version - int(lateness))
+            delta = {NAME: next(values) - versions[base_version], "n.weight": np.ones(1)}
+            updates.append(MemberUpdate(f"m{member}", delta, 0.5, 100, base_version))
+        restore_version = version // 2 if version and generator.random() < 0.03 else None
+        result = aggregator.aggregate(updates, restore_version=restore_version)
+        versions.append(result.weights[NAME])
+    assert np.min(versions) >= -1e-6
+    assert np.sum(versions, axis=1) == pytest.approx(1, abs=1e-5)
+    assert versions[-1][0] < 0.5
+
+
+def test_only_member_can_set_a_variance_above_1e12():
+    name = "n.running_var"
+    aggregator = FairAggregator({name: np.ones(1), "n.weight": np.ones(1)})
+    for _ in range(10):
+        delta = {name: 9e12 - aggregator.weights[name], "n.weight": np.ones(1)}
+        assert not aggregator.aggregate([MemberUpdate("m0", delta, 0.5, 100)]).rejections
+    assert aggregator.weights[name][0] == pytest.approx(9e12)
+
+
+def test_one_member_cannot_change_a_constant_batch_counter():
+    constant, changing = "a.num_batches_tracked", "b.num_batches_tracked"
+    weights = {constant: np.array(0), changing: np.array(0), "w": np.zeros(1)}
+    delta = {constant: np.array(0), changing: np.array(100), "w": np.ones(1)}
+    deltas = [delta | {constant: np.array(900)}, *[delta] * 39]
+    updates = [MemberUpdate(f"m{index}", item, 0.5, 100) for index, item in enumerate(deltas)]
+    result = FairAggregator(weights).aggregate(updates).weights
+    assert (result[changing], result[constant]) == (100, 0)

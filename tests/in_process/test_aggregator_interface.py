@@ -6,7 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from layerfair import FairAggregator, MemberUpdate
+from layerfair import Evaluation, FairAggregator, MemberUpdate
+from layerfair.errors import InvalidModelError
 from layerfair.tensors.gradients import Delta
 
 WEIGHTS = {name: np.zeros(2, np.float32) for name in ("z", "a", "m")}
@@ -32,11 +33,15 @@ def test_delta_may_omit_local_and_frozen_tensors_only():
     assert [name for name, array in result.weights.items() if array.any()] == ["a"]
 
 
-def replay_reports(*changes):
-    """Run the documented replay on one report per item of `changes`, and return the versions."""
+def load_documented_replay():
     text = (Path(__file__).parents[2] / "docs/reports.md").read_text(encoding="utf-8")
     namespace = {}
     exec(re.search(r"```python\n([^`]*def replay_rounds[^`]*)```", text)[1], namespace)
+    return namespace["replay_rounds"]
+
+
+def replay_reports(*changes):
+    """Run the documented replay on one report per item of `changes`, and return the versions."""
     update = {"member_id": "m", "update_id": "u", "sample_count": 9, "encoding": "float32"}
     reports = [
         {
@@ -55,7 +60,7 @@ def replay_reports(*changes):
         | change
         for index, change in enumerate(changes)
     ]
-    return [w["a"][0] for w in namespace["replay_rounds"](WEIGHTS, reports, lambda *_: DELTA)]
+    return [w["a"][0] for w in load_documented_replay()(WEIGHTS, reports, lambda *_: DELTA)]
 
 
 def test_documented_replay_follows_late_updates_and_old_rollbacks_and_stops_at_a_replacement():
@@ -63,3 +68,24 @@ def test_documented_replay_follows_late_updates_and_old_rollbacks_and_stops_at_a
     assert replay_reports(*[{}] * 150, {"restore_version": 2})[-1] == 2
     with pytest.raises(ValueError, match="version 2 replaced the model"):
         replay_reports({}, {"is_replacement": True})
+
+
+def test_documented_replay_takes_the_ties_of_a_model_with_equal_layers():
+    weights = {"n.0.weight": np.arange(2.0), "n.1.weight": np.arange(2.0)}
+    weights |= {"n.0.bias": np.zeros(2), "n.1.bias": np.zeros(2)}
+    with pytest.raises(InvalidModelError, match="tied_names"):
+        list(load_documented_replay()(weights, [], None))
+    assert list(load_documented_replay()(weights, [], None, tied_names=[])) == []
+
+
+def test_loaded_aggregator_keeps_the_order_of_tensors_in_releases_and_candidates(tmp_path):
+    aggregator = FairAggregator(WEIGHTS, release_interval=1)
+    while not (aggregator.releases.current and aggregator.releases.candidate):
+        evaluations = {"m": Evaluation(0.9**aggregator.version, 0.8, 100)}
+        if aggregator.releases.candidate:
+            aggregator.releases.submit_evaluations(evaluations)
+        aggregator.aggregate([MemberUpdate("m", DELTA, evaluations["m"].loss, 100)], evaluations)
+        assert aggregator.version < 20
+    aggregator.save(tmp_path / "saved")
+    releases = FairAggregator.load(tmp_path / "saved").releases
+    assert list(releases.current.weights) == list(releases.candidate.weights) == list(WEIGHTS)

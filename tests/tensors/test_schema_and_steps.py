@@ -3,7 +3,6 @@ import numpy as np
 import pytest
 
 from layerfair.tensors import TensorSpec, apply_step, build_schema, compute_delta
-from layerfair.tensors.grouping import COUNTERS_LAYER
 from layerfair.tensors.schema import DTYPE_BY_CODE, FLOAT_CODES
 
 
@@ -22,7 +21,7 @@ def test_tensors_group_by_module_in_natural_order_with_buffers_last():
         ("b.2", ("b.2.bias", "b.2.weight")),
         ("b.10", ("b.10.weight",)),
         ("scale", ("scale",)),
-        (COUNTERS_LAYER, ("a.num_batches_tracked",)),
+        ("(buffer a.num_batches_tracked)", ("a.num_batches_tracked",)),
         ("(statistics of a)", ("a.running_var",)),
     ]
 

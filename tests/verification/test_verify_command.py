@@ -64,3 +64,22 @@ def test_named_reports_and_ids_that_equal_layer_names_are_no_violation(tmp_path,
         workload.wait_for_rounds(8)
         wait_until(lambda: admin.get_release_report(2))
     assert check_history(load_history(directory)).violations == []
+
+
+@pytest.mark.parametrize("tied_names", [[], [["blocks.0.weight", "blocks.1.weight"]]])
+def test_model_with_equal_layers_is_verified_with_its_declared_ties(tmp_path, tied_names):
+    matrix = np.random.default_rng(0).standard_normal((40, 40), np.float32)
+    weights = {f"blocks.{index}.weight": matrix for index in range(2)}
+    weights |= {f"blocks.{index}.bias": np.zeros(40, np.float32) for index in range(2)}
+    write_model(weights, tmp_path / "model", {"layerfair.tied": json.dumps(tied_names)})
+    settings = RoundSettings(round_seconds=0.2, evaluation_timeout=0.2)
+    with (
+        LocalCluster.create(
+            tmp_path, tmp_path / "model", 1, list("1234"), settings, cpu_count=2
+        ) as cluster,
+        Workload(cluster.member_kits.values(), tmp_path / "history", interval=0.1) as workload,
+    ):
+        workload.wait_for_rounds(4)
+    result = run_verify("--history", tmp_path / "history", "--json")
+    assert result.exit_code == 0, result.stdout
+    assert json.loads(result.stdout)["replayed_round_count"] >= 4

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from layerfair.aggregation.buffer_weights import compute_buffer_weights
 from layerfair.aggregation.geometry import invert_norms
 from layerfair.aggregation.policies.norms import MAX_UNCONFIRMED_NORM
 from layerfair.aggregation.policies.outliers import INFLATED_NORM_RATIO
@@ -31,24 +32,11 @@ def average_buffer(
     layer: LayerShape,
     norms: FloatArray,
 ) -> LayerSolution:
-    """Average the live updates whose base version has the layer's latest values.
-
-    An update holds the difference from its base, so adding any other one would not give an average
-    of the members' values. The weight that clipping removes stays on the base.
-    """
+    """Average the live updates. The weight that clipping removes stays on their base versions."""
     if not plan.rows:
         return LayerSolution((), None)
     buffer = plan.state.buffers.get(layer.name, BufferState())
-    base_versions = np.full(len(plan.rows), -1)
-    base_versions[: len(plan.updates)] = [update.base_version for update in plan.updates]
-    is_usable = is_live & (base_versions >= plan.state.min_buffer_version)
-    is_included = is_usable & (base_versions >= buffer.changed_version)
-    # Holding the layer for these and the next members ends any phase that always excludes a group.
-    are_most_late = bool((is_usable & ~is_included).sum() > is_included.sum())
-    if are_most_late or buffer.were_most_late:
-        is_included[:] = False
-    buffer = replace(buffer, were_most_late=are_most_late)
-    weights = is_included / max(1, is_included.sum())
+    weights, _ = compute_buffer_weights(plan, assessment)
     outlier_ids: tuple[str, ...] = ()
     if plan.settings.strategy != "average":
         known_count = _count_known_members(plan, assessment)
@@ -60,8 +48,6 @@ def average_buffer(
         if len(outlier_indices) <= compute_outlier_limit(known_count):
             weights[outlier_indices] = 0
             outlier_ids = tuple(plan.updates[index].member_id for index in outlier_indices)
-    if weights @ norms:
-        buffer = replace(buffer, changed_version=plan.state.version + 1)
     return LayerSolution(
         tuple(weights.tolist()), None, buffers={layer.name: buffer}, outlier_member_ids=outlier_ids
     )
@@ -98,8 +84,10 @@ def _record_norms(
     if len(live) > max_sparse_count:
         latest = dict.fromkeys(latest, reference)
     reference = min(reference, get_lower_median(np.array(list(latest.values()))))
+    # The only member confirms a change by repeating it, with a plausible update of the weights.
+    is_confirmed = len(latest) > 1 or (buffer.member_norms and plan.state.update_norms)
     # A variance has the square of the unit of other values.
-    if len(latest) == 1 and reference > MAX_UNCONFIRMED_NORM**2:
+    if not is_confirmed and reference > MAX_UNCONFIRMED_NORM**2:
         reference = 0.0
     return reference, replace(buffer, member_norms=tuple(latest.items()))
 

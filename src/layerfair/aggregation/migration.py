@@ -71,7 +71,7 @@ def _convert_format_2(fields: dict[str, Any]) -> dict[str, Any]:
 
 
 def _convert_format_3(fields: dict[str, Any]) -> dict[str, Any]:
-    # Any version so far may have applied a stored update, or changed a buffer.
+    # Any version so far may have applied a stored update.
     version = fields.get("version", 0)
     member_ids = sorted({*fields.get("update_norms", {}), *fields.get("losses", {})})
     return _remove_fields(fields, "buffer_norms") | {
@@ -84,7 +84,6 @@ def _convert_format_3(fields: dict[str, Any]) -> dict[str, Any]:
             name: {"member_norms": [(member_id, norm) for member_id in member_ids]}
             for name, norm in fields.get("buffer_norms", {}).items()
         },
-        "min_buffer_version": version,
     }
 
 

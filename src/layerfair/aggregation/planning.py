@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import TypeVar
 
+from layerfair.aggregation.buffer_weights import compute_buffer_weights
 from layerfair.aggregation.buffers import advance_buffers, collect_buffer_outliers
 from layerfair.aggregation.policies.blocking import collect_blocked_layers
 from layerfair.aggregation.policies.contradictions import record_alignments
@@ -111,6 +112,7 @@ def finish_round(
     step_norm = step.applied_size * length
     unconfirmed_norm = step_norm * (len(assessment.update_norms) == 1)
     buffer_outlier_ids = collect_buffer_outliers(plan, assessment, solutions)
+    _, buffer_rounds = compute_buffer_weights(plan, assessment)
     state = replace(
         advance_buffers(record_peak_norm(plan, assessment), solutions),
         version=version,
@@ -120,6 +122,7 @@ def finish_round(
         step_norm=step_norm,
         is_step_long=bool(step_norm > 2 * plan.state.step_norm),
         version_norms=record_version_norms(plan.state),
+        buffer_rounds=buffer_rounds,
         step=step,
         has_direction=bool(plan.rows),
         history=advance_history(plan, assessment),

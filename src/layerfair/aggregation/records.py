@@ -148,14 +148,20 @@ class VersionNorms:
 
 @dataclass(frozen=True)
 class BufferState:
-    """`changed_version` is the latest version whose step changed the buffer layer."""
-
-    changed_version: int = 0
     # (member ID, update norm) of the members that attended last, newest first. A round that enough
     # members attend sets every norm to its typical one.
     member_norms: tuple[tuple[str, float], ...] = ()
-    were_most_late: bool = False
-    """Whether most updates of the last round were based on earlier values of the layer."""
+
+
+@dataclass(frozen=True)
+class BufferRound:
+    """`update_counts[d]` live updates of a round were d versions late."""
+
+    update_counts: tuple[int, ...]
+    # A late update's span counts the updates from its base version to its round. Others have 0.
+    median_span: int
+    # A lower bound on the previous version's share in the buffers of the round's version.
+    kept_share: float
 
 
 @dataclass(frozen=True)
@@ -221,9 +227,10 @@ class AggregatorState:
     peak_member_count: int = 0
     # Those of the good version and the recent ones, in order.
     version_norms: tuple[VersionNorms, ...] = ()
-    # By layer name. Any buffer may also have changed in `min_buffer_version`, as in a restore.
+    # By layer name.
     buffers: dict[str, BufferState] = field(default_factory=dict)
-    min_buffer_version: int = 0
+    # The rounds that gave `version` and the versions before it, newest first, since any restore.
+    buffer_rounds: tuple[BufferRound, ...] = ()
     suspects: dict[str, Suspect] = field(default_factory=dict)
 
     @model_validator(mode="before")

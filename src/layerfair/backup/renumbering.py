@@ -154,11 +154,6 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
             )
             for member_id, failure in state.failures.items()
         },
-        buffers={
-            name: replace(buffer, changed_version=buffer.changed_version + offset)
-            for name, buffer in state.buffers.items()
-        },
-        min_buffer_version=state.min_buffer_version + offset,
         losses={
             member_id: replace(loss, version=loss.version + offset)
             for member_id, loss in state.losses.items()

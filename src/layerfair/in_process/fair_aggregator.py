@@ -277,7 +277,7 @@ class FairAggregator:
         aggregator.schema, aggregator.state = header.schema, header.state
         aggregator._versions = versions
         record = header.releases or aggregator.releases.record
-        aggregator.releases = ReleaseTracker(header.schema, record, arrays)
+        aggregator.releases = ReleaseTracker(header.schema, record, arrays, names)
         keys = [*header.state.stored_member_ids, *[None] * header.state.has_direction]
         aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
         return aggregator

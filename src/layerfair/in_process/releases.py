@@ -1,7 +1,8 @@
 """The candidates and releases of a `FairAggregator`, built and decided as on the servers."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -79,15 +80,17 @@ class ReleaseTracker:
     """`FairAggregator.releases`. The weights that it returns are copies."""
 
     def __init__(
-        self, schema: ModelSchema, record: ReleaseRecord, arrays: Weights | None = None
+        self,
+        schema: ModelSchema,
+        record: ReleaseRecord,
+        arrays: Weights | None = None,
+        tensor_names: Sequence[str] = (),
     ) -> None:
-        """`arrays` includes the result of `export_arrays`, if `record` was saved."""
+        """If `record` was saved, `arrays` includes the result of `export_arrays` in any order."""
         self._schema, self.record = schema, record
-        # The keys are "average", "candidate" and "release".
         self._models: dict[str, Weights] = {}
-        for key, array in (arrays or {}).items():
-            if key.startswith(_ARRAY_PREFIX):
-                kind, name = key.removeprefix(_ARRAY_PREFIX).split("/", 1)
+        for kind, name in product(("average", "candidate", "release"), tensor_names):
+            if (array := (arrays or {}).get(f"{_ARRAY_PREFIX}{kind}/{name}")) is not None:
                 self._models.setdefault(kind, {})[name] = array.copy()
 
     @property

@@ -22,7 +22,6 @@ from layerfair.tensors.schema import (
     TensorSpec,
 )
 
-COUNTERS_LAYER = "(batch counters)"
 FROZEN_LAYER = "(frozen tensors)"
 _STATISTIC_PATTERN = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$")
 _VARIANCE_PATTERN = re.compile(r"(^|[._/])(var|variance)(:\d+)?$")
@@ -44,8 +43,7 @@ def build_schema(
     Updates may separate those. Tensors that could be either share a layer, or raise
     InvalidModelError with `refuse_ambiguous_ties`.
 
-    Buffers are bounded by layer, so each has its own, except that a module's statistics share one,
-    and all batch counters another.
+    Buffers are bounded by layer, so each has its own, except that a module's statistics share one.
 
     Tensors matched by a pattern in `frozen` never change. Neither do buffers that hold an
     infinity, and additive masks, whose values are 0 and -inf.
@@ -66,8 +64,7 @@ def build_schema(
             layer_by_tensor[name] = f"(statistics of {_get_module_name(name)})"
         elif name in buffer_names or CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
             buffer_names.add(name)
-            is_counter = name.endswith("num_batches_tracked")
-            layer_by_tensor[name] = COUNTERS_LAYER if is_counter else f"(buffer {name})"
+            layer_by_tensor[name] = f"(buffer {name})"
 
     trainable = {name: weights[name] for name in names if name not in buffer_names}
     tied_groups = tied_names

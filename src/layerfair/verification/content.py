@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
+from xxhash import xxh3_128_digest
 
 from layerfair.client import Model
 from layerfair.client.delta_file import create_delta_file
@@ -97,15 +98,21 @@ class Update:
 
 
 def _create_changes(base: ReceivedModel, seed: int) -> Weights:
-    """Return noise plus a shared direction, which a quarter of the seeds oppose."""
+    """Return noise plus a shared direction, which a quarter of the seeds oppose.
+
+    Equal tensors get the same change, because they may be tied.
+    """
     shared_generator = np.random.default_rng([0, base.version // _VERSIONS_PER_DIRECTION])
     own_generator = np.random.default_rng([1, seed])
     shared_factor = np.float32(-0.5 if seed % 4 == 0 else 0.7)
     changes = {}
+    changes_by_content: dict[tuple[int, bytes], NDArray[np.float32]] = {}
     for name in sorted(base.weights.keys() - base.frozen_names):
         shared = shared_generator.random(base.weights[name].shape, np.float32) - np.float32(0.5)
         noise = own_generator.random(base.weights[name].shape, np.float32) - np.float32(0.5)
-        changes[name] = _DELTA_SCALE * (shared_factor * shared + noise)
+        content = noise.size, xxh3_128_digest(base.weights[name].tobytes())
+        change = _DELTA_SCALE * (shared_factor * shared + noise)
+        changes[name] = changes_by_content.setdefault(content, change).reshape(noise.shape)
     return changes
 
 

@@ -110,8 +110,11 @@ def replay_rounds(history: History) -> ReplayResult:
 
 
 def _create_aggregator(model: ReceivedModel, history: History) -> FairAggregator:
-    """The next report shows the operator's layers; a tensor in none of them is a buffer."""
-    layers = history.final_reports.get(model.version + 1, {}).get("layers", [])
+    """The model's reports show the operator's layers; a tensor in none of them is a buffer."""
+    layers, version = [], model.version + 1
+    while (report := history.final_reports.get(version)) and not report["is_replacement"]:
+        layers += report["layers"]  # Some reports have none, or merged ones.
+        version += 1
     trainable_names = {name for layer in layers for name in layer["tensor_names"]}
     return FairAggregator(
         model.weights,
@@ -123,6 +126,7 @@ def _create_aggregator(model: ReceivedModel, history: History) -> FairAggregator
         buffers=[
             glob.escape(name) for name in model.weights if layers and name not in trainable_names
         ],
+        tied_names=(),  # A reported layer already joins the tied tensors.
         frozen=[glob.escape(name) for name in model.frozen_names],
         initial_version=model.version,
         # Staleness is checked at admission, when the latest version may have been one lower.

@@ -169,7 +169,6 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
         },
         losses={key: replace(loss, is_comparable=False) for key, loss in state.losses.items()},
         discarded_versions=discarded,
-        min_buffer_version=state.version + 1,
     )
     return restore_norms(state, restore_version)
 
