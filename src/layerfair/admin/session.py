@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from layerfair.admin.kit_record import repair_links
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, UnavailableError
@@ -53,12 +52,16 @@ def open_session(
 ) -> Iterator[AdminSession]:
     """A request fails after `timeout` seconds of failed attempts without progress."""
     with Transport(kit_directory, retry_timeout=timeout) as transport:
-        if transport.kit.member_id is not None and not is_member_allowed:
+        if transport.kit.member_id is None:
+            # Imported here because a member's commands run without pydantic's extension module.
+            from layerfair.admin.kit_record import repair_links
+
+            repair_links(transport.kit)
+        elif not is_member_allowed:
             raise ConfigurationError(
                 f"{kit_directory} is the kit of member {transport.kit.member_id!r}; "
                 "this command needs the administrator kit"
             )
-        repair_links(transport.kit)
         try:
             yield AdminSession(transport)
         except RequestTimeoutError as error:
