@@ -11,13 +11,17 @@ from layerfair.server.api import releases
 
 
 def plant_cached_release():
-    """The release routes reuse a read of the metadata for a second."""
-    cache = {}
+    """The release routes notice a new release only after 20 reads, however slow the machine is."""
+    cached, stale_read_count = None, 0
 
     @wrap_attribute(releases, "get_releases")
     def get_cached_releases(get_releases, snapshot):
+        nonlocal cached, stale_read_count
         latest = get_releases(snapshot)
-        return replace(latest, current=cache.setdefault(int(time.monotonic()), latest.current))
+        stale_read_count += latest.current != cached
+        if stale_read_count > 20:
+            cached, stale_read_count = latest.current, 0
+        return replace(latest, current=cached)
 
 
 def plant_reused_release_number():
