@@ -8,14 +8,17 @@ import re
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
+from support.backups import restore_cluster
 from support.cluster import start_cluster
+from support.commands import run_command
 from support.injection import Injector
 from support.raw_api import RawModel
 from support.score_history import ScoreHistory, create_weights, list_tags
 from support.score_reference import ReferenceReport, list_differences
 
 # The evaluation window closes after 40 rounds.
-ROUND_COUNT = 50
+ROUND_COUNT = 44
+RESTORED_ROUND_COUNT = 8
 EVENTS = {"update": 16, "rollback": 2, "replacement": 0.5, "rejection": 1, "failure": 1}
 
 
@@ -27,10 +30,28 @@ def assert_equal(actual, expected, title):
 
 class Checker:
     def __init__(self, history):
-        self.history, self.admin = history, history.admin
+        self.history = history
         # By version: the evaluations of its ancestors at its commit.
         self.earlier = {0: history.list_evaluations([])}
         self.candidates = {}
+
+    @property
+    def admin(self):
+        return self.history.admin
+
+    def run_rounds(self, round_count):
+        history = self.history
+        for _ in range(round_count):
+            event = history.draw_key(EVENTS)
+            self.check_commit(history.commit_round(event))
+            history.send_late_evaluations(event)
+            history.evaluate_candidate()
+            if history.random.random() < 0.06:
+                history.send("POST", "releases", {"version": history.draw_recent_version()})
+            self.check_lists()
+            self.check_metrics()
+            self.check_releases()
+            self.check_released_weights()
 
     def create_reference(self, version):
         return ReferenceReport(self.history.evaluations[version], self.earlier[version])
@@ -148,18 +169,11 @@ class Checker:
 def test_scores_equal_the_reference_and_discarded_updates_stay_out(tmp_path, monkeypatch, seed):
     injector = Injector(tmp_path, monkeypatch)
     settings = {"round_seconds": 0.01, "release_interval": 3, "step_encoding": "float32"}
-    with start_cluster(tmp_path, create_weights(), member_count=8, **settings) as cluster:
-        history = ScoreHistory(cluster, injector, seed)
-        checker = Checker(history)
-        for _ in range(ROUND_COUNT):
-            event = history.draw_key(EVENTS)
-            checker.check_commit(history.commit_round(event))
-            history.send_late_evaluations(event)
-            history.evaluate_candidate()
-            if history.random.random() < 0.06:
-                history.send("POST", "releases", {"version": history.draw_recent_version()})
-            checker.check_lists()
-            checker.check_metrics()
-            checker.check_releases()
-            checker.check_released_weights()
-        assert list_tags(history.models[history.version]) or not history.allowed_tags[ROUND_COUNT]
+    with start_cluster(tmp_path / "a", create_weights(), member_count=8, **settings) as cluster:
+        checker = Checker(history := ScoreHistory(cluster, injector, seed))
+        checker.run_rounds(ROUND_COUNT)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "b", server_count=1) as restored:
+        checker.check_commit(history.continue_restored(restored))
+        checker.run_rounds(RESTORED_ROUND_COUNT)
+    assert any(map(list_tags, history.models.values()))

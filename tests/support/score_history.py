@@ -208,6 +208,18 @@ class ScoreHistory:
         self.allowed_tags[number] = tags | (self.allowed_tags[parent] if lineage else set())
         return report
 
+    def continue_restored(self, cluster):
+        """Continue on a restored backup of the latest version, and return the first report."""
+        self.connect(cluster)
+        model, previous = self.fetch_model(), self.version
+        number = self.version = self.first_base_version = model.version
+        self.models[number], self.parents[number] = model, previous
+        self.allowed_tags[number] = self.allowed_tags[previous]
+        for member_id, evaluation in self.evaluations[previous].items():  # Of the same digest.
+            self.evaluations[number][member_id] = evaluation | {"version": number}
+            self.arrivals.append((number, number, member_id))
+        return self.admin.wait_for_report(number)
+
     def send_late_evaluations(self, event):
         for member_id in self.members if event == "failure" else self.draw_members():
             self.evaluate(member_id, self.version, "failed" if event == "failure" else None)
