@@ -119,3 +119,23 @@ def test_higher_auc_does_not_hide_a_collapse_of_the_balanced_accuracy(
     assert [decision.outcome for decision in decisions] == [expected_outcome] * 5
     is_stated = ["balanced accuracy is clearly worse" in decision.reason for decision in decisions]
     assert is_stated == [fallen_count > 1 and balanced_accuracy == 0.5] * 5
+
+
+@pytest.mark.parametrize(
+    ("declining_count", "loss", "auc", "is_confirmed"),
+    [(20, 0.6, 0.89, True), (20, 0.52, 0.89, False), (20, 0.6, 0.91, False), (1, 9, 0.1, False)],
+)
+def test_only_a_worse_score_with_a_higher_loss_confirms_a_decline(
+    declining_count, loss, auc, is_confirmed
+):
+    release, candidate = create_summary(0.5, auc=0.9), create_summary(loss, auc=auc)
+    evaluations = {
+        f"m{index}": PairedEvaluation(candidate if index < declining_count else release, release)
+        for index in range(20)
+    }
+    state = ReleaseState()
+    for _ in range(3):
+        decision, state = decide_candidate(
+            state, evaluations, evaluations, age=9, interval=10, has_release=True, active_count=20
+        )
+        assert (state.is_decline_confirmed, decision.should_restore) == (is_confirmed, False)

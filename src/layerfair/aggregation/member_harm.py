@@ -86,6 +86,15 @@ def has_balanced_accuracy_collapsed(
     return bool(pairs.member_ids) and is_group_harmed(pairs, 0.0, outlier_limit, 1.0)
 
 
+def has_declined(
+    evaluations: Mapping[str, PairedEvaluation], deciding: ScorePairs, outlier_limit: int
+) -> bool:
+    """Return whether `deciding` falls and the loss rises by a tenth, both beyond their noise."""
+    return is_group_harmed(deciding, 0.0, outlier_limit, 0.0) and is_group_harmed(
+        collect_score_pairs(evaluations, "loss"), 0.0, outlier_limit
+    )
+
+
 def _estimate_noise(pairs: ScorePairs) -> FloatArray:
     """Return two standard errors of each member's gain. A loss has none, so it must double."""
     if pairs.metric == "loss":

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 from layerfair.aggregation.member_harm import (
     count_clear_changes,
     has_balanced_accuracy_collapsed,
+    has_declined,
     is_group_harmed,
     is_rare_class_tradeoff,
     list_failing_members,
@@ -53,7 +54,8 @@ _ADJUSTMENT = "after clipping and weighting by rows"
 class ReleaseState:
     """What one decision passes to the next. The default is the state of a new model."""
 
-    # Consecutive candidates that were clearly worse than the current release.
+    # Consecutive candidates that were clearly worse than the current release. A smaller decline
+    # counts as the first of them.
     decline_count: int = 0
     # Whether training has already been restored from the current release.
     has_restored: bool = False
@@ -94,6 +96,8 @@ class _Result(NamedTuple):
     is_delayed: bool = False
     # Whether it won by so much that the missing members would hardly reverse that.
     is_strong: bool = False
+    # Whether it is worse beyond noise, and has a higher loss, as a model that overfits does.
+    has_declined: bool = False
 
 
 def have_releases_stalled(version: int, decided_version: int, interval: int) -> bool:
@@ -151,7 +155,7 @@ def decide_candidate(
         return None
     if result.has_won:
         return ReleaseDecision("won", result.reason, missing_ids), reset_comparisons(state)
-    decline_count = state.decline_count + 1 if result.is_clear else 0
+    decline_count = state.decline_count + 1 if result.is_clear else int(result.has_declined)
     should_restore = has_release and decline_count > 1 and not state.has_restored
     return ReleaseDecision("lost", result.reason, missing_ids, should_restore), replace(
         state,
@@ -190,6 +194,10 @@ def _compare_models(
                     result = _compare_scores(other, record_scores({}, other), outlier_limit)
             if result and result.has_won:
                 result, state = _check_harm(result, state, measured, deciding, outlier_limit)
+            elif result:
+                result = result._replace(
+                    has_declined=has_declined(measured, deciding, outlier_limit)
+                )
         if result and result.has_won:
             members = record_release(state.members, pairs)
             state = replace(state, members=members, absence_cost=absence_cost)
@@ -220,6 +228,9 @@ def _check_harm(
         harmed_ids.update(pairs.member_ids)
     if harmed_ids and _CLIPPED_LOSS_NOTE not in win.reason:
         win = win._replace(reason=win.reason + _CLIPPED_LOSS_NOTE)
+    if any(pairs.gains.min() < -SCORE_TOLERANCE for pairs, _ in groups):
+        note = f"losses of members that report no {_name_metric(deciding)} were excused or clipped"
+        win = win._replace(reason=f"{win.reason}; {note}")
     if deciding.metric == "auc" and has_balanced_accuracy_collapsed(measured, outlier_limit):
         reason = "its balanced accuracy is clearly worse"
         if not win.is_clear:  # With a clearly better ranking, another threshold can restore it.
