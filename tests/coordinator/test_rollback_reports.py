@@ -29,3 +29,20 @@ def test_an_absent_member_gets_its_score_of_the_restored_version(tmp_path, monke
     assert injector.count_repeated_faults("before_index")
     entry = report["members"][absent.member_id]
     assert (entry["last_known_version"], entry["last_known_accuracy"]) == (1, 0.9)
+
+
+def test_late_evaluation_of_an_archived_ancestor_survives_a_rollback(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01, evaluation_timeout=0) as cluster:
+        trainer, slow, _ = connect_members(cluster)
+        administrator, first = RawApi(cluster.admin_kit), trainer.complete_round()
+        administrator.wait_for_report(trainer.complete_round().version)
+        assert slow.put_evaluation(first, accuracy=0.2).status == 204
+        assert slow.put_evaluation(trainer.complete_round(), accuracy=0.7).status == 204
+        while (latest := trainer.complete_round()).version < EVALUATION_WINDOW_ROUNDS + 8:
+            pass
+        wait_until(lambda: get_archive(read_metadata(cluster)).watermark)
+        body = json.dumps({"version": 2}).encode()
+        assert administrator.request("POST", "/v1/admin/rollback?request_id=1", body).status < 300
+        trainer.put_evaluation(trainer.fetch_model(latest.version))
+        entry = administrator.wait_for_report(latest.version + 1)["members"][slow.member_id]
+    assert (entry.get("last_known_version"), entry.get("last_known_accuracy")) == (1, 0.2)

@@ -172,7 +172,11 @@ class ScoreHistory:
         tags, number = self.submit_updates(), self.version + 1
         if event == "rollback":
             retained = [v for v in self.models if v >= self.list_lineage(self.version)[0]]
-            self.send("POST", "rollback", {"version": self.random.choice(retained[-8:])})
+            self.send(
+                "POST",
+                "rollback",
+                {"version": self.random.choice(retained[-self.random.choice((8, 50)) :])},
+            )
         elif event == "replacement":
             content = safetensors.numpy.save(create_weights(self.random.choice((4, 5))))
             self.send("PUT", "model", content)

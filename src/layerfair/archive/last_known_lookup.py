@@ -14,6 +14,7 @@ from layerfair.rounds.records import (
     Published,
     RoundRecord,
     find_record,
+    get_archive,
     get_record,
     list_evaluations,
 )
@@ -28,7 +29,10 @@ async def read_earlier_scores(
     version = record.publication.restored_version if record and record.publication else None
     restored = await lookup.read_round_without_index(network, version) if version else None
     lineage = ScoreLineage(snapshot, published, restored)
-    return lineage.collect_scores(await lookup.metadata.read(*lineage.list_ranges()))
+    details = await lookup.metadata.read(*lineage.list_ranges())
+    numbers = lineage.list_archived_versions(details)
+    archived = await lookup.read_archived_rounds(network, get_archive(details), numbers)
+    return lineage.collect_scores(details, archived)
 
 
 async def read_last_known(lookup: RoundLookup, network: ShardNetwork) -> dict[str, LastKnownScores]:

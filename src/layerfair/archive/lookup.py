@@ -19,6 +19,7 @@ from layerfair.protocol.report import OwnResults, Summary
 from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateOutcome, derive_outcome
 from layerfair.rounds.records import (
+    Archive,
     CommittedRound,
     RoundRecord,
     StoredEvaluation,
@@ -144,15 +145,28 @@ class RoundLookup:
             return None
         if number > archive.watermark:
             return await self.get_round(number)
-        segment = next(segment for segment in archive.segments if segment.last_round >= number)
-        try:
-            frames = split_frames(await read_object(network, segment.reference), number - 1)
-        except ObjectLostError as error:
-            if get_archive(await self.metadata.read(keys.ARCHIVE)) != archive:
-                raise  # The segment may have been merged into another.
-            logger.warning("the scores of version %d are lost: %s", number, error)
-            return None
-        return decode_content(frames[number]).committed if number in frames else None
+        return (await self.read_archived_rounds(network, archive, [number])).get(number)
+
+    async def read_archived_rounds(
+        self, network: ShardNetwork, archive: Archive, numbers: Sequence[int]
+    ) -> dict[int, CommittedRound]:
+        """Return those of the rounds `numbers` that `archive` holds. Each segment is read once."""
+        rounds: dict[int, CommittedRound] = {}
+        remaining = [number for number in numbers if not is_round_lost(archive, number)]
+        for segment in archive.segments:
+            if not (held := [number for number in remaining if number <= segment.last_round]):
+                continue
+            remaining = [number for number in remaining if number > segment.last_round]
+            try:
+                frames = split_frames(await read_object(network, segment.reference), min(held) - 1)
+            except ObjectLostError as error:
+                if get_archive(await self.metadata.read(keys.ARCHIVE)) != archive:
+                    raise  # The segment may have been merged into another.
+                logger.warning("the scores of version %d are lost: %s", max(held), error)
+                continue
+            for number in frames.keys() & held:
+                rounds[number] = (await asyncio.to_thread(decode_content, frames[number])).committed
+        return rounds
 
     async def list_evaluations(
         self, network: ShardNetwork, version: int

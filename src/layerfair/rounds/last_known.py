@@ -195,7 +195,10 @@ class ScoreLineage:
         if commitment:
             self._inherited = commitment.last_known
         if counts is None:
-            first_version = max(self._first_version, self._min_trusted_version)
+            # Before format version 3, `published` lacks the versions that a restore discarded.
+            first_version = max(
+                self._first_version, commitment.lineage_version if commitment else 0
+            )
             counts = {
                 number: _UNKNOWN_COUNT
                 for number in _list_tracked_versions(parent or 0)
@@ -204,24 +207,29 @@ class ScoreLineage:
         self._parent = parent
         self._counts = {} if parent is None else counts | {parent: _UNKNOWN_COUNT}
 
-    def _list_readable_versions(self, snapshot: Snapshot) -> list[int]:
-        """The evaluations of version 0 are not archived, but those of its successors are."""
-        watermark = get_archive(snapshot).watermark
-        return sorted(
-            n for n in self._counts if not watermark or n > watermark or n == self._parent
-        )
-
     def _list_replayed_versions(self) -> list[int]:
+        """The last commit has seen all evaluations of archived versions, but an earlier may not."""
+        numbers, watermark = sorted(self._counts), get_archive(self._snapshot).watermark
+        if self._restored:
+            return numbers
+
         def is_unchanged(number: int) -> bool:
+            if watermark and number <= watermark:
+                return number != self._parent
             prefix = keys.build_prefix(keys.EVALUATIONS, number)
             return self._snapshot.count(prefix) == self._counts[number]
 
-        return list(dropwhile(is_unchanged, self._list_readable_versions(self._snapshot)))
+        return list(dropwhile(is_unchanged, numbers))
 
     def list_ranges(self) -> list[Range | str]:
         """Return the ranges that `collect_scores` needs."""
         numbers = self._list_replayed_versions()
         return [keys.ARCHIVE, *(keys.build_range(keys.EVALUATIONS, n) for n in numbers)]
+
+    def list_archived_versions(self, details: Snapshot) -> list[int]:
+        """Return the rounds that `collect_scores` needs. Version 0 keeps its evaluations."""
+        watermark = get_archive(details).watermark
+        return [number for number in self._list_replayed_versions() if 0 < number <= watermark]
 
     def _list_untracked_evaluations(self) -> list[StoredEvaluation]:
         """Return the latest evaluations of members that the tracked versions may not cover."""
@@ -233,20 +241,24 @@ class ScoreLineage:
             and not published.is_discarded(entry.version)
             and not (entry.version < self._min_trusted_version and entry.member_id in inherited)
         ]
-        tracked = {*self._list_readable_versions(self._snapshot), published.version}
+        tracked = {*self._counts, published.version}
         covered_ids = {e.member_id for e in latest if e.version in tracked} & inherited.keys()
         return [
             e for e in latest if e.version < published.version and e.member_id not in covered_ids
         ]
 
-    def collect_scores(self, details: Snapshot) -> EarlierScores:
-        """`details` has `list_ranges`."""
+    def collect_scores(
+        self, details: Snapshot, archived: Mapping[int, CommittedRound]
+    ) -> EarlierScores:
+        """`details` has `list_ranges`, and `archived` the intact `list_archived_versions`."""
         scores = merge_evaluations(self._inherited, self._list_untracked_evaluations())
-        counts = {number: self._counts[number] for number in self._list_readable_versions(details)}
+        # Earlier evaluations would override those of a lost round.
+        last_lost = max(set(self.list_archived_versions(details)) - archived.keys(), default=-1)
+        counts = {number: count for number, count in self._counts.items() if number > last_lost}
         for number in filter(counts.__contains__, self._list_replayed_versions()):
             evaluations = list_evaluations(details, number)
-            if self._restored and number == self._parent:
-                evaluations = self._restored.evaluations
+            if number in archived:
+                evaluations = archived[number].evaluations
             counts[number] = len(evaluations)
             scores = apply_evaluations(scores, evaluations)
         tracked = _list_tracked_versions(self._published.version + 1)
@@ -255,4 +267,4 @@ class ScoreLineage:
 
 def collect_last_known(snapshot: Snapshot, published: Published) -> dict[str, LastKnownScores]:
     """Return the scores of versions before `published`, from a snapshot of all metadata."""
-    return ScoreLineage(snapshot, published).collect_scores(snapshot).last_known
+    return ScoreLineage(snapshot, published).collect_scores(snapshot, {}).last_known
