@@ -11,7 +11,7 @@ from layerfair.aggregation.ranks import compute_outlier_limit, compute_quorum
 from layerfair.aggregation.records import AggregatorState, MemberFailure
 
 
-def _is_discarded(state: AggregatorState, version: int) -> bool:
+def is_discarded(state: AggregatorState, version: int) -> bool:
     return any(first <= version <= last for first, last in state.discarded_versions)
 
 
@@ -48,7 +48,7 @@ class FailureCounts:
             len(member_ids & exempt_ids),
             compute_outlier_limit(len(versions)),
             any(
-                version > state.last_good_version or _is_discarded(state, version)
+                version > state.last_good_version or is_discarded(state, version)
                 for version in (failure.first_version for failure in failures)
             ),
         )
@@ -88,7 +88,7 @@ def exempt_lasting_failures(state: AggregatorState) -> AggregatorState:
     """
 
     def count_failed_versions(failure: MemberFailure) -> int:
-        last_version = failure.version if _is_discarded(state, failure.version) else state.version
+        last_version = failure.version if is_discarded(state, failure.version) else state.version
         return last_version - failure.first_version
 
     failures = {

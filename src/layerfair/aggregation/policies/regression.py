@@ -14,6 +14,7 @@ from layerfair.aggregation.policies.failures import (
     exempt_lasting_failures,
     record_failures,
 )
+from layerfair.aggregation.policies.failures import is_discarded as is_discarded
 from layerfair.aggregation.policies.good_losses import (
     LossComparison,
     record_reports,
@@ -171,7 +172,3 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
         discarded_versions=discarded,
     )
     return restore_norms(state, restore_version)
-
-
-def is_discarded(state: AggregatorState, version: int) -> bool:
-    return any(first <= version <= last for first, last in state.discarded_versions)
