@@ -2,6 +2,7 @@
 
 - **Found by:** a model tester of the operator's tools.
 - **Symptom:** `backup restore` and `move prepare` refused the model, because equal tensors "could be tied or be separate copies".
+  A deployment of 0.4 was affected too, if blocks that began as copies were trained only in part.
 - **Cause:** Both validated the model like `init`, whose checks have become stricter, and then discarded the derived schema.
 - **Fix:** They use the stored file and schema as they are.
 - **Cost:** None.

@@ -38,6 +38,7 @@ from layerfair.protocol.releases import ReleaseApproval
 from layerfair.protocol.report import Visibility
 
 CONFIG_FILE_NAME = "layerfair.toml"
+SERIAL_PATTERN = r"^[1-9a-f][0-9a-f]{0,39}$"
 MAX_SERVER_COUNT = 15
 DEFAULT_BASE_PORT = 7400
 ADDRESS_REFRESH_SECONDS = 1.0
@@ -125,7 +126,7 @@ class ServerAddress(Settings):
     base_port: int = Field(ge=1, le=65536 - len(PORT_NAMES))
     generation: int = Field(default=0, ge=0)
     """How often the machine was replaced. The address with the highest generation is current."""
-    revoked_serials: tuple[Annotated[str, Field(pattern=r"^[1-9a-f][0-9a-f]{0,39}$")], ...] = ()
+    revoked_serials: tuple[Annotated[str, Field(pattern=SERIAL_PATTERN)], ...] = ()
     """Hexadecimal serial numbers of the certificates of all earlier generations."""
     api_port: Port
     peer_port: Port

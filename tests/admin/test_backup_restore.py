@@ -268,3 +268,19 @@ def test_interrupted_backup_resumes_and_damage_is_named(cluster, admin, tmp_path
     assert f"{path} has SHA-256" in get_restore_error(directory)
     path.unlink()
     assert f"{path} is missing" in get_restore_error(directory)
+
+
+def test_resumed_backup_reuses_only_intact_objects(cluster, admin, tmp_path):
+    def interrupt_at_the_end(processed_bytes, total_bytes):
+        if processed_bytes == total_bytes:
+            raise KeyboardInterrupt
+
+    with Client(cluster.member_kits["member-001"]) as client:
+        publish_next_version(client)
+    with pytest.raises(KeyboardInterrupt):
+        create_backup(AdminSession(admin), tmp_path / "backup", interrupt_at_the_end)
+    damaged, intact = (tmp_path / "backup").glob("objects/model-*")
+    content, modified_at = damaged.read_bytes(), intact.stat().st_mtime_ns
+    damaged.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    assert (damaged.read_bytes(), intact.stat().st_mtime_ns) == (content, modified_at)

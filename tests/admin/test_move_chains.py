@@ -198,3 +198,22 @@ def test_overlapping_preparations_write_one_directory(cluster, tmp_path, stack):
     with ThreadPoolExecutor() as pool:
         for future in [pool.submit(move.prepare_move, *arguments) for _ in range(3)]:
             future.result()
+
+
+@pytest.mark.parametrize("next_request", ["'sealed'", "'activated'"])
+def test_objects_that_the_new_servers_have_lost_are_copied_again(
+    cluster, tmp_path, stack, monkeypatch, next_request
+):
+    model = connect_members(cluster)[0].complete_round()
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    finish_until(target, monkeypatch, next_request)
+    (server,) = target.servers
+    server.kill()
+    assert [path.unlink() for path in server.data_directory.glob("shards-v1/sealed/model-*")]
+    server.start()
+    finish_move(target)
+    cluster.close()
+    for version in (0, 1):
+        options = (version, "-o", tmp_path / f"{version}.safetensors")
+        run_command(target.admin_kit, "model", "export", *options)
+    assert (tmp_path / "1.safetensors").read_bytes() == model.content

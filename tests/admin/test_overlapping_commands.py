@@ -6,7 +6,7 @@ import sys
 from contextlib import ExitStack
 
 import pytest
-from support.commands import read_json, run_command
+from support.commands import add_credential, read_json, run_command
 from support.raw_api import RawApi
 
 from layerfair._support import files
@@ -108,3 +108,24 @@ def test_new_kit_is_durable_before_its_pending_credential_is_deleted(cluster, ad
     issuer.add_members(["rural"])
     paths = [*directory.iterdir(), directory, directory.parent]
     assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []
+
+
+@pytest.mark.parametrize("rename_count", [0, 1, 4])
+def test_restore_that_is_killed_between_renames_can_be_repeated(cluster, tmp_path, rename_count):
+    program = f"""
+import itertools, os, runpy
+counter, rename = itertools.count(), os.rename
+os.rename = lambda *paths: os._exit(9) if next(counter) == {rename_count} else rename(*paths)
+runpy.run_module("layerfair.cli", run_name="__main__")
+"""
+    add_credential(cluster.admin_kit, "monitor", "auditor")
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    (directory := tmp_path / "restored").mkdir()
+    (directory / "notes.txt").touch()
+    arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)
+    arguments += ("--directory", directory)
+    assert subprocess.run([sys.executable, "-c", program, *arguments]).returncode == 9
+    run_command(None, *arguments)
+    names = {path.name for path in directory.iterdir()}
+    assert names == {"admin", "authority", "credentials", "members", "notes.txt", "servers"}
+    assert "already exists" in run_command(None, *arguments, expected_code=1)

@@ -2,7 +2,7 @@
 
 import shutil
 import ssl
-from contextlib import closing
+from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 
 import pytest
@@ -10,12 +10,16 @@ from support.backups import restore_cluster
 from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
 from support.commands import run_command
 from support.etcd_versions import parametrize_etcd
+from support.metadata_cluster import read_metadata
+from support.moves import finish_move, prepare_move
 
 from layerfair import Client
 from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import renew_identities, replace_machine
 from layerfair.cluster.provisioning import Deployment
 from layerfair.config import PORT_NAMES
+from layerfair.rounds import keys
+from layerfair.tls.certificates import read_serial
 
 INTERNAL_PORT_NAMES = [name for name in PORT_NAMES if name != "api_port"]
 
@@ -89,10 +93,21 @@ def test_servers_and_members_refuse_a_machine_from_before_a_restore(tmp_path):
             client.get_status()
 
         address = (server.config.address.host, server.config.address.api_port)
+        identity = server.config.identity_path.read_text()
         shutil.copy(old_identity_path, server.config.identity_path)
-        wait_until(lambda: ssl.get_server_certificate(address) in old_identity_path.read_text())
-        with Client(kit) as client, pytest.raises(TimeoutError, match="replaced machine"):
-            client.fetch_model(timeout=2)
+        error = run_command(None, "server", server.config.directory, "--check", expected_code=1)
+        assert "is revoked" in error
+        wait_until(lambda: "is revoked" in server.log_path.read_text())
+        assert ssl.get_server_certificate(address) in identity
+
+        server.stop()
+        source.servers[0].start()  # It has the same address.
+        try:
+            source.servers[0].wait_until_ready()
+            with Client(kit) as client, pytest.raises(TimeoutError, match="replaced machine"):
+                client.fetch_model(timeout=10)
+        finally:
+            source.close()
 
 
 def test_member_learns_revocations_from_every_server(tmp_path, monkeypatch):
@@ -108,3 +123,49 @@ def test_member_learns_revocations_from_every_server(tmp_path, monkeypatch):
 
         with edit_file(informed.config.directory / "layerfair.toml", add_serial), cluster:
             wait_until(lambda: client.fetch_model() and "abc" in pool.revoked_serials, timeout=20)
+
+
+def test_certificates_that_another_directory_issued_are_revoked(tmp_path):
+    def renew_certificate():
+        run_command(None, "cluster", "renew-certificates", "--directory", other.directory)
+        path = other.servers_directory / "server-1" / "server.pem"
+        return f"{read_serial(path):x}", path
+
+    def is_recorded():
+        return read_metadata(cluster).get(keys.CERTIFICATES + serial)
+
+    with start_cluster(tmp_path / "running") as cluster:
+        other, operator = (copy_deployment(cluster, tmp_path / name) for name in ("a", "b"))
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+        serials = set()
+        for _ in range(2):
+            serial, path = renew_certificate()
+            shutil.copy(path, cluster.servers[0].config.identity_path)
+            wait_until(is_recorded)
+            serials.add(serial)
+        arguments = ("server-1", "--directory", operator.directory, "--timeout", 120)
+        run_command(None, "cluster", "replace", *arguments)
+        assert serials <= set(operator.list_addresses()[0].revoked_serials)
+    serials.add(renew_certificate()[0])
+    with closing(
+        restore_cluster(cluster, tmp_path / "backup", tmp_path / "new", server_count=1)
+    ) as restored:
+        assert serials <= set(restored.servers[0].config.address.revoked_serials)
+
+
+def test_certificates_of_an_abandoned_move_are_refused(tmp_path):
+    with ExitStack() as stack:
+        cluster = stack.enter_context(start_cluster(tmp_path / "source", server_count=3))
+        abandoned = prepare_move(stack, cluster, tmp_path / "abandoned", 1)
+        path, (first, *others) = abandoned.servers[0].config.identity_path, cluster.servers
+        assert list_accepting_ports(first, path) == INTERNAL_PORT_NAMES
+        first.wipe()
+        run_command(cluster.admin_kit, "move", "abandon", "--timeout", 120)
+        first.start()
+        cluster.wait_until_ready()
+        for server in cluster.servers:
+            wait_until(lambda server=server: not list_accepting_ports(server, path))
+        assert list_accepting_ports(first, others[0].config.identity_path) == INTERNAL_PORT_NAMES
+        with Client(cluster.member_kits["member-001"]) as client:
+            assert client.get_status()["revoked_serials"] == [f"{read_serial(path):x}"]
+        finish_move(prepare_move(stack, cluster, tmp_path / "moved", 1))

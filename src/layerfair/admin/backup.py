@@ -39,7 +39,7 @@ Result = TypeVar("Result")
 ProgressCallback = Callable[[int, int], None]
 """Takes the processed and the total byte count."""
 
-_INCOMPLETE_NAME = "INCOMPLETE"
+_INCOMPLETE_NAME = "INCOMPLETE"  # It lists the digests of the objects that were received.
 _THREAD_COUNT = 4  # Below the default of member_concurrency, which also limits the administrator.
 _SNAPSHOT_TIMEOUT_SECONDS = 120.0
 _RELEASE_TIMEOUT_SECONDS = 10.0
@@ -182,7 +182,7 @@ def create_backup(
 ) -> CopiedSnapshot:
     """Copy a snapshot and its objects into the backup directory.
 
-    Objects are immutable, so those that an interrupted attempt has copied are reused.
+    Objects are immutable, so the intact copies of an interrupted attempt are reused.
     """
     with _claim_directory(directory):
         copied = _write_backup(session, directory, on_progress)
@@ -196,6 +196,7 @@ def _write_backup(
     session: AdminSession, directory: Path, on_progress: ProgressCallback
 ) -> CopiedSnapshot:
     source, digests = SnapshotSource(session, uuid.uuid4().hex), dict[str, str]()
+    received_lines = set((directory / _INCOMPLETE_NAME).read_text(errors="replace").splitlines())
 
     def select_objects(manifest: Manifest) -> list[ObjectReference]:
         _reserve_space(directory, manifest)
@@ -203,15 +204,17 @@ def _write_backup(
 
     def copy_object(reference: ObjectReference) -> None:
         path = directory / (name := get_object_name(reference))
-        if path.exists():
-            digests[name] = compute_file_digest(path)
-        else:
-            partial_path = path.with_suffix(".part")
-            try:
-                digests[name] = source.download_object(reference, partial_path)
-                partial_path.rename(path)
-            finally:
-                partial_path.unlink(missing_ok=True)
+        if path.exists() and f"{(digest := compute_file_digest(path))} {name}" in received_lines:
+            digests[name] = digest
+            return
+        partial_path = path.with_suffix(".part")
+        try:
+            digests[name] = source.download_object(reference, partial_path)
+            with (directory / _INCOMPLETE_NAME).open("a") as file:
+                file.write(f"{digests[name]} {name}\n")
+            partial_path.rename(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
 
     try:
         copied = source.copy_snapshot(select_objects, copy_object, on_progress)

@@ -42,7 +42,7 @@ class KitRecord:
     """Of the credentials that a command has rotated, revoked or tried to revoke."""
     version_marks: frozenset[VersionMark] = frozenset()
     issued_serials: frozenset[str] = frozenset()
-    """Of the certificates that restores and moves have issued, whether or not they were used."""
+    """Of the certificates that commands after `init` have issued, whether or not they were used."""
     predecessors: frozenset[str] = frozenset()
     """Like `successors`, percent-encoded paths of kits, relative to this one."""
     successors: frozenset[str] = frozenset()

@@ -45,6 +45,7 @@ from layerfair.protocol.kit import Kit, generate_credential, hash_credential, lo
 from layerfair.protocol.moves import Move, MoveState, derive_move_id
 from layerfair.rounds.records import get_archive
 from layerfair.storage.layout import ObjectReference
+from layerfair.tls.certificates import read_serial
 
 _SOURCE_ID_FILE_NAME = "source-id"  # The old deployment's ID. 0.3 did not write it.
 _BLOCK_BYTES = 1 << 20
@@ -61,23 +62,24 @@ def _get_move_id(kit: Kit) -> str:
     return derive_move_id(hash_credential(kit.credential))
 
 
-def _put_move(session: AdminSession, move: Move, deployment_id: str | None) -> MoveState:
-    body: dict[str, object] = {"state": move.state, "server_urls": move.server_urls}
-    if deployment_id:
-        body["deployment_id"] = deployment_id
+def _put_move(session: AdminSession, move: Move, **fields: object) -> MoveState:
+    body = {"state": move.state, "server_urls": move.server_urls, **fields}
     path = f"/v1/admin/moves/{move.move_id}"
     state: MoveState = session.transport.request_json("PUT", path, body=body)["state"]
     return state
 
 
-def _request_state(session: AdminSession, kit: Kit, state: MoveState) -> MoveState:
+def _request_state(
+    session: AdminSession, kit: Kit, state: MoveState, **fields: object
+) -> MoveState:
     """Return the state that the old deployment is in afterwards, which may be a later one.
 
     A restore of that deployment accepts the same kit, but must not continue the move.
     """
     path = kit.directory / _SOURCE_ID_FILE_NAME
-    deployment_id = path.read_text().strip() if path.exists() else None
-    return _put_move(session, Move(_get_move_id(kit), state, kit.server_urls), deployment_id)
+    if path.exists():
+        fields["deployment_id"] = path.read_text().strip()
+    return _put_move(session, Move(_get_move_id(kit), state, kit.server_urls), **fields)
 
 
 def _check_shared_urls(old_urls: set[str], new_urls: set[str]) -> None:
@@ -115,7 +117,8 @@ def prepare_move(
                 )
             _check_shared_urls(old_urls, set(urls))
             _write_directory(session, source, deployment, servers)
-        _request_state(session, load_kit(kit_directory), "copying")
+        serials = [f"{read_serial(c.identity_path):x}" for c in deployment.load_server_configs()]
+        _request_state(session, load_kit(kit_directory), "copying", serials=serials)
     return deployment, old_urls
 
 
@@ -297,5 +300,5 @@ def _copy_and_activate(
 def abandon_move(session: AdminSession) -> Move | None:
     """Return the move that was in progress, if there was one."""
     if move := fetch_status(session).move:
-        _put_move(session, replace(move, state="abandoned"), None)
+        _put_move(session, replace(move, state="abandoned"))
     return move

@@ -10,6 +10,7 @@ from typing import Any
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError
 from layerfair.metadata import MetadataStore, Range, Snapshot, Transaction
+from layerfair.protocol.credentials import redact_credentials
 from layerfair.protocol.problems import ErrorCode
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
@@ -141,7 +142,8 @@ def _plan_request(
     try:
         change = action.plan(snapshot)
     except RequestError as error:
-        return Transaction(), _RequestOutcome(None, digest, (error.code, str(error)))
+        refusal = error.code, redact_credentials(str(error))
+        return Transaction(), _RequestOutcome(None, digest, refusal)
     if change is None:
         return Transaction(), _RequestOutcome(None, digest)
     transaction = add_audit_entry(snapshot, action.name, change, origin)

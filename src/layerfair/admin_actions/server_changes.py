@@ -1,6 +1,7 @@
 """Audit the changes that an operator makes in the servers' files. They have no credential."""
 
 import uuid
+from collections import defaultdict
 from dataclasses import dataclass
 
 from layerfair._support.serialization import decode_json, encode_json
@@ -47,7 +48,7 @@ async def record_machine(metadata: MetadataStore, address: ServerAddress, serial
     snapshot = await metadata.read(key, *_AUDIT_KEYS)
     previous = find_record(snapshot, key, _Machine)
     machine = _Machine(address.url, address.generation, serial)
-    transaction = Transaction(puts={keys.CERTIFICATES + serial: b""})
+    transaction = Transaction(puts={keys.CERTIFICATES + serial: address.name.encode()})
     if previous is None or (previous != machine and previous.generation <= machine.generation):
         puts = {key: encode_json(machine)}
         transaction = transaction.merge(Transaction(get_revisions(snapshot, key), puts))
@@ -57,3 +58,12 @@ async def record_machine(metadata: MetadataStore, address: ServerAddress, serial
             details = {"name": address.name, "before": vars(previous), "after": vars(machine)}
             transaction = _add_entry(snapshot, name, Change(transaction, details))
     return await metadata.commit(transaction) is not None
+
+
+async def read_used_serials(metadata: MetadataStore) -> dict[str, tuple[str, ...]]:
+    """Return the serial numbers of the certificates that each server has used, by its name."""
+    serials_by_name: dict[str, tuple[str, ...]] = defaultdict(tuple)
+    snapshot = await metadata.read(keys.build_range(keys.CERTIFICATES))
+    for entry in snapshot.list(keys.CERTIFICATES):
+        serials_by_name[entry.value.decode()] += (keys.parse_last_part(entry.key),)
+    return dict(serials_by_name)

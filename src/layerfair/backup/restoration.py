@@ -22,9 +22,10 @@ from layerfair.coordinator.bootstrap import wait_for_peers
 from layerfair.errors import ConfigurationError, RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
-from layerfair.storage.catalog import encode_object_records
+from layerfair.storage.catalog import OBJECT_PREFIX, encode_object_records, list_objects
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
+from layerfair.storage.reader import open_reader
 from layerfair.storage.writer import write_object
 
 logger = logging.getLogger(__name__)
@@ -58,13 +59,29 @@ async def commit_while_unpublished(metadata: MetadataStore, puts: dict[str, byte
         raise UnavailableError("a version was published while the snapshot was being loaded")
 
 
-async def list_loaded_ids(metadata: MetadataStore) -> set[str]:
-    snapshot = await metadata.read(keys.build_range(keys.LOADED_OBJECTS, keys_only=True))
-    return {e.key.removeprefix(keys.LOADED_OBJECTS) for e in snapshot.list(keys.LOADED_OBJECTS)}
+async def list_loaded_ids(metadata: MetadataStore, network: ShardNetwork) -> set[str]:
+    """Return the objects that were loaded and can still be read. Disks may have been lost since."""
+    snapshot = await metadata.read(
+        keys.build_range(keys.LOADED_OBJECTS, keys_only=True), keys.build_range(OBJECT_PREFIX)
+    )
+    references = [
+        r for r in list_objects(snapshot) if snapshot.get(keys.LOADED_OBJECTS + r.object_id)
+    ]
+    if not references:
+        return set()
+    reader = await open_reader(network, (r.object_id for r in references), is_intact_required=True)
+    if network.table.server_count - len(reader.unresponsive_servers) < network.table.majority_count:
+        raise UnavailableError("too few servers have listed their shards")
+
+    def is_readable(reference: ObjectReference) -> bool:
+        shard_indexes = {shard for _, shard in reader.holders.get(reference.object_id, ())}
+        return reference.size == 0 or len(shard_indexes) >= network.table.majority_count
+
+    return {reference.object_id for reference in filter(is_readable, references)}
 
 
 async def _load_objects(backup: Backup, metadata: MetadataStore, network: ShardNetwork) -> None:
-    loaded_ids = await list_loaded_ids(metadata)
+    loaded_ids = await list_loaded_ids(metadata, network)
     remaining = [r for r in backup.manifest.objects if r.object_id not in loaded_ids]
 
     async def load_next() -> None:

@@ -1,16 +1,33 @@
 """`layerfair cluster replace` and `layerfair cluster renew-certificates`."""
 
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from layerfair.cli.session_options import READ_TIMEOUT_SECONDS, Timeout, connect
 from layerfair.errors import LayerfairError
 
+if TYPE_CHECKING:
+    from layerfair.config import ServerConfig
+
 DeploymentDirectory = Annotated[
     Path, typer.Option("--directory", help="The directory that `layerfair init` wrote.")
 ]
+
+
+def _record_certificates(directory: Path, configs: "Sequence[ServerConfig]") -> None:
+    """Let a restore or move from a linked directory revoke the new certificates."""
+    from layerfair.admin.kit_record import KitRecord, extend_record
+    from layerfair.cluster.provisioning import Deployment
+    from layerfair.protocol.kit import load_kit
+    from layerfair.tls.certificates import read_serial
+
+    serials = frozenset(f"{read_serial(config.identity_path):x}" for config in configs)
+    with suppress(LayerfairError, OSError):  # This directory's `authority/` has them in any case.
+        extend_record(load_kit(Deployment(directory).admin_kit), KitRecord(issued_serials=serials))
 
 
 def _cancel_replacement(name: str, directory: Path, timeout: float) -> None:
@@ -25,6 +42,7 @@ def _cancel_replacement(name: str, directory: Path, timeout: float) -> None:
             pool = session.transport.pool  # The kit may list no machine that runs.
             pool.set_urls([*pool.urls, *replacement.urls])
         config = cancel_replacement(deployment, name, fetch_status(session))
+    _record_certificates(directory, [config])
     typer.echo(
         f"{config.directory} and the kits describe the machine at {config.address.url} again. "
         "Stop and delete every copy of the prepared directory, which would still retire it."
@@ -67,6 +85,7 @@ def replace_server(
             err=True,
         )
     config = replace_machine(deployment, name, host, status, round_settings)
+    _record_certificates(directory, [config])
     typer.echo(
         f"Copy {config.directory} to {config.address.host} "
         "and run `layerfair server DIRECTORY` there."
@@ -96,6 +115,7 @@ def renew_certificates(
     from layerfair.tls.certificates import read_expiry_time
 
     configs = renew_identities(Deployment(directory), names or ())
+    _record_certificates(directory, configs)
     typer.echo("Copy each file into the server directory on its host. It is used within seconds.")
     for config in configs:
         expiry_time = read_expiry_time(config.identity_path)

@@ -23,6 +23,7 @@ from layerfair.cli import (
     verify,
 )
 from layerfair.errors import LayerfairError
+from layerfair.protocol.credentials import redact_credentials
 
 # These import the servers' code.
 _LINUX_COMMANDS = {"backup", "demo", "init", "local-cluster", "move", "server"}
@@ -77,5 +78,5 @@ def main() -> None:
     try:
         app(prog_name="layerfair")
     except (LayerfairError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        print(f"error: {redact_credentials(str(error))}", file=sys.stderr)
         sys.exit(1)

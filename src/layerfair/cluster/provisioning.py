@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from layerfair._support.files import create_directory, replace_file, sync_path
+from layerfair._support.files import create_directory, delete_file, replace_file, sync_path
 from layerfair._support.serialization import encode_json
 from layerfair.cluster.config_template import render_config
 from layerfair.config import (
@@ -42,6 +42,10 @@ from layerfair.tensors.schema import ModelSchema
 from layerfair.tls.certificates import Authority, create_authority, issue_identity
 
 _SYNC_THREAD_COUNT = 16  # Concurrent syncs share commits of the file system's journal.
+_STAGING_PREFIX = ".layerfair-staging-"
+_MOVED_NAMES_FILE_NAME = (
+    "moved-names"  # Written before the first part leaves the staging directory.
+)
 _MARKER_TEXT = (
     "This file lets the server start a new deployment with an empty data directory, once.\n"
     "The first start deletes it.\n"
@@ -227,24 +231,57 @@ def write_deployment(deployment: Deployment, plan: DeploymentPlan) -> None:
 
 
 @contextmanager
+def _lock_output_directory(directory: Path) -> Iterator[None]:
+    """Lock the directory itself, so that an error leaves no lock file."""
+    import fcntl  # Only the commands for Linux write a deployment.
+
+    create_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _delete_interrupted_attempts(deployment: Deployment) -> None:
+    """Delete what a killed command staged, and the parts that it had already moved into place."""
+    for staging_directory in deployment.directory.glob(f"{_STAGING_PREFIX}*"):
+        path = staging_directory / _MOVED_NAMES_FILE_NAME
+        if path.exists() and Deployment(staging_directory).servers_directory.exists():
+            for name in path.read_text().split():
+                if not (staging_directory / name).exists():
+                    shutil.rmtree(deployment.directory / name, ignore_errors=True)
+            delete_file(path)
+        shutil.rmtree(staging_directory)
+
+
+def _move_staged_parts(staged: Deployment, deployment: Deployment) -> None:
+    origin = os.fsencode(deployment.admin_kit.resolve())
+    (staged.admin_kit / ORIGIN_FILE_NAME).write_bytes(origin)
+    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
+        list(pool.map(sync_path, staged.directory.rglob("*")))
+    parts = [part for part in (staged.credentials_directory, *staged.list_parts()) if part.exists()]
+    names = " ".join(part.name for part in parts)
+    replace_file(staged.directory / _MOVED_NAMES_FILE_NAME, names.encode())
+    for part in parts:
+        part.rename(deployment.directory / part.name)
+
+
+@contextmanager
 def stage_deployment(deployment: Deployment) -> Iterator[Deployment]:
     """Yield a temporary deployment, which durably becomes `deployment` unless the block raises."""
     directory = deployment.directory
-    if existing := [part for part in deployment.list_parts() if part.exists()]:
-        raise ConfigurationError(f"{existing[-1]} already exists; choose another --directory")
     try:
-        create_directory(directory)
-        with tempfile.TemporaryDirectory(prefix=".staging-", dir=directory) as temporary:
-            staged = Deployment(Path(temporary))
-            yield staged
-            origin = os.fsencode(deployment.admin_kit.resolve())
-            (staged.admin_kit / ORIGIN_FILE_NAME).write_bytes(origin)
-            with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
-                list(pool.map(sync_path, staged.directory.rglob("*")))
-            if staged.credentials_directory.exists():
-                staged.credentials_directory.rename(deployment.credentials_directory)
-            for staged_part, part in zip(staged.list_parts(), deployment.list_parts(), strict=True):
-                staged_part.rename(part)
+        with _lock_output_directory(directory):
+            _delete_interrupted_attempts(deployment)
+            if existing := [part for part in deployment.list_parts() if part.exists()]:
+                raise ConfigurationError(
+                    f"{existing[-1]} already exists; choose another --directory"
+                )
+            with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=directory) as temporary:
+                yield (staged := Deployment(Path(temporary)))
+                _move_staged_parts(staged, deployment)
         sync_path(directory)
     except OSError as error:
         raise ConfigurationError(f"cannot write the deployment to {directory}: {error}") from error

@@ -8,7 +8,6 @@ import logging
 import multiprocessing
 import os
 import platform
-import re
 import resource
 import shutil
 import signal
@@ -26,6 +25,7 @@ from threadpoolctl import threadpool_limits
 
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.credentials import redact_credentials
 
 # By default glibc maps and unmaps each megabyte-sized buffer, and page faults dominate.
 _MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20, -8: 2}  # Trim threshold, mmap threshold, arenas.
@@ -33,7 +33,6 @@ _PR_SET_DUMPABLE = 4
 _SERVER_MODULE = "layerfair.server.main"
 _HEAP_TRIM_INTERVAL_SECONDS = 10.0
 _LOCK_FILE_NAME = "layerfair.lock"
-_CREDENTIAL = re.compile(r"lf_[A-Za-z0-9_-]{43}")
 
 
 class _JsonFormatter(logging.Formatter):
@@ -51,8 +50,7 @@ class _JsonFormatter(logging.Formatter):
         }
         if record.exc_info:
             entry["exception"] = self.formatException(record.exc_info)
-        # A client can put its credential anywhere, such as in a path that an error quotes.
-        return _CREDENTIAL.sub("lf_[redacted]", json.dumps(entry))
+        return redact_credentials(json.dumps(entry))
 
 
 def _trim_heap_periodically() -> None:

@@ -156,3 +156,5 @@ class Status(_Document):
     servers: tuple[ServerStatus, ...]
     revoked_serials: tuple[str, ...] = ()
     """Hexadecimal serial numbers of replaced machines' certificates, which clients must refuse."""
+    used_serials: dict[str, tuple[str, ...]] = {}
+    """For administrators only: by server name, those of all certificates that it has used."""

@@ -9,8 +9,9 @@ from layerfair._support.checksummed_json import add_checksum
 from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
+from layerfair.admin_actions.moves import list_abandoned_serials
 from layerfair.admin_actions.server_changes import audit_agreed_settings, record_machine
-from layerfair.config import CONFIG_FILE_NAME, ServerConfig
+from layerfair.config import CONFIG_FILE_NAME, ServerConfig, list_revoked_serials
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_identity import (
     IDENTITY_FILE_NAME,
@@ -38,13 +39,14 @@ from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.supervisor.waiting import WaitLog
 from layerfair.tensors import ModelSchema
 from layerfair.tls.certificates import read_serial
+from layerfair.tls.revocation import extend_revocation_list
 
 logger = logging.getLogger(__name__)
 
 _PEER_TIMEOUT_SECONDS = 2.0
 _RETRY_SECONDS = 0.1
 _CERTIFICATE_CHECK_SECONDS = 2.0
-_CHECKED_KEYS = (keys.DEPLOYMENT, keys.PUBLISHED, *AGREEMENT_KEYS)
+_CHECKED_KEYS = (keys.DEPLOYMENT, keys.PUBLISHED, keys.ABANDONED_SERIALS, *AGREEMENT_KEYS)
 _METADATA_SOURCE = "the metadata"
 
 
@@ -171,6 +173,10 @@ class IdentityMonitor:
         config, metadata = self._node.config, self._node.metadata
         snapshot = await metadata.read(*_CHECKED_KEYS)
         identity = _check_metadata(config, snapshot)
+        if serials := {int(serial, 16) for serial in list_abandoned_serials(snapshot)}:
+            with suppress(OSError):  # The next check tries again.
+                serials |= list_revoked_serials(config.servers)
+                extend_revocation_list(config.revocation_list_path, serials)
         server_names = [server.name for server in config.servers]
         if record := plan_file_record(snapshot, server_names, config.address.name, config.rounds):
             if identity and identity.is_current:  # An earlier release may not read the entry.

@@ -8,8 +8,7 @@ from layerfair.supervisor.etcd_process import check_etcd
 from layerfair.supervisor.etcd_versions import check_cluster_version, read_disk_version
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.standalone import check_database
-from layerfair.tls.certificates import check_certificate
-from layerfair.tls.contexts import create_api_context
+from layerfair.tls.contexts import check_own_certificate, create_api_context
 
 
 def check_server_directory(config: ServerConfig) -> None:
@@ -22,7 +21,7 @@ def check_server_directory(config: ServerConfig) -> None:
             f"which deletes {config.bootstrap_marker_path.name}"
         )
     create_api_context(config)
-    check_certificate(config.identity_path, config.ca_path, config.address.host)
+    check_own_certificate(config)
     if len(config.servers) > 1:
         check_etcd(config)
     else:

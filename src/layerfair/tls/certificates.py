@@ -4,6 +4,7 @@ import asyncio
 import ipaddress
 import logging
 import secrets
+from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -152,7 +153,9 @@ def describe_expiry(expiry_time: datetime) -> str | None:
     return f"expired on {expiry_time:%Y-%m-%d}; run `layerfair cluster renew-certificates`"
 
 
-def check_certificate(identity_path: Path, ca_path: Path, host: str) -> None:
+def check_certificate(
+    identity_path: Path, ca_path: Path, host: str, revoked_serials: Collection[int] = ()
+) -> None:
     """Raise ConfigurationError if members and servers would refuse the certificate for `host`."""
     try:
         certificate = x509.load_pem_x509_certificate(identity_path.read_bytes())
@@ -166,6 +169,8 @@ def check_certificate(identity_path: Path, ca_path: Path, host: str) -> None:
         hosts := [str(name.value).lower() for name in names]
     ):
         problem = f"is for {hosts[0]}, and this server's host is {host}"
+    elif certificate.serial_number in revoked_serials:
+        problem = "is revoked: it is that of a machine from before a replacement, move or restore"
     else:
         problem = describe_expiry(certificate.not_valid_after_utc) or ""
     if problem:

@@ -11,6 +11,7 @@ from weakref import WeakKeyDictionary, WeakSet
 from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import ConfigurationError
 from layerfair.tls.certificates import check_certificate, describe_expiry, read_expiry_time
+from layerfair.tls.revocation import read_revocation_list
 
 RELOAD_INTERVAL_SECONDS = 2.0
 _REVOKED_MESSAGE = "the peer's certificate belongs to a replaced machine"
@@ -57,8 +58,7 @@ class _PeerSSLObject(_RecordSizedSSLObject):
         _peer_connections.add(self)
 
     def refresh_revocation(self) -> None:
-        servers = _configs_by_context[self.context].servers
-        self._is_revoked = self._serial in list_revoked_serials(servers)
+        self._is_revoked = _is_serial_revoked(_configs_by_context[self.context], self._serial)
 
 
 _peer_connections: WeakSet[_PeerSSLObject] = WeakSet()
@@ -69,8 +69,13 @@ def _get_peer_serial(connection: ssl.SSLObject) -> int:
     return int(certificate["serialNumber"], 16)
 
 
+def _is_serial_revoked(config: ServerConfig, serial: int) -> bool:
+    listed_serials = read_revocation_list(config.revocation_list_path)  # With abandoned moves.
+    return serial in listed_serials or serial in list_revoked_serials(config.servers)
+
+
 def is_peer_revoked(config: ServerConfig, connection: ssl.SSLObject) -> bool:
-    return _get_peer_serial(connection) in list_revoked_serials(config.servers)
+    return _is_serial_revoked(config, _get_peer_serial(connection))
 
 
 def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLContext:
@@ -126,8 +131,16 @@ def describe_certificate_problem(config: ServerConfig) -> str | None:
     return _reload_errors.get(config.identity_path)
 
 
+def check_own_certificate(config: ServerConfig) -> None:
+    """Ignore the revocations by a successor of this machine, which have their own error."""
+    servers = [config.address if s.name == config.address.name else s for s in config.servers]
+    serials = list_revoked_serials(servers)
+    check_certificate(config.identity_path, config.ca_path, config.address.host, serials)
+
+
 def _reload_contexts(config: ServerConfig) -> None:
-    check_certificate(path := config.identity_path, config.ca_path, config.address.host)
+    check_own_certificate(config)
+    path = config.identity_path
     # A failed load leaves a context unusable, so try a partly copied file elsewhere.
     ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(path)
     for context, context_config in list(_configs_by_context.items()):

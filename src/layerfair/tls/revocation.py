@@ -1,8 +1,9 @@
-"""The certificate revocation list that etcd reads at each handshake."""
+"""The certificate revocation list that etcd and the server read at each handshake."""
 
 import errno
 from collections.abc import Set
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from pathlib import Path
 
 from cryptography import x509
@@ -14,6 +15,19 @@ from layerfair._support.files import replace_file
 from layerfair.tls.certificates import AUTHORITY_VALIDITY_DAYS
 
 
+@lru_cache(maxsize=1)
+def _parse_serials(content: bytes) -> frozenset[int]:
+    return frozenset(entry.serial_number for entry in x509.load_der_x509_crl(content))
+
+
+def read_revocation_list(path: Path) -> frozenset[int]:
+    """Return nothing if the list is missing or unreadable. The server then writes it again."""
+    try:
+        return _parse_serials(path.read_bytes())
+    except (OSError, ValueError, x509.InvalidVersion):
+        return frozenset()
+
+
 def extend_revocation_list(path: Path, serials: Set[int]) -> None:
     """Add `serials` to the list at `path`. It is written only if it is unreadable or changes.
 
@@ -21,7 +35,7 @@ def extend_revocation_list(path: Path, serials: Set[int]) -> None:
     authority's key, so a temporary key signs it.
     """
     try:
-        listed = {entry.serial_number for entry in x509.load_der_x509_crl(path.read_bytes())}
+        listed = _parse_serials(path.read_bytes())
     except OSError as error:
         if error.errno not in (errno.ENOENT, *DAMAGE_ERRORS):
             raise

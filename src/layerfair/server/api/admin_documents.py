@@ -4,7 +4,7 @@ from typing import Annotated
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field
 
-from layerfair.config import MAX_SERVER_COUNT
+from layerfair.config import MAX_SERVER_COUNT, SERIAL_PATTERN
 from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN, CredentialRole
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
 from layerfair.protocol.moves import MoveState
@@ -56,6 +56,11 @@ class MoveChange(RequestBody):
     )
     deployment_id: str | None = Field(
         default=None, description="Of the deployment that moves. Any other refuses the request."
+    )
+    serials: list[Annotated[str, Field(pattern=SERIAL_PATTERN)]] = Field(
+        default=[],
+        max_length=MAX_SERVER_COUNT,
+        description="Of the new servers' certificates, which abandoning the move revokes.",
     )
 
 

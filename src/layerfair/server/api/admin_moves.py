@@ -38,7 +38,7 @@ async def put_move(request: web.Request) -> web.Response:
     try:
         if is_source:
             origin = get_origin(request, get_request_id(requested))
-            await apply_action(metadata, change_move(requested), origin)
+            await apply_action(metadata, change_move(requested, body.serials), origin)
         snapshot = await metadata.read(keys.MOVE, activation_key)
         move = find_record(snapshot, keys.MOVE, Move)
         if move is None or move.move_id != requested.move_id:

@@ -47,7 +47,7 @@ def _authenticate_request(request: web.Request) -> tuple[Node, str]:
 @routes.get("/move/progress", name="public-move-progress")
 async def get_progress(request: web.Request) -> web.Response:
     node, move_id = _authenticate_request(request)
-    object_ids = await restoration.list_loaded_ids(node.metadata)
+    object_ids = await restoration.list_loaded_ids(node.metadata, node.network)
     request_id = get_request_id(Move(move_id, "activated", ()))
     activation_key = keys.build_key(keys.AUDIT_REQUESTS, request_id)
     snapshot = await node.metadata.read(keys.PUBLISHED, activation_key)
@@ -93,8 +93,11 @@ async def put_metadata(request: web.Request) -> web.Response:
     content = await request.content.read()
     manifest = await asyncio.to_thread(decode_stored_json, Manifest, content, "the snapshot")
     object_ids = {reference.object_id for reference in manifest.objects}
-    if missing_ids := object_ids - await restoration.list_loaded_ids(node.metadata):
-        raise RequestError("conflict", f"object {min(missing_ids)} has not been copied")
+    if missing_ids := object_ids - await restoration.list_loaded_ids(node.metadata, node.network):
+        raise RequestError(
+            "conflict",
+            f"the new servers lack object {min(missing_ids)}; run `layerfair move finish` again",
+        )
     final_entries = await restoration.load_metadata(manifest, node.metadata)
     puts = {_FINAL_ENTRIES_KEY: encode_json(final_entries)}
     await restoration.commit_while_unpublished(node.metadata, puts)

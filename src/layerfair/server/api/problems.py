@@ -10,6 +10,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from layerfair.errors import ConfigurationError, InvalidUpdateError, RequestError, UnavailableError
+from layerfair.protocol.credentials import redact_credentials
 from layerfair.protocol.problems import STATUS_BY_CODE, ErrorCode, Problem
 from layerfair.storage.writer import InsufficientStorageError
 from layerfair.tensors.header import SafetensorsError
@@ -24,7 +25,7 @@ def create_problem(code: ErrorCode, detail: str) -> web.Response:
     headers = {"WWW-Authenticate": "Bearer"} if status == 401 else {}
     if status in _RETRY_AFTER_SECONDS:
         headers["Retry-After"] = str(_RETRY_AFTER_SECONDS[status])
-    problem = vars(Problem(HTTPStatus(status).phrase, status, code, detail))
+    problem = vars(Problem(HTTPStatus(status).phrase, status, code, redact_credentials(detail)))
     return web.json_response(
         problem, status=status, headers=headers, content_type="application/problem+json"
     )

@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from layerfair.admin_actions.server_changes import read_used_serials
 from layerfair.protocol.moves import FORWARDED_HEADER, REVOKED_SERIALS_HEADER
 from layerfair.protocol.readiness import DISK_FAILING_HEADER
 from layerfair.server.api.access import CALLER
@@ -52,6 +53,11 @@ async def get_readiness(request: web.Request) -> web.Response:
 async def get_status(request: web.Request) -> web.Response:
     status = await request.app[STATUS_READER].read_status(request[CALLER])
     if credential := request[CALLER].named_credential:
-        fields = {"credential_name": credential.name, "credential_role": credential.role}
+        fields: dict[str, object] = {
+            "credential_name": credential.name,
+            "credential_role": credential.role,
+        }
+        if credential.role == "administrator":
+            fields["used_serials"] = await read_used_serials(request.app[NODE].metadata)
         status = status.model_copy(update=fields)
     return web.json_response(text=status.model_dump_json(exclude_unset=True))

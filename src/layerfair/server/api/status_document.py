@@ -6,6 +6,7 @@ from functools import cache
 
 from layerfair._support.quorum import get_majority_count
 from layerfair._support.text import format_count, format_duration
+from layerfair.admin_actions.moves import list_abandoned_serials
 from layerfair.deployment_id import read_deployment_id
 from layerfair.metadata import Snapshot
 from layerfair.protocol.moves import Move
@@ -23,7 +24,14 @@ from layerfair.server.node import Node
 _OVERDUE_SECONDS = 60
 # A server's failure during a round causes fewer failed attempts than this.
 _PERSISTENT_FAILURE_COUNT = 5
-STATUS_RANGES = (keys.TERM, keys.MOVE, keys.ARCHIVE, *MEMBER_COUNT_RANGES, *AGREEMENT_KEYS)
+STATUS_RANGES = (
+    keys.TERM,
+    keys.MOVE,
+    keys.ABANDONED_SERIALS,
+    keys.ARCHIVE,
+    *MEMBER_COUNT_RANGES,
+    *AGREEMENT_KEYS,
+)
 get_deployment_id = cache(read_deployment_id)
 
 
@@ -117,7 +125,8 @@ def build_status(
         deployment_id=get_deployment_id(node.config),
         coordinator=None if coordinator_index is None else servers[coordinator_index].name,
         servers=servers,
-        revoked_serials=tuple(
-            serial for server in node.config.servers for serial in server.revoked_serials
+        revoked_serials=(
+            *(serial for server in node.config.servers for serial in server.revoked_serials),
+            *list_abandoned_serials(snapshot),
         ),
     )

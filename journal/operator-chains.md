@@ -1,0 +1,23 @@
+# Chains of the operator's procedures
+
+Each procedure had its own tests, but most bugs of 0.3.0 in this area needed two procedures in a row, or an interruption.
+`tests/chains` runs seeded chains on real processes. [CONTRIBUTING.md](../CONTRIBUTING.md#chains-of-operations) has the command.
+
+## Design
+
+- Every machine runs from its own copy of a server directory, so that a retired machine can still run.
+- The history checker was not used: it replays every round from round 1, which a restore makes impossible. The chain keeps
+  the time intervals that restores may lose, and requires every acknowledgement and report outside them.
+- A command is killed after a seeded number of socket writes and renames. A random delay would nearly always hit its imports.
+- A thread presents every revoked credential to every running server, old ones and forwarders included.
+- At the end a minority is destroyed, and every receipt, report and retained model is read from the others.
+
+## What it does not check
+
+- The seed fixes the steps and kill points, but not the timing.
+- Under 0.3.0 nothing is killed or overlapped until the upgrade, because that release has known bugs there.
+- "Affects no later version" is checked by the reports' lists of updates, not by the weights or the stored history.
+- Old servers are stopped before a restore, as the manual says.
+
+## Results
+
