@@ -1,12 +1,10 @@
 """Cases that the adapters cannot yet tell from valid ones. See the README's known issues."""
 
-from itertools import islice
-
 import numpy as np
 import pytest
 from support.cluster import wait_until
 from support.commands import run_command
-from support.gradients import BATCHES, Reference, capture_uploads, create_model
+from support.gradients import BATCHES, Reference, create_model
 from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import (
     FEATURES,
@@ -21,20 +19,6 @@ from support.torch_models import (
 
 from layerfair import Client, FairAggregator, MemberUpdate
 from layerfair.client.random_state import preserve_random_state
-
-
-@mark_known_issue("a retained wrapper does not tell the iterator of a new `for` statement")
-def test_iterating_again_over_a_wrapper_discards_the_training(tmp_path, monkeypatch):
-    model, uploads = create_model(), capture_uploads(monkeypatch)
-    with create_cluster(tmp_path, model) as cluster:
-        rounds = enumerate(
-            adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
-        )
-        for _ in rounds:
-            train(model)
-            break
-        list(rounds)
-    check_promise(not uploads[0]["0.weight"].any(), "the interrupted training was uploaded")
 
 
 @mark_known_issue("a probability times a parameter is taken for a logit")
@@ -92,17 +76,6 @@ def test_a_released_version_loads_with_the_local_tensors_of_its_evaluation(tmp_p
         number = adapter.load_released_model(kit_directory, model, **options)
         expected = client.get_release_report(number)["own_result"]["loss"]
     check_promise(evaluate(model).loss == expected, f"the loss is not {expected}")
-
-
-@mark_known_issue("the end of a slice looks like a `break`")
-def test_the_last_training_of_a_slice_is_uploaded(tmp_path, monkeypatch):
-    model, uploads = create_model(), capture_uploads(monkeypatch)
-    with create_cluster(tmp_path, model) as cluster:
-        rounds = adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
-        for _ in islice(rounds, 1):
-            train(model)
-        rounds.close()
-    check_promise(len(uploads) == 1, "the completed training was discarded")
 
 
 @mark_known_issue("a comparison cannot tell an evaluation's noise from its choice of rows")

@@ -165,9 +165,8 @@ class _MemberLoop:
                     self._save_update(base, evaluation, is_first)
                 except TrainingCancelledError:
                     logger.warning(
-                        "version %d: the training was discarded, because a new iteration began "
-                        "before the loop's body was known to have ended; use round_count, once or "
-                        "next() instead of islice or zip",
+                        "version %d: the training was discarded, because the loop's body was not "
+                        "seen to end: a break, an exception or a debugger interrupted it",
                         version,
                     )
                     version -= 1
@@ -179,7 +178,7 @@ class _MemberLoop:
             if evaluate_candidates:
                 with self._explain_replacement(math.inf):
                     compare_candidate(self.client, self.local_model, self.reporter)
-            if once:
+            if once or self.local_model.should_stop():
                 return
 
     def _compare_last_candidate(self, last_model: Model) -> None:

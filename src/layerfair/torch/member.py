@@ -4,8 +4,7 @@ import time
 from collections.abc import Callable, Generator, Sequence
 from functools import partial
 from os import PathLike
-from threading import Event
-from typing import Any, Self, TypeVar, Unpack
+from typing import TypeVar, Unpack
 
 from torch import nn
 
@@ -19,6 +18,7 @@ from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
+from layerfair.torch.rounds import Rounds, Versions
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -63,32 +63,9 @@ def iterate_rounds(
 
     The change is uploaded when the body ends. A `break` or an exception discards it.
     """
-    return _Rounds(
-        partial(
-            _generate_rounds, kit_directory, model, evaluate, local_tensors, distributed, options
-        )
+    return Rounds(
+        _generate_rounds(kit_directory, model, evaluate, local_tensors, distributed, options)
     )
-
-
-class _Rounds(Generator[int, None, None]):
-    """Unlike a generator, this can tell a new `for` statement from the end of the loop's body."""
-
-    def __init__(self, create_versions: Callable[[Event], Generator[int, None, None]]) -> None:
-        self._has_new_iteration = Event()
-        self._versions = create_versions(self._has_new_iteration)
-
-    def __iter__(self) -> Self:
-        self._has_new_iteration.set()
-        return self
-
-    def send(self, value: None) -> int:
-        return self._versions.send(value)
-
-    def throw(self, *arguments: Any) -> int:
-        return self._versions.throw(*arguments)
-
-    def close(self) -> None:
-        self._versions.close()
 
 
 def _generate_rounds(
@@ -98,8 +75,7 @@ def _generate_rounds(
     local_tensors: Sequence[str],
     distributed: bool,
     options: MemberOptions,
-    has_new_iteration: Event,
-) -> Generator[int, None, None]:
+) -> Versions:
     state_directory = find_state_directory(kit_directory, options.get("state_directory"))
     state = ModuleState(model, local_tensors, state_directory)
     run_loop = partial(iterate_versions, kit_directory, **options)
@@ -114,11 +90,11 @@ def _generate_rounds(
         warn_of_lost_tensors, kit_directory, options.get("state_directory")
     )
     for version in versions:
-        has_new_iteration.clear()
         with local_model.observe_training(options.get("update_direction") != "weights"):
-            yield version
-        if has_new_iteration.is_set():
+            outcome = yield version
+        if outcome == "interrupted":
             local_model.cancel_training()
+        local_model.is_last_training = outcome == "last"
 
 
 def load_released_model(
