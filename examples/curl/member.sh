@@ -8,6 +8,7 @@
 # its update to write (see docs/members.md), and the JSON file of its evaluation to write.
 # Its environment variable LAYERFAIR_SETTINGS holds the operator's settings as a JSON object.
 # If LAYERFAIR_EVALUATE_ONLY is set, the model is a candidate or a release, and needs no training.
+# Once a server machine has been replaced, this script also needs openssl.
 set -euo pipefail
 
 kit_directory=${1:?usage: member.sh KIT_DIRECTORY TRAINING_COMMAND...}
@@ -25,6 +26,13 @@ kit=$(tr -d '[:space:]' < "$kit_directory/kit.json")
 server_urls=$(grep -oE '"server_urls":\[("[^"]*",?)*' <<< "$kit" |
   grep -o 'https://[^"]*[^"/]' | sort -R)
 mkdir "$work_directory/no-certificates"
+# The serials of replaced machines' certificates are kept in the kit or, if it is read-only, at home.
+ca_digest=$(sha256sum < "$kit_directory/ca.pem")
+serials_paths=(
+  "$kit_directory/revoked-serials"
+  "${XDG_STATE_HOME:-${HOME:-}/.local/state}/layerfair/revoked-serials-${ca_digest:0:16}"
+)
+revoked_serials=$(cat "${serials_paths[@]}" 2> /dev/null || true)
 
 # run_curl trusts only ca.pem, unless the kit says otherwise. Exit status 60 is an unknown CA.
 run_curl() {
@@ -35,10 +43,36 @@ run_curl() {
   curl "$@"
 }
 
+# get_public_key URL prints the key of a certificate that is not revoked. It sends no credential.
+get_public_key() {
+  local certificate serial address=${1#https://}
+  certificate=$(run_curl --silent --connect-timeout "$connect_timeout" --max-time 120 \
+    --output /dev/null --write-out '%{certs}' "$1/readyz" 2> /dev/null) ||
+    { echo "cannot verify the certificate of $1: curl's exit status is $?" >&2; return 1; }
+  if [[ $certificate != *'BEGIN CERTIFICATE'* ]]; then # Before 7.88, curl cannot print it.
+    address=${address%%/*}
+    [[ $address =~ :[0-9]+$ ]] || address+=:443
+    local options=(-no-CApath -CAfile "$kit_directory/ca.pem")
+    [[ $kit != *'"trust_system_certificates":true'* ]] || unset 'options[0]'
+    certificate=$(timeout 120 openssl s_client -connect "$address" -verify_return_error \
+      "${options[@]}" < /dev/null 2> /dev/null) ||
+      { echo "cannot read the certificate of $1; install curl 7.88 or later" >&2; return 1; }
+  fi
+  serial=$(openssl x509 -noout -serial <<< "$certificate" | sed 's/^serial=0*//') || return
+  if grep -qixF "$serial" <<< "$revoked_serials"; then
+    echo "the certificate of $1 belongs to a replaced machine" >&2
+    return 1
+  fi
+  openssl x509 -noout -pubkey <<< "$certificate"
+}
+
 # is_server_response PATH STATUS fails if the last response is a proxy's, such as a sign-in page.
 is_server_response() {
   case $2:$1 in
-    204:/v1/evaluations/* | 204:*/evaluation) ;;
+    204:/v1/evaluations/* | 204:*/evaluation)
+      # Servers before 0.4.0 send neither this header nor the status's deployment_id.
+      grep -qi '^Layerfair-Saved:' "$headers" || [[ $server_status != *'"deployment_id":'* ]]
+      ;;
     200:/v1/updates/*) grep -q "\"update_id\": *\"${1##*/}\"" "$response" ;;
     200:/v1/status) grep -q '"published_version":' "$response" ;;
     200:*/model | 200:/v1/release) grep -qi '^Layerfair-Digest:' "$headers" ;;
@@ -49,13 +83,18 @@ is_server_response() {
 
 # send_request PATH [CURL_OPTION...] prints the HTTP status. Every request is safe to repeat.
 send_request() {
-  local path=$1 attempt status url refusal=
+  local path=$1 attempt status url refusal= connect_timeout pin_options=()
   shift
   for attempt in {0..9}; do
+    connect_timeout=$((3 << (attempt < 4 ? attempt : 4)))
     for url in $server_urls; do
+      if [[ $revoked_serials ]]; then
+        get_public_key "$url" > "$work_directory/key.pem" || continue
+        pin_options=(--pinnedpubkey "$work_directory/key.pem")
+      fi
       : > "$response"
       status=$(run_curl --silent --show-error --header "@$work_directory/authorization" \
-        --connect-timeout $((3 << (attempt < 4 ? attempt : 4))) --speed-limit 1 \
+        --connect-timeout "$connect_timeout" ${pin_options[@]+"${pin_options[@]}"} --speed-limit 1 \
         --speed-time $((120 << attempt / 3)) --output "$response" --dump-header "$headers" \
         --write-out ' %{http_code}' "$@" "$url$path") || continue
       status=${status##* }
@@ -82,6 +121,21 @@ require_success() {
   [[ $status == 2?? ]] || { echo "$(cat "$response")" >&2; exit 1; }
 }
 
+# read_status sets $server_status, and saves the revocations that it lists.
+read_status() {
+  local serial path=${serials_paths[0]}
+  require_success /v1/status
+  server_status=$(cat "$response")
+  [[ -w $path || (! -e $path && -w $kit_directory) ]] || path=${serials_paths[1]}
+  for serial in $(grep -o '"revoked_serials": *\[[^]]*' "$response" | cut -d [ -f 2 | tr ',"' '  '); do
+    grep -qxF "$serial" <<< "$revoked_serials" && continue
+    revoked_serials+=$'\n'$serial
+    # The leading line break ends a line that a power loss has cut.
+    { mkdir -p "${path%/*}" && printf '\n%s\n' "$serial" >> "$path" && sync -- "$path" "${path%/*}"; } ||
+      echo "cannot save a revoked certificate's serial in $path; set XDG_STATE_HOME" >&2
+  done
+}
+
 get_header() {
   grep -i "^$1:" "$headers" | cut -d ' ' -f 2- | tr -d '\r'
 }
@@ -103,7 +157,7 @@ run_program() {
 # Evaluate the candidate that awaits this member, if any, and the release that it would replace.
 compare_candidate() {
   local pending number name path status
-  require_success /v1/status
+  read_status
   pending=$(grep -o '"pending_candidate":{[^}]*}' "$response") || return 0
   number=$(sed -E 's/.*"number":([0-9]+).*/\1/' <<< "$pending")
   echo null > "$work_directory/release.json"
@@ -125,6 +179,7 @@ compare_candidate() {
   [[ $status == 204 || $status == 410 ]] || { echo "$(cat "$response")" >&2; exit 1; }
 }
 
+read_status
 if [[ ${1-} == --release ]]; then
   output_path=${2:?usage: member.sh KIT_DIRECTORY --release OUTPUT_FILE}
   require_success /v1/release
@@ -148,6 +203,14 @@ save_model
 # One ID per version, so that running this script again cannot submit a second update.
 update_path=/v1/updates/version-$version-${digest:0:12}
 status=$(send_request "$update_path")
+# A revocation rejects an update while its round is open. A member that is added again owes another.
+open_round=$(grep -oE '"open_round": *[0-9]+' <<< "$server_status" | tr -dc 0-9)
+attempt_number=1
+while grep -q '"state": *"rejected"' "$response" &&
+  grep -qE "\"round_number\": *$open_round[,}]" "$response"; do
+  update_path=/v1/updates/version-$version-${digest:0:12}-$((++attempt_number))
+  status=$(send_request "$update_path")
+done
 if [[ $status != 200 ]]; then
   run_program body
   require_success "/v1/evaluations/$version" --upload-file "$work_directory/body.json"

@@ -8,7 +8,7 @@ import sys
 import numpy as np
 import pytest
 from support.cluster import create_small_weights, start_cluster
-from support.known_issues import check_promise, mark_known_issue
+from support.commands import run_command
 from support.members import EVALUATION, perturb_weights, publish_next_version
 from support.proxies import copy_kit
 
@@ -170,15 +170,56 @@ def test_a_kit_that_becomes_writable_keeps_its_state(kit_directory, tmp_path, mo
         assert client.transport.state_directory == first_client.transport.state_directory
 
 
-@mark_known_issue("a kit that becomes read-only starts with a new state")
-def test_a_kit_that_becomes_read_only_keeps_its_state(kit_directory, tmp_path, monkeypatch):
+def test_the_state_follows_each_change_of_the_kits_permissions(
+    kit_directory, tmp_path, monkeypatch
+):
+    def open_state(is_writable):
+        with monkeypatch.context() as patch:
+            if not is_writable:  # Permission bits do not apply to root, as which CI runs.
+                patch.setattr(os, "access", lambda path, _: not path.is_relative_to(kit_directory))
+            with Client(kit_directory) as client:
+                assert client.transport.state_directory.is_relative_to(kit_directory) == is_writable
+                return client.transport.state_directory, client.transport.state_file
+
+    def train(is_writable, version):
+        directory, state_file = open_state(is_writable)
+        with state_file.edit() as state:
+            state.update(version=version, revoked_serials=[str(version)])
+        (path := directory / "local.safetensors").write_text(str(version))
+        os.utime(path, (version, version))
+        return directory
+
+    def check_state(is_writable, version):
+        directory, state_file = open_state(is_writable)
+        assert state_file.read()["version"] == version
+        assert str(version) in state_file.read()["revoked_serials"]
+        assert (directory / "local.safetensors").read_text() == str(version)
+        return directory
+
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
-    with Client(kit_directory) as client:
-        version = client.fetch_model().version
-    monkeypatch.setattr(os, "access", lambda path, mode: not path.is_relative_to(kit_directory))
-    with Client(kit_directory) as client:
-        state = client.transport.state_file.read()
-    check_promise(state.get("version") == version, f"the state is {state}")
+    (train(True, 1) / "update.safetensors").write_text("unsent")
+    (check_state(False, 1) / "update.safetensors").unlink()
+    train(True, 2)  # A training process beside a deployment that has a read-only mount.
+    assert not (check_state(False, 2) / "update.safetensors").exists()
+    train(False, 3)
+    check_state(False, 3)
+    check_state(True, 3)
+
+
+def test_a_member_that_is_added_again_replaces_its_rejected_update(tmp_path):
+    with start_cluster(tmp_path, member_count=2, min_updates=2, round_seconds=0.1) as cluster:
+        first_kit, second_kit = cluster.member_kits.values()
+
+        def list_trained_versions(kit):
+            return list(iterate_versions(kit, PerturbedModel(), once=True))
+
+        assert list_trained_versions(first_kit) == [0]
+        for command in ("revoke", "add"):
+            run_command(cluster.admin_kit, "member", command, "member-001")
+        assert [list_trained_versions(first_kit) for _ in range(2)] == [[0], []]
+        assert list_trained_versions(second_kit) == [0]
+        with Client(first_kit) as client:
+            assert client.fetch_model(0, timeout=120).version == 1
 
 
 def test_a_prepended_certificate_keeps_the_state(kit_directory, tmp_path):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -9,12 +10,13 @@ import pytest
 from cryptography import x509
 from safetensors.numpy import load_file, save_file
 from support.cluster import create_small_weights, start_cluster, wait_until
-from support.known_issues import check_promise, mark_known_issue
-from support.members import publish_next_version
+from support.commands import run_command
+from support.members import EVALUATION, publish_next_version
 from support.nginx import run_nginx
 from support.proxies import copy_kit
 
 from layerfair import Client
+from layerfair.client import ProxyError
 
 CURL_MEMBER = Path(__file__).parents[2] / "examples/curl/member.sh"
 PROGRAM = ["sh", "-c", 'cp delta "$2" && cp evaluation "$3"', "train"]
@@ -79,17 +81,47 @@ def test_the_page_of_a_proxy_is_no_acknowledgement(cluster, run_member, tmp_path
             assert "in place of layerfair with HTTP 200: Sign in" in result.stderr
 
 
-@mark_known_issue("member.sh keeps no state, so it ignores revoked_serials")
-def test_a_revoked_certificate_gets_no_credential(cluster, run_member, tmp_path):
-    server = cluster.servers[0]
-    certificate_path = server.config.directory / "server.pem"
-    serial = x509.load_pem_x509_certificate(certificate_path.read_bytes()).serial_number
-    status = json.dumps({"published_version": 0, "revoked_serials": [f"{serial:x}"]})
-    directives = {"api": f"if ($uri ~ /status) {{ return 200 '{status}'; }}"}
-    with run_nginx(tmp_path, certificate_path, server.url, directives) as url:
+@pytest.mark.parametrize("is_curl_old", [False, True])
+def test_a_revoked_certificate_gets_no_credential(cluster, run_member, tmp_path, is_curl_old):
+    if is_curl_old:
+        script = f'#!/bin/bash\nexec {shutil.which("curl")} "${{@/\\%\\{{certs\\}}/}}"\n'
+        (tmp_path / "curl").write_text(script)
+        (tmp_path / "curl").chmod(0o755)
+    server, source_kit = cluster.servers[0], cluster.member_kits["member-001"]
+    path = server.config.directory / "server.pem"
+    serial = x509.load_pem_x509_certificate(path.read_bytes()).serial_number
+    directives = {}
+    for prefix, serials in {"other": ["abc"], "own": ["abc", f"{serial:x}"]}.items():
+        status = json.dumps({"published_version": 0, "open_round": 1, "revoked_serials": serials})
+        directives[prefix] = f"if ($uri ~ /status) {{ return 200 '{status}'; }}"
+    with run_nginx(tmp_path, path, server.url, directives) as url:
+        kit = copy_kit(source_kit, tmp_path / "kit", [f"{url}/other"])
+        assert json.loads(run_member(kit, *PROGRAM).stdout)["round_number"] == 1
+        run_member(copy_kit(source_kit, kit, [f"{url}/own"]), *PROGRAM)
+        result = run_member(kit, *PROGRAM)
+    assert result.returncode == 1
+    assert "belongs to a replaced machine" in result.stderr
+    assert (tmp_path / "access.log").read_text().count("/own/v1/") == 1
+
+
+def test_the_204_of_a_proxy_saves_no_evaluation(cluster, run_member, tmp_path):
+    server, directives = cluster.servers[0], {"api": "if ($uri ~ /evaluations/) { return 204; }"}
+    with run_nginx(tmp_path, server.config.directory / "server.pem", server.url, directives) as url:
         kit = copy_kit(cluster.member_kits["member-001"], tmp_path / "kit", [f"{url}/api"])
-        assert run_member(kit, *PROGRAM).returncode == 0
-        check_promise(run_member(kit, *PROGRAM).returncode != 0, "the server was used again")
+        assert "in place of layerfair with HTTP 204" in run_member(kit, *PROGRAM).stderr
+        with Client(kit) as client, pytest.raises(ProxyError, match="HTTP 204"):
+            client.submit_evaluation(client.fetch_model(), EVALUATION)
+
+
+def test_a_member_that_is_added_again_replaces_its_rejected_update(run_member, tmp_path):
+    with start_cluster(tmp_path / "cluster", member_count=2, min_updates=2) as cluster:
+        kit = cluster.member_kits["member-001"]
+        first_id = json.loads(run_member(kit, *PROGRAM).stdout)["update_id"]
+        for command in ("revoke", "add"):
+            run_command(cluster.admin_kit, "member", command, "member-001")
+        for _ in range(2):
+            receipt = json.loads(run_member(kit, *PROGRAM).stdout)
+            assert (receipt["update_id"], receipt["state"]) == (f"{first_id}-2", "pending")
 
 
 def test_any_valid_evaluation_is_sent(cluster, run_member, tmp_path):

@@ -2,9 +2,7 @@
 
 import numpy as np
 import pytest
-from support.cluster import wait_until
-from support.commands import run_command
-from support.gradients import BATCHES, Reference, create_model
+from support.gradients import BATCHES, Reference, capture_uploads, create_model
 from support.known_issues import check_promise, mark_known_issue
 from support.torch_models import (
     FEATURES,
@@ -17,8 +15,7 @@ from support.torch_models import (
     train,
 )
 
-from layerfair import Client, FairAggregator, MemberUpdate
-from layerfair.client.random_state import preserve_random_state
+from layerfair import FairAggregator, MemberUpdate
 
 
 @mark_known_issue("a probability times a parameter is taken for a logit")
@@ -63,30 +60,6 @@ def test_an_undeclared_tie_between_copied_modules_is_kept():
     check_promise(np.array_equal(weights["0.weight"], weights["1.weight"]), "the weights differ")
 
 
-@mark_known_issue("members keep the local tensors of candidates, but not those of versions")
-def test_a_released_version_loads_with_the_local_tensors_of_its_evaluation(tmp_path):
-    model, options = create_model(), {"local_tensors": ["2.*"]}
-    with (
-        create_cluster(tmp_path, model) as cluster,
-        Client(kit_directory := cluster.member_kits["a"]) as client,
-    ):
-        adapter.run_member(kit_directory, model, train, evaluate, round_count=2, **options)
-        wait_until(lambda: client.get_report(1))
-        run_command(cluster.admin_kit, "model", "release", 1)
-        number = adapter.load_released_model(kit_directory, model, **options)
-        expected = client.get_release_report(number)["own_result"]["loss"]
-    check_promise(evaluate(model).loss == expected, f"the loss is not {expected}")
-
-
-@mark_known_issue("a comparison cannot tell an evaluation's noise from its choice of rows")
-def test_the_evaluations_of_a_comparison_draw_different_noise():
-    with preserve_random_state():
-        release_noise = torch.randn(())
-    with preserve_random_state():
-        candidate_noise = torch.randn(())
-    check_promise(release_noise != candidate_noise, "the noise cancels in the difference")
-
-
 @mark_known_issue("an override of `train` switches the module's children too")
 def test_loading_leaves_the_children_of_an_override_in_evaluation_mode(tmp_path):
     class Network(nn.Sequential):
@@ -107,3 +80,18 @@ def test_an_exported_module_is_evaluated():
         adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
     except NotImplementedError as error:
         check_promise(False, str(error))
+
+
+@mark_known_issue("a thread has one tracer, which the debugger holds")
+def test_under_a_debugger_a_kept_wrapper_discards_the_interrupted_training(tmp_path, monkeypatch):
+    monkeypatch.setattr("sys.gettrace", lambda: print)
+    model, uploads = create_model(), capture_uploads(monkeypatch)
+    with create_cluster(tmp_path, model) as cluster:
+        rounds = enumerate(
+            adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
+        )
+        for _ in rounds:
+            train(model)
+            break
+        list(rounds)
+    check_promise(not uploads[0]["0.weight"].any(), "the interrupted training was uploaded")

@@ -104,3 +104,24 @@ def test_the_kept_version_is_the_minimum_of_every_window(tmp_path):
     assert read_best_version(directory).version < 40
     delete_discarded_versions(directory, {"published_version": 40, "replacement_version": 40})
     assert read_best_version(directory).version == 40
+
+
+@pytest.mark.parametrize("mode", ["gradient", "weights", "recorded", "untied"])
+def test_a_member_may_separate_tensors_that_the_published_model_ties(tmp_path, mode):
+    model, options = Network(), {} if mode == "untied" else {"local_tensors": ["decoder.weight"]}
+    with (
+        create_cluster(tmp_path, model) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        model.decoder.weight = nn.Parameter(model.encoder.weight.detach().clone())
+        base = client.fetch_model()
+        if mode == "recorded":
+            with adapter.record_update(model, **options) as update:
+                train(model)
+            client.submit_delta(base, update.delta, evaluate(model))
+        else:
+            options["update_direction"] = "weights" if mode == "weights" else "gradient"
+            adapter.run_member(kit_directory, model, train, evaluate, once=True, **options)
+        weights = client.fetch_model(after_version=0, timeout=60).weights
+    assert np.array_equal(weights["encoder.weight"], weights["decoder.weight"])
+    assert not np.array_equal(weights["encoder.weight"], base.weights["encoder.weight"])

@@ -9,12 +9,14 @@ from support.torch_models import torch
 
 from layerfair.client.random_state import preserve_random_state
 
-
-@pytest.mark.parametrize(
+each_generator = pytest.mark.parametrize(
     "draw_number",
     [random.random, np.random.rand, lambda: torch.rand((), dtype=torch.float64).item()],
     ids=["python", "numpy", "torch"],
 )
+
+
+@each_generator
 def test_noise_that_a_thread_draws_during_a_comparison_is_not_drawn_again(draw_number):
     draws = []
     with ThreadPoolExecutor(1) as executor:
@@ -23,3 +25,11 @@ def test_noise_that_a_thread_draws_during_a_comparison_is_not_drawn_again(draw_n
                 draws.append(executor.submit(draw_number).result())
             draws.append(executor.submit(draw_number).result())
     assert len(set(draws)) == 4
+
+
+@each_generator
+def test_the_evaluations_of_a_comparison_draw_different_noise(draw_number):
+    with preserve_random_state():
+        release_noise = draw_number()
+    with preserve_random_state():
+        assert draw_number() != release_noise

@@ -1,6 +1,7 @@
 """A release loads with the local tensors with which the member evaluated it."""
 
 import pytest
+from safetensors.numpy import load_file
 from support.backups import restore_cluster
 from support.cluster import wait_until
 from support.commands import run_command
@@ -120,3 +121,46 @@ def test_a_failed_load_changes_nothing(tmp_path):
     with pytest.raises(TimeoutError):
         adapter.load_latest_model(kit_directory, model, 0.5, **LOCAL)
     assert model.accuracy.tolist() == other_model.accuracy.tolist() == [0.25] * 2
+
+
+def train_rounds(kit_directory, accuracies):
+    """Set the local tensor to each of `accuracies`, and return its values before each training."""
+    initial_accuracies = []
+    with Client(kit_directory) as client:
+        for accuracy in accuracies:
+            version, model = client.fetch_model().version, create_model()
+            for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **LOCAL):
+                initial_accuracies.append(model.accuracy[0].item())
+                model.accuracy.fill_(accuracy)
+            client.fetch_model(after_version=version, timeout=60)
+    return initial_accuracies
+
+
+def test_a_released_version_loads_with_the_tensors_of_its_evaluation(tmp_path, monkeypatch):
+    with create_cluster(tmp_path, release_approval="manual") as cluster:
+        train_rounds(kit_directory := cluster.member_kits["a"], [0.375, 0.5, 0.625])
+        run_command(cluster.admin_kit, "model", "release", 1)
+        assert check_release(kit_directory)["own_result"]["accuracy"] == 0.375
+        monkeypatch.setattr("layerfair.client.version_tensors._MAX_TOTAL_BYTES", 0)
+        train_rounds(kit_directory, [0.75] * 3)
+        assert len(list(kit_directory.rglob("evaluated-*"))) == 4
+        check_release(kit_directory)
+
+
+@pytest.mark.parametrize("later_accuracies", [[0.125], [0.125, 0.0625]])
+def test_a_rollback_reverts_the_tensors_that_its_discarded_rounds_trained(
+    tmp_path, later_accuracies
+):
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.5, *later_accuracies])
+        version = client.fetch_model().version
+        run_command(cluster.admin_kit, "model", "rollback", 1)
+        client.fetch_model(after_version=version, timeout=60)
+        adapter.load_latest_model(kit_directory, model := create_model(), **LOCAL)
+        assert model.accuracy[0] == 0.5
+        assert train_rounds(kit_directory, [0.75, 0.875]) == [0.5, 0.75]
+    discarded = load_file(client.transport.state_directory / "discarded.safetensors")
+    assert discarded["accuracy"][0] == later_accuracies[-1]

@@ -62,7 +62,7 @@ def test_single_runs_yield_releases_that_load_as_they_were_evaluated(tmp_path, l
         torch.testing.assert_close(deployed.state_dict(), latest.state_dict(), rtol=0, atol=0)
 
 
-def test_comparisons_sample_the_same_rows_and_change_no_training(tmp_path):
+def test_comparisons_repeat_no_random_numbers_and_change_no_training(tmp_path):
     def run_training(evaluate_candidates):
         model, draws, states = Network(), [], []
         random.seed(0)
@@ -95,9 +95,8 @@ def test_comparisons_sample_the_same_rows_and_change_no_training(tmp_path):
 
     (draws, states), (version_draws, expected_states) = run_training(True), run_training(False)
     assert states == expected_states
-    assert set(map(draws.count, version_draws)) == {1}
-    # The release and the candidate, but not the next version.
-    assert max(map(draws.count, draws)) == 2
+    assert set(version_draws) < set(draws)
+    assert len(set(draws)) == len(draws)
 
 
 DISTRIBUTED_PROGRAM = """

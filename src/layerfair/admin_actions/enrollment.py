@@ -118,7 +118,8 @@ def revoke_member(member_id: str) -> Action:
         ]
         for key in admission_keys:
             if update := find_record(snapshot, key, Update):
-                puts[key] = encode_json(replace(update, is_revoked=True))
+                update_key = keys.build_key(keys.UPDATES, member_id, update.update_id)
+                puts[key] = puts[update_key] = encode_json(replace(update, is_revoked=True))
         transaction = Transaction(
             get_revisions(snapshot, keys.OPEN_ROUND, keys.REVOCATIONS, *admission_keys),
             puts,

@@ -170,7 +170,7 @@ class Client:
         body = _encode_evaluation(model, evaluation)
         with _translate_refusals():
             path = f"/v1/evaluations/{model.version}"
-            self.transport.put_json(path, body, timeout)
+            self.transport.put_evaluation(path, body, timeout)
 
     def submit_update(
         self,
@@ -291,7 +291,7 @@ class Client:
             body["release"] = _encode_fields(candidate.release.digest, release_evaluation)
         with _translate_refusals():
             path = f"/v1/candidates/{candidate.number}/evaluation"
-            self.transport.put_json(path, body, timeout)
+            self.transport.put_evaluation(path, body, timeout)
 
     def get_release_report(
         self, number: int | Literal["latest"] = "latest", timeout: float | None = None

@@ -15,7 +15,8 @@ from typing import Any
 from numpy.typing import NDArray
 
 from layerfair.client.saved_weights import read_saved_weights, save_weights
-from layerfair.client.state import get_state_directory, lock_state
+from layerfair.client.state import lock_state
+from layerfair.client.state_import import prepare_state_directory
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.kit import load_kit
@@ -115,7 +116,7 @@ def find_state_directory(
 ) -> Path:
     """Return the directory in which a Client with these arguments keeps its state."""
     parent_directory = None if state_directory is None else Path(state_directory)
-    return get_state_directory(load_kit(kit_directory), parent_directory)
+    return prepare_state_directory(load_kit(kit_directory), parent_directory)
 
 
 def _list_kept_files(directory: Path) -> dict[int, Path]:

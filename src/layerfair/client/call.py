@@ -14,6 +14,7 @@ from layerfair.client.errors import (
     RateLimitedError,
     RetryableError,
     ServerFailedError,
+    create_proxy_failure,
     parse_problem,
 )
 from layerfair.client.failover import (
@@ -22,6 +23,7 @@ from layerfair.client.failover import (
     StallMonitor,
 )
 from layerfair.client.pool import ServerPool
+from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.long_polls import INTERIM_HEADER, INTERIM_VALUE
 from layerfair.protocol.moves import SERVERS_HEADER
 
@@ -219,6 +221,19 @@ class Call:
                 retry_after = response.headers.get("Retry-After", "")
                 raise parse_problem(response.status, connection.read_body(), retry_after)
             yield connection
+
+    def put_evaluation(self, target: str, content: bytes) -> None:
+        """Send a JSON body, and raise unless a server, not a proxy, confirms that it is saved."""
+        headers = {"Content-Type": "application/json", "Content-Length": str(len(content))}
+        with self.open_response("PUT", target, headers, [content]) as connection:
+            connection.read_no_content()
+            if SAVED_HEADER in connection.response.headers:
+                return
+        self.has_unanswered_write = True
+        with self.open_response("GET", "/v1/status") as connection:
+            # Servers before 0.4.0 send neither the header nor this field.
+            if "deployment_id" in connection.read_json("servers"):
+                raise create_proxy_failure(204, b"")
 
 
 class DeadlineExceededError(Exception):

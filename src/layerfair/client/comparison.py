@@ -55,7 +55,6 @@ def compare_candidate(client: Client, local_model: LocalModel, reporter: Console
 
     def evaluate_weights(weights: Candidate | Release, tensors: Mapping[str, Any]) -> Evaluation:
         model = Model(weights.version, weights.digest, weights.published_weights)
-        # An `evaluate` that samples its rows then draws the same ones for both models.
         with preserve_random_state():
             evaluation = validate_evaluation(local_model.evaluate_other_weights(model, tensors))
         reporter.print_evaluation(f"{type(weights).__name__.lower()} {weights.number}", evaluation)

@@ -109,8 +109,11 @@ def create_delta_file(
         base = {name: np.broadcast_to(np.float32(0), array.shape) for name, array in base.items()}
         if trained_weights.direction != "weights":
             metadata[DIRECTION_METADATA_KEY] = trained_weights.direction
-        local_zeros = {name: base[name] for name in base if name in trained_weights.local_names}
-        trained_weights = local_zeros | trained_weights
+        omitted = {name: base[name] for name in base if name in trained_weights.local_names}
+        for names in model.tied_groups:  # A local tensor's published one follows its tied partner.
+            if shared := [trained_weights[name] for name in names if name in trained_weights]:
+                omitted |= {name: shared[0] for name in names if name in omitted}
+        trained_weights = omitted | trained_weights
     trained = {name: convert_to_array(name, value) for name, value in trained_weights.items()}
     trained = {name: base[name] for name in model.frozen_names} | trained
     check_delta_layout(

@@ -3,7 +3,7 @@
 import hashlib
 import json
 import logging
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from email.message import Message
 from functools import cached_property
@@ -29,7 +29,7 @@ from layerfair.client.progress import ModelKind, ProgressCallback, TransferProgr
 from layerfair.client.subnormals import preserve_subnormals
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
 from layerfair.tensors import Weights
-from layerfair.tensors.model_file import get_frozen_names, view_weights
+from layerfair.tensors.model_file import TIED_METADATA_KEY, get_frozen_names, view_weights
 from layerfair.tensors.step_file import StepFileError, apply_step_files
 
 logger = logging.getLogger("layerfair.client")
@@ -49,6 +49,7 @@ class Model:
     published_weights: Mapping[str, NDArray[Any]] = field(repr=False)
     frozen_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
     quantized_names: frozenset[str] = field(default=frozenset(), repr=False, kw_only=True)
+    tied_groups: Sequence[Sequence[str]] = field(default=(), repr=False, kw_only=True)
     settings: Mapping[str, Any] = field(default_factory=dict, kw_only=True)
     """The operator's settings for members at the time of the download."""
 
@@ -86,6 +87,7 @@ def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model
         weights,
         frozen_names=get_frozen_names(header),
         quantized_names=frozenset(compress(sorted(weights), flags)),
+        tied_groups=json.loads(header.metadata.get(TIED_METADATA_KEY, "[]")),
         settings=partial.settings,
     )
 

@@ -30,6 +30,10 @@ class LocalModel(Protocol):
         """Return the tensors that stay with the member, as they were evaluated."""
         return {}
 
+    def stage_local_weights(self, local_weights: Mapping[str, Any]) -> None:
+        """Replace the local tensors, and write them to `STAGED_FILE_NAME`."""
+        return
+
     def stage_training(self) -> None:
         """Write the trained local tensors to `STAGED_FILE_NAME`, before the update is saved."""
         return

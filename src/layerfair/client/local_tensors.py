@@ -16,6 +16,7 @@ from layerfair.client.api import Client
 from layerfair.client.releases import Candidate, Release
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.state import lock_state
+from layerfair.client.version_tensors import find_version_tensors
 from layerfair.tensors import Weights
 
 logger = logging.getLogger("layerfair.client")
@@ -70,8 +71,12 @@ def find_release_tensors(
     """Return the tensors with these `names` with which the member evaluated `release`, if saved."""
     if not names or not (report := client.get_release_report(release.number, timeout)):
         return None
-    directory = client.transport.state_directory
-    with lock_state(directory / _LOCK_NAME, timeout or math.inf):
+    directory, lock_timeout = client.transport.state_directory, timeout or math.inf
+    if report["candidate_number"] is None:
+        evaluated = find_version_tensors(directory, release.version, release.digest, lock_timeout)
+        if evaluated and evaluated.keys() == set(names):
+            return evaluated
+    with lock_state(directory / _LOCK_NAME, lock_timeout):
         if paths := [path for path in _list_paths(directory, "*") if _is_source_of(path, report)]:
             saved = read_saved_weights(paths[-1], _FORMAT_VERSION)[0]
             if saved.keys() == set(names):

@@ -1,18 +1,20 @@
 """The framework-independent member loop: download, evaluate, train, upload.
 
 An update's ID is derived from its base version, so the servers admit at most one update per
-version from this loop, however often it restarts.
+version from this loop, however often it restarts, unless a revocation has rejected it.
 """
 
 import logging
 import math
-from collections.abc import Generator, Iterator
+from collections import Counter
+from collections.abc import Generator, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
+from layerfair._support.files import delete_file
 from layerfair.client.api import Client
 from layerfair.client.best_versions import delete_discarded_versions, keep_version
 from layerfair.client.comparison import compare_candidate, wait_for_due_candidate
@@ -26,11 +28,14 @@ from layerfair.client.errors import (
 from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
-from layerfair.client.outbox import discard_damaged_update, load_update, save_update
+from layerfair.client.outbox import discard_damaged_update, get_update_id, load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.staged_tensors import commit_staged_tensors, delete_staged_tensors
+from layerfair.client.tied_changes import join_tied_changes
 from layerfair.client.transport import DEFAULT_RETRY_TIMEOUT_SECONDS
+from layerfair.client.update_builder import Arrays
 from layerfair.client.update_counter import UpdateCounter
+from layerfair.client.version_tensors import track_local_tensors
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
@@ -102,10 +107,6 @@ def iterate_versions(
         yield from iterate_exclusively(client.transport.state_directory, versions, once)
 
 
-def _get_update_id(version: int, digest: str) -> str:
-    return f"version-{version}-{digest[:12]}"
-
-
 @dataclass(frozen=True)
 class _MemberLoop:
     client: Client
@@ -114,6 +115,8 @@ class _MemberLoop:
     keep_best_of: int | None
     settings: dict[str, Any]
     default_settings: dict[str, Any] = field(default_factory=dict)
+    rejection_counts: Counter[int] = field(default_factory=Counter)
+    """By version: the updates that were rejected while their round was open."""
 
     def run(
         self, round_count: int | None, once: bool, evaluate_candidates: bool
@@ -136,7 +139,7 @@ class _MemberLoop:
         self._send_saved_update()
         status = self.client.get_status()
         version = status["published_version"]
-        if self.client.get_receipt(_get_update_id(version, status["digest"])) is None:
+        if not self._has_contributed(status):
             version -= 1
         else:
             self.reporter.print_message(f"version {version}: this member has already contributed")
@@ -149,6 +152,7 @@ class _MemberLoop:
             version = base.version
             with self._explain_replacement(version):
                 base = self._load_model(base)
+            track_local_tensors(self.client, self.local_model, base)
             evaluation = self._evaluate(base)
             counter.remove_rejected_updates(version)
             if counter.is_complete(version):
@@ -180,6 +184,17 @@ class _MemberLoop:
                     compare_candidate(self.client, self.local_model, self.reporter)
             if once or self.local_model.should_stop():
                 return
+
+    def _has_contributed(self, status: Mapping[str, Any]) -> bool:
+        """A revocation rejects an update at once, so a member that is added again owes another."""
+        version, digest = status["published_version"], status["digest"]
+        while receipt := self.client.get_receipt(
+            get_update_id(version, digest, self.rejection_counts[version] + 1)
+        ):
+            if receipt.state != "rejected" or receipt.round_number != status["open_round"]:
+                return True
+            self.rejection_counts[version] += 1
+        return False
 
     def _compare_last_candidate(self, last_model: Model) -> None:
         """Let the last version reach a release, and leave it in the member's model."""
@@ -239,7 +254,7 @@ class _MemberLoop:
         try:
             trained = self.local_model.get_weights()
             self.local_model.stage_training()
-            save_update(self._outbox_path, base, trained, evaluation, self.client.upload_dtype)
+            self._write_outbox(base, trained, evaluation)
         except DivergedUpdateError as error:
             if is_first:
                 raise
@@ -253,16 +268,18 @@ class _MemberLoop:
     def _save_zero_update(self, base: Model, evaluation: Evaluation, reason: str) -> None:
         """Write an update that changes nothing, but lets the round reach `min_updates`."""
         logger.warning("version %d: %s; sending no change", base.version, reason)
-        save_update(
-            self._outbox_path, base, base.published_weights, evaluation, self.client.upload_dtype
-        )
+        self._write_outbox(base, base.published_weights, evaluation)
+
+    def _write_outbox(self, base: Model, trained: Arrays, evaluation: Evaluation) -> None:
+        attempt_number, dtype = self.rejection_counts[base.version] + 1, self.client.upload_dtype
+        trained = join_tied_changes(base, trained)
+        save_update(self._outbox_path, base, trained, evaluation, dtype, attempt_number)
 
     def _send_saved_update(self) -> Receipt | None:
         if not self._outbox_path.exists():
             return None
         update = load_update(self._outbox_path, self.client.upload_dtype)
-        base, receipt = update.base, None
-        update_id = _get_update_id(base.version, base.digest)
+        base, update_id, receipt = update.base, update.update_id, None
         try:
             # Sent even if the ID has a receipt: only the servers can compare the content.
             receipt = self.client.submit_file(base, update.file, update.evaluation, update_id)
@@ -283,5 +300,5 @@ class _MemberLoop:
             if receipt.state == "rejected":
                 outcome = f"rejected in round {receipt.round_number}: {receipt.reason}"
             self.reporter.print_message(f"version {base.version}: update {outcome}")
-        self._outbox_path.unlink()
+        delete_file(self._outbox_path)  # After a power loss, it would commit later staged tensors.
         return receipt

@@ -37,6 +37,11 @@ class SavedUpdate:
     base: Model
     file: DeltaFile
     evaluation: Evaluation
+    update_id: str
+
+
+def get_update_id(version: int, digest: str, attempt_number: int = 1) -> str:
+    return f"version-{version}-{digest[:12]}" + (f"-{attempt_number}" if attempt_number > 1 else "")
 
 
 def save_update(
@@ -45,6 +50,7 @@ def save_update(
     trained: Mapping[str, Any],
     evaluation: Evaluation,
     upload_dtype: UploadDtype,
+    attempt_number: int = 1,
 ) -> None:
     """Write the delta atomically, or raise InvalidUpdateError and write nothing."""
     metadata = {
@@ -52,6 +58,7 @@ def save_update(
         "version": str(base.version),
         "digest": base.digest,
         "evaluation": json.dumps(asdict(validate_evaluation(evaluation))),
+        "attempt_number": str(attempt_number),
         **CHECKSUM_PLACEHOLDER,
     }
     blocks = create_delta_file(base, trained, upload_dtype, metadata).iterate_blocks()
@@ -91,7 +98,8 @@ def load_update(path: Path, upload_dtype: UploadDtype) -> SavedUpdate:
         if CHECKSUM_KEY not in metadata:
             file.validate()
         base = Model(int(metadata["version"]), metadata["digest"], {})
-        return SavedUpdate(base, file, Evaluation(**json.loads(metadata["evaluation"])))
+        update_id = get_update_id(base.version, base.digest, int(metadata.get("attempt_number", 1)))
+        return SavedUpdate(base, file, Evaluation(**json.loads(metadata["evaluation"])), update_id)
     except ConfigurationError:
         raise
     except (OSError, ValueError, KeyError, TypeError, InvalidUpdateError) as error:

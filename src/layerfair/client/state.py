@@ -59,16 +59,18 @@ def get_state_directory(kit: Kit, parent_directory: Path | None = None) -> Path:
         if _has_state(literal):
             return literal
         return _find_member_directory(kit, parent_directory.expanduser())
+    return select_default_directory(kit)[0]
+
+
+def select_default_directory(kit: Kit) -> tuple[Path, Path | None]:
+    """Return the default state directory, and the other possible one if that holds a state."""
     in_kit = _find_member_directory(kit, kit.directory / "state")
     in_home = _find_member_directory(kit, get_user_state_directory())
     is_in_kit, is_in_home = _has_state(in_kit), _has_state(in_home)
-    if os.access(in_kit.parent if in_kit.parent.exists() else kit.directory, os.W_OK):
-        return in_home if is_in_home and not is_in_kit else in_kit
-    if is_in_kit and not is_in_home and kit.member_id is not None:
-        logger.warning(
-            "the state in %s is not writable, so a new one starts in %s", in_kit, in_home
-        )
-    return in_home
+    paths = [path for path in (in_kit, in_kit.parent) if os.path.exists(path)] or [kit.directory]
+    if all(os.access(path, os.W_OK) for path in paths) and (is_in_kit or not is_in_home):
+        return in_kit, in_home if is_in_home else None
+    return in_home, in_kit if is_in_kit else None
 
 
 @contextmanager
@@ -137,9 +139,10 @@ class StateFile:
         if sys.platform == "win32":  # It cannot replace a file that a reader has open.
             with self.edit(timeout) as state:
                 return state
-        return self._load()
+        return self.load()
 
-    def _load(self) -> dict[str, Any]:
+    def load(self) -> dict[str, Any]:
+        """Like `read`, but never lock, for a directory that may be read-only."""
         try:
             state: dict[str, Any] = json.loads(self.path.read_bytes())
             format_version = state["format_version"]
@@ -162,7 +165,7 @@ class StateFile:
     def edit(self, timeout: float = math.inf) -> Iterator[dict[str, Any]]:
         """Yield the state under an exclusive lock, and save it if the caller changed it."""
         with lock_state(self.path.with_suffix(".lock"), timeout):
-            original = self._load()
+            original = self.load()
             state = dict(original)
             yield state
             if state != original:

@@ -20,7 +20,8 @@ from layerfair.client.errors import (
 )
 from layerfair.client.pool import ServerPool
 from layerfair.client.retries import prepare_retry
-from layerfair.client.state import StateFile, get_state_directory
+from layerfair.client.state import StateFile
+from layerfair.client.state_import import prepare_state_directory
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import is_server_url, load_kit
 from layerfair.protocol.moves import SERVERS_HEADER
@@ -60,7 +61,7 @@ class Transport:
         if self.kit.trust_system_certificates:
             context.load_default_certs()
         parent_directory = None if state_directory is None else Path(state_directory)
-        self.state_directory = get_state_directory(self.kit, parent_directory)
+        self.state_directory = prepare_state_directory(self.kit, parent_directory)
         self.state_file = StateFile(self.state_directory)
         state = self.state_file.read()
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
@@ -171,9 +172,9 @@ class Transport:
             lambda reply: reply.read_json(*required_keys), method, path, body, query, timeout
         )
 
-    def put_json(self, path: str, body: Any, timeout: float | None = None) -> None:
-        """Like `request_bytes`, for a route that answers with status 204."""
-        self._send_request(Connection.read_no_content, "PUT", path, body, None, timeout)
+    def put_evaluation(self, path: str, body: Any, timeout: float | None = None) -> None:
+        content = json.dumps(body).encode()
+        self.execute(f"PUT {path}", lambda call: call.put_evaluation(path, content), timeout)
 
     def get_status(
         self, timeout: float | None = None, first_url: str | None = None

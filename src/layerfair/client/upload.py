@@ -79,13 +79,8 @@ class Upload:
 
     def _send_evaluation(self, call: Call, content: bytes) -> None:
         """Save the whole evaluation. It precedes the header's, and the first one stands."""
-        headers = {"Content-Type": "application/json", "Content-Length": str(len(content))}
-        target = f"/v1/evaluations/{self._base_version}"
-        with (
-            suppress(EvaluationWindowClosedError),  # A duplicate update still gets its receipt.
-            call.open_response("PUT", target, headers, [content]) as connection,
-        ):
-            connection.read_no_content()
+        with suppress(EvaluationWindowClosedError):  # A duplicate update still gets its receipt.
+            call.put_evaluation(f"/v1/evaluations/{self._base_version}", content)
 
     def _send(self, call: Call) -> dict[str, Any]:
         if self._unsent_evaluation:

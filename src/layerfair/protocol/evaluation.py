@@ -8,6 +8,8 @@ from typing import Any
 
 from layerfair.errors import InvalidUpdateError
 
+# Distinguishes the status 204 of a saved evaluation from a proxy's.
+SAVED_HEADER = "Layerfair-Saved"
 MAX_CLASS_COUNT = 100
 MAX_SAMPLE_COUNT = 10**12
 MAX_LOSS = 1e30

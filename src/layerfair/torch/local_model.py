@@ -266,6 +266,12 @@ class TorchModel:
     def get_local_weights(self) -> Weights:
         return self._local_weights
 
+    def stage_local_weights(self, local_weights: Arrays) -> None:
+        with use_training_mode(self.state.module):
+            self.state.load_local_weights(local_weights)
+            self.stage_training()
+            self.commit_training()
+
     def stage_training(self) -> None:
         self.state.stage_local_weights()
 

@@ -1,5 +1,6 @@
 """The member loop for a PyTorch module, and loading of releases and versions for inference."""
 
+import math
 import time
 from collections.abc import Callable, Generator, Sequence
 from functools import partial
@@ -13,6 +14,7 @@ from layerfair.client.best_versions import find_state_directory, load_best_versi
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
 from layerfair.client.update_builder import Arrays
+from layerfair.client.version_tensors import find_undiscarded_tensors
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.torch.distributed import DistributedModel
@@ -97,6 +99,12 @@ def _generate_rounds(
         local_model.is_last_training = outcome == "last"
 
 
+def _start_timer(timeout: float | None) -> Callable[[], float | None]:
+    """Return a function that gives the timeout of a further request of the same call."""
+    started_at = time.monotonic()
+    return lambda: max(1.0, started_at + timeout - time.monotonic()) if timeout else None
+
+
 def load_released_model(
     kit_directory: str | PathLike[str],
     model: nn.Module,
@@ -107,14 +115,10 @@ def load_released_model(
 ) -> int:
     """Load the current release and return its number, or raise NoReleaseError before the first.
 
-    `local_tensors` get the values with which the member loop evaluated the release as a candidate,
-    or else their latest values.
+    `local_tensors` get the values with which the member loop evaluated the release, or else
+    their latest values.
     """
-    started_at = time.monotonic()
-
-    def get_remaining_seconds() -> float | None:
-        return max(1.0, started_at + timeout - time.monotonic()) if timeout else None
-
+    get_remaining_seconds = _start_timer(timeout)
     with Client(kit_directory, state_directory=state_directory) as client:
         release, directory = client.fetch_release(timeout), client.transport.state_directory
         if release is None:
@@ -150,10 +154,18 @@ def load_latest_model(
     state_directory: str | PathLike[str] | None = None,
 ) -> int:
     """Load the latest published weights and the saved `local_tensors`, and return the version."""
+    get_remaining_seconds = _start_timer(timeout)
     with Client(kit_directory, state_directory=state_directory) as client:
         state = ModuleState(model, local_tensors, client.transport.state_directory)
-        latest = client.fetch_model(timeout=timeout)
-    _load_for_inference(state, latest.published_weights, None)
+        latest, earlier = client.fetch_model(timeout=timeout), None
+        if state.local_names:  # The member loop may not have seen a rollback yet.
+            status = client.get_status(get_remaining_seconds())
+            seconds = get_remaining_seconds() or math.inf
+            earlier = find_undiscarded_tensors(
+                state.directory, latest.version, latest.digest, status, seconds
+            )
+    is_complete = earlier is not None and earlier.keys() == state.local_names
+    _load_for_inference(state, latest.published_weights, earlier if is_complete else None)
     return latest.version
 
 

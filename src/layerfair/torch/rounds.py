@@ -66,7 +66,11 @@ class Rounds(Generator[int, None, None]):
 
     def __del__(self) -> None:
         # Later than at the end of the `for` statement, the program may have changed the module.
-        if self._body and self._body.has_traced_end() and not self._body.is_at_header(_get_caller()):
+        if (
+            self._body
+            and self._body.has_traced_end()
+            and not self._body.is_at_header(_get_caller())
+        ):
             self._pop_body()
             logger.warning(
                 "the last training was not uploaded, because a wrapper such as islice ended the "

@@ -7,6 +7,7 @@ from pydantic_core import to_json
 
 from layerfair.archive.release_lookup import ReportKind
 from layerfair.errors import InvalidUpdateError, RequestError
+from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.protocol.release_headers import CANDIDATE_HEADER, RELEASE_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import BoundEvaluation
@@ -88,7 +89,7 @@ async def put_evaluations(request: web.Request) -> web.Response:
         None if document.get("release") is None else parse_field("release"),
         request[CALLER].credential_key,
     )
-    return web.Response(status=204)
+    return web.Response(status=204, headers={SAVED_HEADER: "true"})
 
 
 async def _identify_reader(request: web.Request) -> Reader:

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
+from layerfair.protocol.evaluation import SAVED_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
 from layerfair.rounds.members import confirm_member
@@ -119,4 +120,4 @@ async def put_evaluation(request: web.Request) -> web.Response:
     )
     bound = parse_evaluation(member_id, version, await read_json_object(request))
     await record_evaluation(request.app[NODE].metadata, bound, request[CALLER].credential_key)
-    return web.Response(status=204)
+    return web.Response(status=204, headers={SAVED_HEADER: "true"})
