@@ -12,6 +12,7 @@ from support.known_issues import check_promise, mark_known_issue
 from layerfair import FairAggregator, MemberUpdate
 from layerfair.aggregation import AggregatorState
 from layerfair.backup.renumbering import _shift_state
+from layerfair.tensors.gradients import Delta
 
 NAME = "n.running_mean"
 
@@ -238,3 +239,31 @@ def test_one_member_cannot_change_a_constant_batch_counter():
     updates = [MemberUpdate(f"m{index}", item, 0.5, 100) for index, item in enumerate(deltas)]
     result = FairAggregator(weights).aggregate(updates).weights
     assert (result[changing], result[constant]) == (100, 0)
+
+
+@pytest.mark.parametrize("strategy", ["projected", "average"])
+@pytest.mark.parametrize(
+    ("member_count", "sharing_count"), [(2, 1), (10, 1), (10, 2), (40, 2), (40, 39), (3, 0)]
+)
+def test_members_with_local_statistics_do_not_count_in_the_shared_ones(
+    strategy, member_count, sharing_count
+):
+    aggregator = create_aggregator(strategy=strategy)
+    local_updates = [
+        replace(update, delta=Delta({"n.weight": update.delta["n.weight"]}, local_names=[NAME]))
+        for update in (create_update(member, 0) for member in range(sharing_count, member_count))
+    ]
+    aggregator.aggregate(local_updates)
+    for value in (5, 7):
+        change = value - aggregator.weights[NAME][0]
+        updates = [create_update(member, change) for member in range(sharing_count)]
+        result = aggregator.aggregate(updates + local_updates)
+        assert result.weights[NAME][0] == pytest.approx(value if sharing_count else 0)
+        assert not result.outlier_member_ids
+
+
+def test_local_head_does_not_let_one_member_change_constant_statistics():
+    aggregator = create_aggregator()
+    delta = Delta({NAME: np.zeros(4)}, local_names=["n.weight"])
+    updates = [MemberUpdate(f"m{member}", delta, 0.5, 100) for member in range(1, 10)]
+    assert not aggregator.aggregate([create_update(0, 5), *updates]).weights[NAME].any()

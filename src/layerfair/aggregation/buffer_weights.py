@@ -10,13 +10,16 @@ import numpy as np
 
 from layerfair.aggregation.geometry import NEGLIGIBLE_RATIO
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
-from layerfair.aggregation.records import Assessment, BufferRound, FloatArray, RoundPlan
+from layerfair.aggregation.records import Assessment, BoolArray, BufferRound, FloatArray, RoundPlan
 
 
 def compute_buffer_weights(
-    plan: RoundPlan, assessment: Assessment
+    plan: RoundPlan, assessment: Assessment, is_shared: BoolArray | None = None
 ) -> tuple[FloatArray, tuple[BufferRound, ...]]:
-    """Return each row's weight before clipping, and the next `AggregatorState.buffer_rounds`."""
+    """Return each row's weight before clipping, and the next `AggregatorState.buffer_rounds`.
+
+    Only the rows in `is_shared`, by default all, get a weight.
+    """
     weights = np.zeros(len(plan.rows))
     if plan.restore_reason:
         return weights, ()
@@ -39,6 +42,9 @@ def compute_buffer_weights(
     if is_included.any():
         applied_counts = _count_applied_updates(counts_by_age)[latenesses[is_included]]
         replaced_share = float(np.sum(1 / np.maximum(max_span - applied_counts, is_included.sum())))
+    if is_shared is not None:
+        is_included &= is_shared[indexes]
+    if is_included.any():
         weights[indexes] = is_included * replaced_share / np.sum(1 / base_shares[is_included])
     latest = BufferRound(update_counts, median_span, max(0.0, 1 - replaced_share))
     return weights, (latest, *earlier)[: RECENT_ROUND_COUNT + max(map(len, counts_by_age))]

@@ -32,11 +32,11 @@ def average_buffer(
     layer: LayerShape,
     norms: FloatArray,
 ) -> LayerSolution:
-    """Average the live updates. The weight that clipping removes stays on their base versions."""
-    if not plan.rows:
-        return LayerSolution((), None)
+    """Average the rows in `is_live`. Weight that clipping removes stays on their base versions."""
+    if not is_live.any():
+        return LayerSolution((0.0,) * len(plan.rows), None)
     buffer = plan.state.buffers.get(layer.name, BufferState())
-    weights, _ = compute_buffer_weights(plan, assessment)
+    weights, _ = compute_buffer_weights(plan, assessment, is_live)
     outlier_ids: tuple[str, ...] = ()
     if plan.settings.strategy != "average":
         known_count = _count_known_members(plan, assessment)
@@ -76,7 +76,7 @@ def _record_norms(
     rows = list(zip(plan.rows, is_live, norms.tolist(), strict=True))
     live = {str(row.member_id): norm for row, is_included, norm in rows if is_included}
     # State of format 1 has stored updates but no norms.
-    stored = [(str(row.member_id), norm) for row, _, norm in rows if row.kind == "stored"]
+    stored = [(str(row.member_id), norm) for row, _, norm in rows if row.kind == "stored" and norm]
     earlier = [item for item in buffer.member_norms or stored if item[0] not in live]
     # Dishonest members could be half of a round of this size, but not of the members kept.
     max_sparse_count = min(2 * outlier_limit, known_count // 2)

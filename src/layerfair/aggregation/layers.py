@@ -91,7 +91,8 @@ def solve_layers(
     for index, layer in layers.items():
         if layer.is_buffer:
             norms = grams.compute_norms([index])
-            solutions[index] = average_buffer(plan, assessment, is_live, layer, norms)
+            is_shared = _select_sharing_rows(plan, index)
+            solutions[index] = average_buffer(plan, assessment, is_live & is_shared, layer, norms)
             continue
         group = solve_group([index])
         solutions[index] = group.solution
@@ -120,6 +121,14 @@ def solve_layers(
 def _select_live_rows(plan: RoundPlan, assessment: Assessment) -> BoolArray:
     outlier_ids = set(assessment.outlier_member_ids)
     return np.array([r.kind == "live" and r.member_id not in outlier_ids for r in plan.rows], bool)
+
+
+def _select_sharing_rows(plan: RoundPlan, layer_index: int) -> BoolArray:
+    is_shared = np.ones(len(plan.rows), bool)
+    is_shared[: len(plan.updates)] = [
+        layer_index not in u.local_buffer_indexes for u in plan.updates
+    ]
+    return is_shared
 
 
 def solve_trainable(

@@ -37,6 +37,8 @@ class UpdateSummary:
     loss: float | None
     sample_count: int
     base_version: int
+    # The buffer layers that the member keeps local. Its zeros there are no values.
+    local_buffer_indexes: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -129,7 +129,8 @@ async def _was_round_rejected(term: Term, number: int) -> bool:
 
 def summarize_updates(updates: Sequence[Update]) -> tuple[UpdateSummary, ...]:
     return tuple(
-        UpdateSummary(u.member_id, u.loss, u.sample_count, u.base_version) for u in updates
+        UpdateSummary(u.member_id, u.loss, u.sample_count, u.base_version, u.local_buffer_indexes)
+        for u in updates
     )
 
 

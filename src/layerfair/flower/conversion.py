@@ -142,3 +142,17 @@ def check_numeric_update(trained: Weights, base: Weights) -> None:
         is_bytes = array.ndim == 1 and array.itemsize == 1 and (array.view(np.uint8) > 1).any()
         if is_bytes and not np.array_equal(array, base.get(name, array)):
             raise InvalidUpdateError(f"array {name!r} holds bytes; {_SERIALIZED_MODEL_HINT}")
+
+
+def average_tied_arrays(trained: Weights, tied_names: Iterable[Sequence[str]]) -> Weights:
+    """Return the mean of each tied group whose float arrays differ, by name.
+
+    Flower lists a shared parameter once per name, and its privacy mods add noise to each copy.
+    """
+    means = {}
+    for names in tied_names:
+        first, *others = arrays = [trained[name].ravel() for name in names]
+        if first.dtype.kind == "f" and not all(np.array_equal(first, other) for other in others):
+            mean = np.mean(arrays, axis=0, dtype=np.float64).astype(first.dtype)
+            means |= {name: mean.reshape(trained[name].shape) for name in names}
+    return means

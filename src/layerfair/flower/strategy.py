@@ -41,6 +41,7 @@ from flwr.serverapp.strategy import Result
 from layerfair.errors import ConfigurationError, InvalidUpdateError, LayerfairError
 from layerfair.flower.clients import has_positional_keys
 from layerfair.flower.conversion import (
+    average_tied_arrays,
     check_numeric_model,
     check_numeric_update,
     decode_parameters,
@@ -136,6 +137,7 @@ class _FairRounds:
         evaluation = self.evaluations.get(client_id)
         if evaluation is None:
             raise InvalidUpdateError("the client returned no evaluation of the weights it trained")
+        trained = trained | average_tied_arrays(trained, self.aggregator.schema.tied_names)
         delta = {
             name: compute_delta(name, remove_load_rounding(trained[name], array), array)
             for name, array in base.items()

@@ -300,7 +300,7 @@ class FairAggregator:
         evaluation_summaries, evaluation_rejections = summarize_evaluations(evaluations or {})
         with open_thread_pool(self._thread_count) as map_tasks:
             summaries, live_rows, ignored_updates = admit_updates(
-                updates, read_delta, self.version, self._max_staleness, map_tasks
+                updates, read_delta, self.schema, self.version, self._max_staleness, map_tasks
             )
             inputs = replace(inputs, updates=summaries, evaluations=evaluation_summaries)
             plan = aggregation.plan_round(self.settings, self.state, inputs)

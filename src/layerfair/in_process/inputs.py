@@ -17,6 +17,8 @@ from layerfair.protocol.evaluation import (
     validate_sample_count,
     validate_score,
 )
+from layerfair.tensors import ModelSchema
+from layerfair.tensors.gradients import Delta
 
 Evaluations = Mapping[str, Evaluation | EvaluationSummary]
 
@@ -40,6 +42,7 @@ class MemberUpdate:
 def admit_updates(
     updates: Sequence[MemberUpdate | UpdateSummary],
     read_delta: Callable[[int], RowData],
+    schema: ModelSchema,
     latest_version: int,
     max_staleness: int,
     map_tasks: MapFunction,
@@ -51,9 +54,8 @@ def admit_updates(
 
     def validate_update(index: int) -> tuple[UpdateSummary, RowData] | str:
         try:
-            return _summarize_update(updates[index], latest_version, max_staleness), read_delta(
-                index
-            )
+            summary = _summarize_update(updates[index], schema, latest_version, max_staleness)
+            return summary, read_delta(index)
         except InvalidUpdateError as error:
             return str(error)
 
@@ -73,7 +75,10 @@ def admit_updates(
 
 
 def _summarize_update(
-    update: MemberUpdate | UpdateSummary, latest_version: int, max_staleness: int
+    update: MemberUpdate | UpdateSummary,
+    schema: ModelSchema,
+    latest_version: int,
+    max_staleness: int,
 ) -> UpdateSummary:
     """Return the update's scalars as built-in types, or raise InvalidUpdateError."""
     _validate_member_id(update.member_id)
@@ -85,11 +90,19 @@ def _summarize_update(
             f"base_version must be an integer from {oldest_version} to {latest_version} "
             f"(max_staleness={max_staleness}), received {base_version!r:.80}"
         )
+    if isinstance(update, UpdateSummary):
+        local_indexes = update.local_buffer_indexes
+    else:
+        delta = update.delta
+        local_indexes = (
+            schema.find_local_buffers(delta.local_names) if isinstance(delta, Delta) else ()
+        )
     return UpdateSummary(
         str(update.member_id),
         validate_score("loss", update.loss),
         validate_sample_count(update.sample_count),
         int(base_version),
+        local_indexes,
     )
 
 

@@ -24,6 +24,8 @@ DEFAULT_STEP_ENCODING: StepEncoding = "int4"
 ENCODING_METADATA_KEY = "layerfair.encoding"
 # Maps the name of a tensor that the file omits to that of a tensor with the same bytes.
 ALIASES_METADATA_KEY = "layerfair.aliases"
+# A JSON array of the tensors that the member keeps local, and whose changes are therefore zeros.
+LOCAL_METADATA_KEY = "layerfair.local"
 STEP_MEDIA_TYPE = "application/vnd.layerfair.steps"
 # In a download of steps: the one of the `held_digest` values to which they apply.
 BASE_DIGEST_HEADER = "Layerfair-Base-Digest"

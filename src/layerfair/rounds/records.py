@@ -141,6 +141,7 @@ class Update(UpdateInput):
     """In an admission: how many of the member's updates the round has admitted, with this one."""
     is_revoked: bool = False
     """In an admission: whether the member was revoked after sending this update."""
+    local_buffer_indexes: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -38,6 +38,7 @@ class Submission:
     base: BoundEvaluation
     credential_key: str
     update_direction: UpdateDirection = "weights"
+    local_buffer_indexes: tuple[int, ...] = ()
 
     def list_keys(self) -> list[str]:
         return [
@@ -107,6 +108,7 @@ def plan_admission(
         reference=reference,
         encoding=get_row_encoding(reference.object_id) or "float32",
         update_direction=submission.update_direction,
+        local_buffer_indexes=submission.local_buffer_indexes,
     )
     update_key = keys.build_key(keys.UPDATES, base.member_id, submission.update_id)
     admission_key = submission.get_admission_key(snapshot)

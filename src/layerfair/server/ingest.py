@@ -135,7 +135,11 @@ async def ingest_update(
     stream: UpdateStream,
     is_resumed: bool,
 ) -> Receipt:
-    submission = replace(submission, update_direction=stream.file.direction)
+    submission = replace(
+        submission,
+        update_direction=stream.file.direction,
+        local_buffer_indexes=stream.file.local_buffer_indexes,
+    )
 
     async def store_and_admit() -> Receipt:
         reference = create_row_reference("update", node.schema, stream.file.encoding)

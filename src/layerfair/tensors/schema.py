@@ -8,7 +8,7 @@ file streams in coordinate order.
 import bisect
 import json
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Literal
@@ -95,10 +95,21 @@ class ModelSchema:
         return {tensor.name: tensor for tensor in self.tensors}
 
     @cached_property
+    def tied_names(self) -> list[list[str]]:
+        """The groups that were declared tied, so that every update must change them alike."""
+        return list(json.loads(self.header_metadata.get(TIED_METADATA_KEY, "[]")))
+
+    @cached_property
     def tied_pairs(self) -> list[tuple[str, str]]:
-        """Names of tensors that were declared tied, so that every update must change them alike."""
-        groups = json.loads(self.header_metadata.get(TIED_METADATA_KEY, "[]"))
-        return [(first, name) for first, *others in groups for name in others]
+        return [(first, name) for first, *others in self.tied_names for name in others]
+
+    def find_local_buffers(self, local_names: Container[str]) -> tuple[int, ...]:
+        """Return the indexes of the buffer layers that have only tensors in `local_names`."""
+        return tuple(
+            index
+            for index, layer in enumerate(self.layers)
+            if layer.is_buffer and all(name in local_names for name in layer.tensor_names)
+        )
 
     def is_quantized(self, tensor: TensorSpec, min_size: int = MIN_QUANTIZED_SIZE) -> bool:
         """Return whether compact encodings round `tensor`. Buffers and small ones stay exact."""

@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import replace
 from functools import lru_cache
 from typing import Any
@@ -11,7 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.errors import InvalidUpdateError
-from layerfair.protocol.encodings import ALIASES_METADATA_KEY, ENCODING_METADATA_KEY
+from layerfair.protocol.encodings import (
+    ALIASES_METADATA_KEY,
+    ENCODING_METADATA_KEY,
+    LOCAL_METADATA_KEY,
+)
 from layerfair.protocol.update_direction import DIRECTION_METADATA_KEY, parse_update_direction
 from layerfair.tensors.deltas import (
     check_delta_layout,
@@ -76,6 +81,16 @@ def _resolve_aliases(header: Header) -> dict[str, TensorLocation]:
     return aliases | header.locations
 
 
+def _parse_local_names(header: Header) -> set[str]:
+    text = header.metadata.get(LOCAL_METADATA_KEY, "[]")
+    with suppress(ValueError, RecursionError):
+        if isinstance(names := json.loads(text), list) and all(isinstance(n, str) for n in names):
+            return set(names)
+    raise InvalidUpdateError(
+        f"metadata {LOCAL_METADATA_KEY!r} must be a JSON array of names, received {text!r:.200}"
+    )
+
+
 @lru_cache(maxsize=1024)
 def _merge_pieces(tiling: Tiling, encoding: Encoding, tile_indexes: range) -> tuple[Piece, ...]:
     """Return the tiles' pieces, joining those of one tensor that no padding separates."""
@@ -101,6 +116,7 @@ class UpdateFile:
             header.metadata.get(DIRECTION_METADATA_KEY, "weights"),
             f"metadata {DIRECTION_METADATA_KEY!r}",
         )
+        self.local_buffer_indexes = schema.find_local_buffers(_parse_local_names(header))
         self._tiling = get_tiling(schema)
         self.tile_size = self._tiling.tile_sizes[self.encoding]
         self._schema, self._descriptor = schema, descriptor
