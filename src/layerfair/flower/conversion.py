@@ -149,7 +149,7 @@ def average_tied_arrays(trained: Weights, tied_names: Iterable[Sequence[str]]) -
 
     Flower lists a shared parameter once per name, and its privacy mods add noise to each copy.
     """
-    means = {}
+    means: Weights = {}
     for names in tied_names:
         first, *others = arrays = [trained[name].ravel() for name in names]
         if first.dtype.kind == "f" and not all(np.array_equal(first, other) for other in others):
