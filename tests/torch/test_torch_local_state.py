@@ -125,3 +125,26 @@ def test_a_member_may_separate_tensors_that_the_published_model_ties(tmp_path, m
         weights = client.fetch_model(after_version=0, timeout=60).weights
     assert np.array_equal(weights["encoder.weight"], weights["decoder.weight"])
     assert not np.array_equal(weights["encoder.weight"], base.weights["encoder.weight"])
+
+
+@pytest.mark.parametrize("mode", ["gradient", "weights", "recorded"])
+def test_local_statistics_do_not_count_in_the_shared_ones(tmp_path, mode):
+    options = {"local_tensors": ["norm.running_*"]}
+    with (
+        create_cluster(tmp_path, model := Network(), min_updates=2) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        if mode == "recorded":
+            with adapter.record_update(model, **options) as update:
+                train(model)
+            client.submit_delta(client.fetch_model(), update.delta, evaluate(model))
+        else:
+            options["update_direction"] = mode
+            adapter.run_member(kit_directory, model, train, evaluate, once=True, **options)
+        model = Network()
+        for _ in adapter.iterate_rounds(cluster.member_kits["b"], model, evaluate, once=True):
+            train(model)
+            expected = copy_state(model)
+        published = client.fetch_model(after_version=0, timeout=60).weights
+    for name in ("norm.running_mean", "norm.running_var"):
+        np.testing.assert_allclose(published[name], expected[name], atol=1e-6)

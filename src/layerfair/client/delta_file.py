@@ -1,7 +1,7 @@
 """The safetensors file of an update: `trained - base`, exact or quantized."""
 
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any, Literal
 
 import numpy as np
@@ -12,7 +12,12 @@ from layerfair.client.buffers import allocate_buffer
 from layerfair.client.connection import Buffer
 from layerfair.client.download import Model
 from layerfair.errors import InvalidUpdateError
-from layerfair.protocol.encodings import ALIASES_METADATA_KEY, ENCODING_METADATA_KEY, Encoding
+from layerfair.protocol.encodings import (
+    ALIASES_METADATA_KEY,
+    ENCODING_METADATA_KEY,
+    LOCAL_METADATA_KEY,
+    Encoding,
+)
 from layerfair.protocol.update_direction import DIRECTION_METADATA_KEY
 from layerfair.tensors import check_delta_layout, compute_delta
 from layerfair.tensors.deltas import convert_to_array
@@ -95,10 +100,12 @@ def create_delta_file(
     trained_weights: Mapping[str, Any],
     upload_dtype: UploadDtype,
     metadata: Mapping[str, str] | None = None,
+    local_names: Collection[str] = (),
 ) -> DeltaFile:
     """Return the update of `model` without its frozen tensors, or raise InvalidUpdateError.
 
-    A `Delta` is sent as it is, and other `trained_weights` minus the published weights.
+    A `Delta` is sent as it is, and other `trained_weights` minus the published weights. The file
+    names as local the published tensors that a `Delta` omits, and those in `local_names`.
     """
     if not isinstance(trained_weights, Mapping):
         raise InvalidUpdateError(
@@ -113,7 +120,9 @@ def create_delta_file(
         for names in model.tied_groups:  # A local tensor's published one follows its tied partner.
             if shared := [trained_weights[name] for name in names if name in trained_weights]:
                 omitted |= {name: shared[0] for name in names if name in omitted}
-        trained_weights = omitted | trained_weights
+        trained_weights, local_names = omitted | trained_weights, {*local_names, *omitted}
+    if local_names:
+        metadata[LOCAL_METADATA_KEY] = json.dumps(sorted(local_names))
     trained = {name: convert_to_array(name, value) for name, value in trained_weights.items()}
     trained = {name: base[name] for name in model.frozen_names} | trained
     check_delta_layout(

@@ -30,6 +30,10 @@ class LocalModel(Protocol):
         """Return the tensors that stay with the member, as they were evaluated."""
         return {}
 
+    def list_local_names(self) -> list[str]:
+        """Return the published names of the tensors that stay with the member."""
+        return []
+
     def stage_local_weights(self, local_weights: Mapping[str, Any]) -> None:
         """Replace the local tensors, and write them to `STAGED_FILE_NAME`."""
         return

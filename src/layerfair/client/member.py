@@ -273,7 +273,8 @@ class _MemberLoop:
     def _write_outbox(self, base: Model, trained: Arrays, evaluation: Evaluation) -> None:
         attempt_number, dtype = self.rejection_counts[base.version] + 1, self.client.upload_dtype
         trained = join_tied_changes(base, trained)
-        save_update(self._outbox_path, base, trained, evaluation, dtype, attempt_number)
+        names = self.local_model.list_local_names()
+        save_update(self._outbox_path, base, trained, evaluation, dtype, attempt_number, names)
 
     def _send_saved_update(self) -> Receipt | None:
         if not self._outbox_path.exists():

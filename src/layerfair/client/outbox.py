@@ -3,7 +3,7 @@
 import json
 import logging
 import sys
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -51,6 +51,7 @@ def save_update(
     evaluation: Evaluation,
     upload_dtype: UploadDtype,
     attempt_number: int = 1,
+    local_names: Collection[str] = (),
 ) -> None:
     """Write the delta atomically, or raise InvalidUpdateError and write nothing."""
     metadata = {
@@ -61,7 +62,7 @@ def save_update(
         "attempt_number": str(attempt_number),
         **CHECKSUM_PLACEHOLDER,
     }
-    blocks = create_delta_file(base, trained, upload_dtype, metadata).iterate_blocks()
+    blocks = create_delta_file(base, trained, upload_dtype, metadata, local_names).iterate_blocks()
     with translate_write_errors(path), stage_file(path) as temporary_path:
         with temporary_path.open("wb") as file:
             file.writelines(blocks)

@@ -266,6 +266,9 @@ class TorchModel:
     def get_local_weights(self) -> Weights:
         return self._local_weights
 
+    def list_local_names(self) -> list[str]:
+        return [n for n in self._published_weights if normalize_name(n) in self.state.local_names]
+
     def stage_local_weights(self, local_weights: Arrays) -> None:
         with use_training_mode(self.state.module):
             self.state.load_local_weights(local_weights)
