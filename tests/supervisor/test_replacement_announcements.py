@@ -119,6 +119,19 @@ def test_silent_machine_is_not_retired_while_another_needs_its_shards(
         wait_until(has_taken_over, 180)
 
 
+def test_empty_machine_does_not_retire_one_of_two_servers(tmp_path, create_replacement):
+    with start_cluster(tmp_path, server_count=2, round_seconds=0.05) as cluster:
+        _, old = cluster.servers
+        wait_until_healthy(cluster)
+        member = connect_members(cluster)[0]
+        new = create_replacement(cluster, "server-2")
+        new.start()
+        wait_until(lambda: not (old.is_running() and new.is_running()), 180)
+        assert old.is_running()
+        assert "cluster replace server-2 --cancel" in new.log_path.read_text()
+        member.complete_round()
+
+
 def test_empty_disk_of_the_first_release_learns_the_addresses_of_replaced_peers(
     tmp_path, create_replacement
 ):

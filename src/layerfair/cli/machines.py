@@ -92,8 +92,9 @@ def replace_server(
     )
     if len(config.servers) < 3:
         typer.echo(
-            "With fewer than three servers, no majority remains to recover from: "
-            "restore a backup, or for a single server copy its data directory too."
+            "With fewer than three servers, no majority remains to recover from, so an empty "
+            "disk cannot join. Use `layerfair move prepare` instead, restore a backup, or for a "
+            "single server copy its data directory too."
         )
     else:
         typer.echo(

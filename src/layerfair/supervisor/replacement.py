@@ -56,6 +56,16 @@ def _check_redundancy(
         )
 
 
+def _check_remaining_majority(address: ServerAddress, server_count: int) -> None:
+    """An empty disk joins through the other servers, after its predecessor has exited."""
+    if server_count - 1 < get_majority_count(server_count):
+        raise ConfigurationError(
+            f"{address.name} cannot be replaced by a machine with an empty disk, because one of "
+            f"{server_count} servers is no majority. Run `layerfair cluster replace "
+            f"{address.name} --cancel`, and change the machine with `layerfair move prepare`"
+        )
+
+
 def _check_other_generations(peers: Peers, committed: Mapping[str, int]) -> None:
     """With the address of an unused replacement, a rejoin could remove a running etcd member."""
     for server in peers.list_others():
@@ -77,6 +87,8 @@ async def announce_machine(
     peers.learn_addresses(state.addresses)
     committed = {item.name: item.generation for item in state.addresses}
     if address.generation > committed.get(address.name, 0):
+        if not has_previous_disk:
+            _check_remaining_majority(address, len(peers.servers))
         _check_other_generations(peers, committed)
         _check_redundancy(config, peers, reports := await peers.fetch_reports(), has_previous_disk)
         server_names = [server.name for server in peers.servers]
