@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import threading
 from dataclasses import replace
 
 import ml_dtypes
@@ -17,6 +18,7 @@ from layerfair.config import RoundSettings
 from layerfair.tensors.model_file import FROZEN_METADATA_KEY, map_weights, write_model
 from layerfair.verification import Event, Fault, Workload, check_history, load_history
 from layerfair.verification.gaps import measure_gaps
+from layerfair.verification.member import WorkloadMember
 
 ROUND_COUNT = 12
 
@@ -308,7 +310,20 @@ def test_frozen_tensors_and_narrow_dtypes_are_replayed(tmp_path):
     assert check_history(history).violations == []
 
 
-def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path):
+def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path, monkeypatch):
+    download_slots, refresh_model = threading.Semaphore(4), WorkloadMember.refresh_model
+
+    def refresh_model_in_slot(*arguments, **options):
+        with download_slots:
+            refresh_model(*arguments, **options)
+
+    def roll_back(index, counter_name):
+        number, query = admin.get_status()["open_round"], {"request_id": str(index)}
+        admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
+        expected = number + (counter_name == "open_round")
+        wait_until(lambda: admin.get_status()[counter_name] >= expected, interval=0)
+
+    monkeypatch.setattr(WorkloadMember, "refresh_model", refresh_model_in_slot)
     with (
         start_cluster(tmp_path, create_weights(), member_count=4, round_seconds=0.2) as cluster,
         Transport(cluster.admin_kit) as admin,
@@ -316,9 +331,15 @@ def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path):
     ):
         workload.wait_for_rounds(2)
         for index in range(12):
-            number, query = admin.get_status()["open_round"], {"request_id": str(index)}
-            admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
-            wait_until(lambda number=number: admin.get_status()["open_round"] > number, interval=0)
+            roll_back(index, "open_round")
+        # On a slow machine, the members may have evaluated each of those versions.
+        for _ in range(4):
+            download_slots.acquire()
+        try:
+            for index in range(12, 15):
+                roll_back(index, "published_version")
+        finally:
+            download_slots.release(4)
         workload.wait_for_rounds(2)
     history = load_history(tmp_path / "history")
     assert any(report["evaluation_count"] == 0 for report in history.final_reports.values())
