@@ -1,17 +1,30 @@
-"""Reads from etcd's database file, in bbolt's format, the last log index that it has applied."""
+"""Reads etcd's database file, in bbolt's format, which has no checksums for its pages."""
 
 import os
+import re
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 
-_PAGE_HEADER = struct.Struct("<8xHHI")  # Flags, element count, overflow page count.
+from layerfair.supervisor.raft_log import decode_varint
+
+_PAGE_HEADER = struct.Struct("<QHHI")  # ID, flags, element count, overflow page count.
 _META = struct.Struct("<8xI4xQ24xQQ")  # Page size, root page, transaction ID, checksum.
 _BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
-_LEAF_ELEMENT = struct.Struct("<4xIII")  # Key offset, key size, value size.
+_LEAF_ELEMENT = struct.Struct("<IIII")  # Flags, key offset, key size, value size.
 _BUCKET_HEADER = struct.Struct("<Q8x")  # The root page, or 0 if that page follows inline.
-_BRANCH_FLAG = 1
-_MAX_TREE_DEPTH = 8
-_MAX_PAGE_BYTES = 2**24
+_BRANCH_FLAG, _LEAF_FLAG = 1, 2
+_MAX_TREE_DEPTH = 16
+_MAX_PAGE_BYTES = 2**27
+_VARINT = rb"[\x80-\xff]{0,9}[\x00-\x7f]"
+# The fields of a key's revision between the key and the value: created, modified and version.
+_COUNTERS_PATTERN = re.compile(rb"\x10%b\x18(%b)\x20%b" % ((_VARINT,) * 3))
+_LEASE_PATTERN = re.compile(rb"(\x30%b)?" % _VARINT)
+_REVISION_PATTERN = re.compile(rb"(.{8})_.{8}(t?)", re.DOTALL)
+
+
+class _MalformedError(Exception):
+    pass
 
 
 def _compute_fnv1a(content: bytes) -> int:
@@ -21,53 +34,137 @@ def _compute_fnv1a(content: bytes) -> int:
     return digest
 
 
+def _list_elements(page: bytes) -> list[tuple[bytes, bytes | int, bool]]:
+    """Return each key, its value or child page, and whether the value is a bucket.
+
+    bbolt writes keys and values without gaps, so a wrong count, offset or size shows.
+    """
+    _, flags, element_count, _ = _PAGE_HEADER.unpack_from(page)
+    if flags not in (_BRANCH_FLAG, _LEAF_FLAG):
+        raise _MalformedError(f"a page has the flags {flags}")
+    elements: list[tuple[bytes, bytes | int, bool]] = []
+    data_offset = _PAGE_HEADER.size + element_count * _LEAF_ELEMENT.size
+    for offset in range(_PAGE_HEADER.size, data_offset, _LEAF_ELEMENT.size):
+        child_id, bucket_flag, value_size = 0, 0, 0
+        if flags == _BRANCH_FLAG:
+            key_offset, key_size, child_id = _BRANCH_ELEMENT.unpack_from(page, offset)
+        else:
+            bucket_flag, key_offset, key_size, value_size = _LEAF_ELEMENT.unpack_from(page, offset)
+        key_end = data_offset + key_size
+        if (
+            offset + key_offset != data_offset
+            or key_end + value_size > len(page)
+            or bucket_flag > 1
+        ):
+            raise _MalformedError(f"the {element_count} elements of a page do not fit together")
+        value = child_id if flags == _BRANCH_FLAG else page[key_end : key_end + value_size]
+        elements.append((page[data_offset:key_end], value, bool(bucket_flag)))
+        data_offset = key_end + value_size
+    return elements
+
+
+def _is_revision_valid(key: bytes, message: bytes) -> bool:
+    """Check an entry of etcd's bucket `key`: a revision, and a protobuf message of its write."""
+    if not (revision := _REVISION_PATTERN.fullmatch(key)) or message[0] != 0x0A:
+        return False
+    offset = sum(decode_varint(message, 1))
+    if revision[2]:  # A deletion.
+        return offset == len(message)
+    if not (counters := _COUNTERS_PATTERN.match(message, offset)):
+        return False
+    if message.startswith(b"\x2a", offset := counters.end()):
+        offset = sum(decode_varint(message, offset + 1))
+    is_complete = offset <= len(message) and _LEASE_PATTERN.fullmatch(message, offset)
+    return bool(is_complete) and decode_varint(counters[1], 0)[0] == int.from_bytes(revision[1])
+
+
 class _BoltFile:
-    """Raises LookupError or struct.error if the file is malformed."""
+    """Raises _MalformedError, IndexError or struct.error if the file is malformed."""
 
     def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
         self._page_size = self._read_meta(0)[1]
-        self.root_page = self.read_page(max(map(self._read_meta, (0, self._page_size)))[2])
+        self.root_id = max(map(self._read_meta, (0, self._page_size)))[2]
+        """0 if the file has no valid header, as before etcd has written one."""
+        self.page_id = 0
+        """Of the page that was read last."""
 
     def _read_meta(self, offset: int) -> tuple[int, int, int]:
         """Return the transaction ID, or -1 if the page is torn, the page size and the root."""
         content = os.pread(self._descriptor, _META.size, offset + _PAGE_HEADER.size)
-        page_size, root_id, transaction_id, checksum = _META.unpack(content)
+        page_size, root_id, transaction_id, checksum = _META.unpack(content.ljust(_META.size))
         if checksum != _compute_fnv1a(content[:-8]):
             return -1, os.sysconf("SC_PAGE_SIZE"), 0
         return transaction_id, page_size, root_id
 
-    def read_page(self, page_id: int) -> bytes:
+    def _read_page(self, page_id: int) -> bytes:
+        self.page_id = page_id
         offset = min(page_id * self._page_size, os.fstat(self._descriptor).st_size)
         header = _PAGE_HEADER.unpack(os.pread(self._descriptor, _PAGE_HEADER.size, offset))
-        size = min((1 + header[2]) * self._page_size, _MAX_PAGE_BYTES)
+        if header[0] != page_id:
+            raise _MalformedError(f"a page has the ID {header[0]}")
+        size = min((1 + header[3]) * self._page_size, _MAX_PAGE_BYTES)
         return os.pread(self._descriptor, size, offset)
 
-    def find_value(self, page: bytes, key: bytes) -> bytes:
-        for _ in range(_MAX_TREE_DEPTH):
-            flags, element_count, _ = _PAGE_HEADER.unpack_from(page)
-            element = _BRANCH_ELEMENT if flags == _BRANCH_FLAG else _LEAF_ELEMENT
-            child_ids = []
-            for index in range(element_count):
-                offset = _PAGE_HEADER.size + index * element.size
-                key_offset, key_size, value = element.unpack_from(page, offset)
-                key_end = offset + key_offset + key_size
-                if flags != _BRANCH_FLAG and page[key_end - key_size : key_end] == key:
-                    return page[key_end : key_end + value]
-                if flags == _BRANCH_FLAG and page[key_end - key_size : key_end] <= key:
-                    child_ids.append(value)
-            page = self.read_page(child_ids[-1])
-        raise KeyError(key)
+    def _walk_tree(
+        self, page: bytes, min_key: bytes = b"", key_limit: bytes | None = None, depth: int = 0
+    ) -> Iterator[tuple[bytes, bytes, bool]]:
+        elements = _list_elements(page)
+        if depth > _MAX_TREE_DEPTH or (depth and not elements):
+            raise _MalformedError("a branch leads to no key")
+        next_keys = [*(key for key, _, _ in elements[1:]), key_limit]
+        for (key, value, is_bucket), next_key in zip(elements, next_keys, strict=False):
+            if key < min_key or (next_key is not None and key >= next_key):
+                raise _MalformedError("the keys are out of order")
+            if isinstance(value, int):
+                yield from self._walk_tree(self._read_page(value), key, next_key, depth + 1)
+            else:
+                yield key, value, is_bucket
+
+    def list_buckets(self) -> dict[bytes, bytes]:
+        entries = self._walk_tree(self._read_page(self.root_id)) if self.root_id else ()
+        return {name: bucket for name, bucket, is_bucket in entries if is_bucket}
+
+    def walk_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes, bool]]:
+        (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
+        return self._walk_tree(
+            self._read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]
+        )
 
 
 def read_applied_index(path: Path) -> int:
-    """Return `consistent_index`, or 0 if it is absent. etcd reports a malformed file itself."""
+    """Return `consistent_index`, or 0 if it is absent or the file is malformed."""
     try:
         with path.open("rb") as file:
             database = _BoltFile(file.fileno())
-            bucket = database.find_value(database.root_page, b"meta")
-            (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
-            page = database.read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]
-            return int.from_bytes(database.find_value(page, b"consistent_index"), "big")
-    except (FileNotFoundError, LookupError, struct.error):
+            entries = database.walk_bucket(database.list_buckets()[b"meta"])
+            return int.from_bytes({key: value for key, value, _ in entries}[b"consistent_index"])
+    except (FileNotFoundError, LookupError, struct.error, _MalformedError):
         return 0
+
+
+def _check_buckets(database: _BoltFile) -> None:
+    buckets = database.list_buckets()
+    if (b"key" in buckets) != (b"meta" in buckets):  # etcd creates them in one transaction.
+        raise _MalformedError("a bucket is missing")
+    for name, bucket in buckets.items():
+        for key, value, is_bucket in database.walk_bucket(bucket):
+            if name == b"key" and (is_bucket or not _is_revision_valid(key, value)):
+                raise _MalformedError(f"the entry {key.hex()} is invalid")
+
+
+def find_structural_damage(path: Path) -> str | None:
+    """Describe damage that hides or changes keys without failing a value's checksum.
+
+    While etcd runs, a single result can also come from a page that it has reused.
+    """
+    try:
+        with path.open("rb") as file:
+            database = _BoltFile(file.fileno())
+            try:
+                _check_buckets(database)
+            except (IndexError, struct.error, _MalformedError) as error:
+                return f"the etcd database is malformed at page {database.page_id}: {error}"
+    except FileNotFoundError:  # etcd builds it from its log, or reports that it cannot.
+        pass
+    return None

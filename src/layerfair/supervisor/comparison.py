@@ -5,10 +5,10 @@ etcd's own check raises an alarm that stops the whole cluster; this one costs a 
 
 import random
 from collections.abc import Mapping
-from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 
+from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerAddress
 from layerfair.errors import UnavailableError
@@ -27,6 +27,10 @@ class _Relation(Enum):
     OTHER_HASH = auto()
     LOWER_REVISIONS = auto()
     OTHER_REVISIONS = auto()
+    UNKNOWN = auto()
+    CORRUPT_HERE = auto()
+    CORRUPT_THERE = auto()
+    SAME_AS_MALFORMED = auto()
 
 
 class Outcome(Enum):
@@ -35,7 +39,7 @@ class Outcome(Enum):
     UNKNOWN = auto()
     DISPUTED = auto()  # Peers differ, and nothing shows which database is damaged.
     OUTVOTED = auto()
-    CORRUPT = auto()  # A value fails its checksum here, and passes it on a peer.
+    CORRUPT = auto()  # The file is malformed, or a value fails its checksum only here.
 
 
 @dataclass(frozen=True)
@@ -87,34 +91,67 @@ async def _do_peers_agree(peers: Peers, servers: list[ServerAddress]) -> bool:
     return False
 
 
+async def _judge_peer(
+    address: ServerAddress, store: EtcdStore, peers: Peers, voter: ServerAddress, report: PeerReport
+) -> _Relation:
+    """Snapshots copy damage, so a peer with a damaged database neither confirms nor outvotes."""
+    try:
+        relation = await _compare_members(peers, address, store, voter)
+        is_similar = relation in (_Relation.EQUAL, _Relation.SAME_REVISIONS)
+        if report.is_database_malformed:
+            return _Relation.SAME_AS_MALFORMED if is_similar else _Relation.CORRUPT_THERE
+        if is_similar:
+            return relation
+        async with peers.connect_to_server(voter) as peer_store:
+            peer_corrupt_keys = await list_corrupt_keys(peer_store)
+        if await list_corrupt_keys(store) - peer_corrupt_keys:
+            return _Relation.CORRUPT_HERE
+    except UnavailableError:
+        return _Relation.UNKNOWN
+    if peer_corrupt_keys:
+        return _Relation.CORRUPT_THERE if relation is _Relation.OTHER_HASH else _Relation.UNKNOWN
+    return relation
+
+
 async def compare_with_peers(
     address: ServerAddress, store: EtcdStore, peers: Peers, reports: Mapping[str, PeerReport]
 ) -> Comparison:
-    """Ask one voter after another until one agrees, since each hash reads a whole database."""
-    voters = peers.list_voters(reports)
-    outcome, differing, better_name = Outcome.UNKNOWN, [], None
-    for voter in random.sample(voters, len(voters)):
-        with suppress(UnavailableError):
-            relation = await _compare_members(peers, address, store, voter)
-            if relation is _Relation.EQUAL:
-                return Comparison(Outcome.AGREED)
-            if relation is _Relation.SAME_REVISIONS:
-                outcome = Outcome.PARTLY_AGREED
-                continue
-            async with peers.connect_to_server(voter) as peer_store:
-                peer_corrupt_keys = await list_corrupt_keys(peer_store)
-            if await list_corrupt_keys(store) - peer_corrupt_keys:
-                return Comparison(Outcome.CORRUPT, (voter.name,), voter.name)
-            # Snapshots copy damage, so peers with a corrupt value never outvote this server.
-            if peer_corrupt_keys:
-                outcome = Outcome.AGREED if relation is _Relation.OTHER_HASH else outcome
-                continue
-            differing.append(voter)
-            is_verified = reports[voter.name].database_state == "verified"
-            if is_verified or relation is _Relation.LOWER_REVISIONS:
-                better_name = voter.name
+    """Ask only as many voters as a majority needs, since each hash reads a whole database."""
+    voters = [
+        voter
+        for voter in peers.list_voters(reports)
+        if reports[voter.name].is_database_malformed is not None
+    ]
+    random.shuffle(voters)
+    relations: dict[ServerAddress, _Relation] = {}
+
+    def list_peers(*selected: _Relation) -> list[ServerAddress]:
+        return [voter for voter, relation in relations.items() if relation in selected]
+
+    needed_count = get_majority_count(len(peers.servers)) - 1
+    while batch := voters[len(relations) :][: needed_count - len(list_peers(_Relation.EQUAL))]:
+        results = await gather_or_cancel(
+            _judge_peer(address, store, peers, voter, reports[voter.name]) for voter in batch
+        )
+        relations.update(zip(batch, results, strict=True))
+    for voter in list_peers(_Relation.CORRUPT_HERE):
+        return Comparison(Outcome.CORRUPT, (voter.name,), voter.name)
+    differing = list_peers(
+        _Relation.OTHER_HASH, _Relation.LOWER_REVISIONS, _Relation.OTHER_REVISIONS
+    )
+    better_name = None
+    for voter in differing:
+        is_verified = reports[voter.name].database_state == "verified"
+        if is_verified or relations[voter] is _Relation.LOWER_REVISIONS:
+            better_name = voter.name
+    similar = list_peers(_Relation.EQUAL, _Relation.SAME_REVISIONS)
     if await _do_peers_agree(peers, differing):
         outcome = Outcome.OUTVOTED
-    elif differing and outcome is Outcome.UNKNOWN:
+    elif differing and len(similar) < needed_count:
         outcome = Outcome.DISPUTED
-    return Comparison(outcome, tuple(sorted(server.name for server in differing)), better_name)
+    elif list_peers(_Relation.EQUAL, _Relation.CORRUPT_THERE):
+        outcome = Outcome.AGREED
+    else:
+        outcome = Outcome.PARTLY_AGREED if similar else Outcome.UNKNOWN
+    suspects = differing + list_peers(_Relation.CORRUPT_THERE, _Relation.SAME_AS_MALFORMED)
+    return Comparison(outcome, tuple(sorted(server.name for server in suspects)), better_name)

@@ -16,10 +16,10 @@ from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.supervisor import etcd_cluster
-from layerfair.supervisor.bolt_file import read_applied_index
+from layerfair.supervisor.bolt_file import find_structural_damage, read_applied_index
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_proof import describe_recovery
-from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
+from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory, has_raft_log
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
 from layerfair.supervisor.raft_log import read_log_end
@@ -42,13 +42,17 @@ def find_rollback(record: DiskRecord, reports: Iterable[PeerReport]) -> str | No
     return None
 
 
-async def _check_log(config: ServerConfig, record: DiskRecord) -> tuple[str | None, bool]:
+async def _check_files(
+    config: ServerConfig, disk: LocalDisk, record: DiskRecord
+) -> tuple[str | None, bool]:
     """Return a fault, and whether the log may have lost entries that are too recent for one."""
-    directory = get_etcd_directory(config)
+    directory, database_path = get_etcd_directory(config), get_database_path(config)
     if not has_raft_log(config):
         return None if record.is_founding else "the Raft log is missing", False
     try:
-        applied_index = await asyncio.to_thread(read_applied_index, directory / "member/snap/db")
+        applied_index = await asyncio.to_thread(read_applied_index, database_path)
+        if not disk.database_damage:
+            disk.database_damage = await asyncio.to_thread(find_structural_damage, database_path)
         log_end = await read_log_end(directory, lambda path: path.read_bytes())
     except OSError as error:
         if error.errno not in DAMAGE_ERRORS:
@@ -161,8 +165,9 @@ async def find_disk_fault(
         if not (record.fault or record.is_rollback_accepted):
             await disk.save_fault(disk.copies.find_rollback(record))
         if not disk.get_fault():
-            fault, is_log_suspect = await _check_log(config, record)
+            fault, is_log_suspect = await _check_files(config, disk, record)
             disk.set_fault(fault)
+        defect = disk.database_damage or defect
     elif not config.metadata_directory.exists():
         return disk.get_fault()
     wait_log, ready_time = WaitLog("start etcd", condition), time.monotonic()
@@ -184,13 +189,20 @@ async def find_disk_fault(
             obstacle = f"{suspicion}; {describe_recovery(config, suspicion)}"
         else:
             obstacle = _describe_obstacle(config, disk, reports.values()) or ""
+        if disk.database_damage and len(reports) < len(peers.servers) - 1:
+            # As a leader it would copy the damage to lagging members, so it votes as a last resort.
+            obstacle = obstacle or f"{disk.database_damage}; start the missing servers"
         if obstacle:
             wait_log.report(obstacle)
             ready_time = time.monotonic()
         else:
             timeout = ABSENT_PEER_TIMEOUT_SECONDS if len(reports) < len(peers.servers) - 1 else 0.0
             # No peer has recorded a disk's last second, so only a barrier makes its loss safe.
-            if may_have_quorum or _is_dispensable(config, disk, reports.values()):
+            if (
+                may_have_quorum
+                or disk.database_damage
+                or _is_dispensable(config, disk, reports.values())
+            ):
                 timeout = BARRIER_TIMEOUT_SECONDS
             if time.monotonic() - ready_time >= timeout:
                 return None

@@ -65,7 +65,7 @@ _DAMAGE_PATTERN = re.compile(
     rb"|raft log corrupted|state\.commit \d+ is out of range|failed to find database snapshot file"
     rb'|"(fatal|panic)".*(failed to unmarshal|"proto: |"unexpected EOF")'
     rb"|failed to open database.*(invalid database|version mismatch|checksum error|size too small)"
-    rb"|^panic: freepages: "
+    rb"|^panic: freepages: |range failed to find revision pair"
     rb"|read \S+/member/\S+: (input/output error|bad message|structure needs cleaning)"
 )
 # bbolt has no page checksums, so damage usually appears as a crash in the code that loads a file.
@@ -96,6 +96,10 @@ def find_etcd(executable: str) -> str:
 
 def get_etcd_directory(config: ServerConfig) -> Path:
     return config.metadata_directory / "etcd"
+
+
+def get_database_path(config: ServerConfig) -> Path:
+    return get_etcd_directory(config) / "member/snap/db"
 
 
 def has_raft_log(config: ServerConfig) -> bool:

@@ -1,16 +1,20 @@
 """Verifies, on the device, the files of a running etcd member that it reads only when it starts."""
 
 import asyncio
+import logging
 import os
 from pathlib import Path
 
 from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
 from layerfair.config import ServerConfig
-from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.bolt_file import find_structural_damage
+from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory
 from layerfair.supervisor.raft_log import is_snapshot_intact, read_log_end
 
 _CHUNK_BYTES = 2**20
 _MIN_MISMATCH_COUNT = 3
+
+logger = logging.getLogger(__name__)
 
 
 def _read_whole_file(path: Path) -> bytes:
@@ -35,10 +39,42 @@ def _matches_page_cache(path: Path) -> bool:
         return is_equal or not os.path.samestat(status, path.stat())
 
 
+class DatabaseCheck:
+    """Whether the running member's database file is well-formed. A Raft snapshot replaces it."""
+
+    def __init__(self, config: ServerConfig, is_malformed: bool) -> None:
+        self._path = get_database_path(config)
+        self._checked_inode: int | None = None
+        self._is_malformed = is_malformed
+
+    def _read_inode(self) -> int:
+        try:
+            return self._path.stat().st_ino
+        except OSError:  # `find_damaged_file` reports a deleted file.
+            return 0
+
+    def is_malformed(self) -> bool | None:
+        """Return None if the current file has not been checked."""
+        return self._is_malformed if self._read_inode() == self._checked_inode else None
+
+    async def check_file(self) -> bool:
+        """Return whether the file is malformed. etcd reuses pages, so that must be repeatable."""
+        inode = self._read_inode()
+        damage = await asyncio.to_thread(find_structural_damage, self._path)
+        for _ in range(_MIN_MISMATCH_COUNT - 1):
+            if damage and damage != await asyncio.to_thread(find_structural_damage, self._path):
+                damage = None
+        if damage:
+            logger.error("%s", damage)
+        self._checked_inode = inode
+        self._is_malformed |= bool(damage)
+        return self._is_malformed
+
+
 async def find_damaged_file(config: ServerConfig, log_index: int) -> str | None:
     """Describe the damage, if any. The Raft log must reach `log_index`."""
     directory = get_etcd_directory(config)
-    database_path = directory / "member/snap/db"
+    database_path = get_database_path(config)
     try:
         last_index = (await read_log_end(directory, _read_whole_file)).last_index
         if last_index < log_index:

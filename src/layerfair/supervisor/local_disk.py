@@ -18,6 +18,8 @@ class LocalDisk:
         self.record = load_record(config)
         self.is_proven: bool | None = None
         """Whether the disk is known to be the one that this server wrote last, once checked."""
+        self.database_damage: str | None = None
+        """Kept until the files are discarded, since etcd may rewrite the damaged page."""
         self._write_lock = asyncio.Lock()
 
     def reload_record(self) -> None:
@@ -62,5 +64,5 @@ class LocalDisk:
         return self.record.fault if self.record else "the disk holds no usable etcd member"
 
     def discard_files(self) -> None:
-        self.record = None
+        self.record = self.database_damage = None
         discard_disk(self._config)

@@ -75,6 +75,8 @@ class PeerReport(_PeerMessage):
     is_disk_proven: bool | None = True
     """None until the server has checked its disk."""
     database_state: DatabaseState = "verified"
+    is_database_malformed: bool | None = False
+    """None until the running member's current file has been checked."""
     running_machines: dict[str, Machine] | None = None
     """None if the server does not report on shards."""
 

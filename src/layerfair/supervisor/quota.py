@@ -10,7 +10,7 @@ from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore, parse_alarms
 from layerfair.metadata.gateway import QuotaExceededError
-from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.waiting import WaitLog
 
 CHECK_INTERVAL_SECONDS = 2.0
@@ -45,7 +45,7 @@ class QuotaMaintainer:
     def __init__(self, store: EtcdStore, config: ServerConfig) -> None:
         self._store = store
         self._quota_bytes = config.etcd_quota_bytes
-        self._database_directory = get_etcd_directory(config) / "member/snap"
+        self._database_directory = get_database_path(config).parent
         self._has_defragmented = False  # During the current alarm.
 
     async def run(self) -> NoReturn:

@@ -47,7 +47,7 @@ class LogEnd(NamedTuple):
         return set(integers) != {1, 2}
 
 
-def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:
+def decode_varint(message: bytes, offset: int) -> tuple[int, int]:
     value = shift = 0
     while (byte := message[offset]) & 0x80 and shift < 64:
         value |= (byte & 0x7F) << shift
@@ -63,7 +63,7 @@ def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
     integers, data, offset = {}, b"", 0
     while offset < len(message):
         tag = message[offset]
-        value, offset = _decode_varint(message, offset + 1)
+        value, offset = decode_varint(message, offset + 1)
         if tag & 7 == 0:
             integers[tag >> 3] = value
         elif tag & 7 == 2 and offset + value <= len(message):

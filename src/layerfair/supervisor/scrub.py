@@ -14,7 +14,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.comparison import Comparison, Outcome, compare_with_peers
-from layerfair.supervisor.file_scrub import find_damaged_file
+from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import DatabaseState, Peers
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS
@@ -36,7 +36,12 @@ class Scrubber:
     """Covers one run of etcd. Creating it blocks the server's requests to the member."""
 
     def __init__(
-        self, config: ServerConfig, peers: Peers, store: EtcdStore, condition: MetadataCondition
+        self,
+        config: ServerConfig,
+        peers: Peers,
+        store: EtcdStore,
+        condition: MetadataCondition,
+        file_check: DatabaseCheck,
     ) -> None:
         self._config = config
         self._peers = peers
@@ -45,6 +50,7 @@ class Scrubber:
         self._leadership = EtcdLeadership(store.gateway, [server.name for server in peers.servers])
         self._problems: dict[str, str] = {}
         self.database_state: DatabaseState = "unverified"
+        self.file_check = file_check
         self.first_verified = asyncio.Event()
         condition.is_blocked, condition.problem = True, ""
 
@@ -110,16 +116,31 @@ class Scrubber:
 
     async def avoid_leadership(self, successor_name: str | None) -> NoReturn:
         while True:
-            await self._yield_leadership(successor_name)
+            await self._yield_leadership(successor_name or await self._find_successor())
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
+    async def _find_successor(self) -> str | None:
+        with suppress(OSError):
+            reports = await self._peers.fetch_reports()
+            for voter in self._peers.list_voters(reports):
+                if reports[voter.name].is_database_malformed is False:
+                    return voter.name
+        return None
+
     async def _compare_databases(self) -> Comparison:
+        check = self.file_check
         try:
             await self._store.read()
+            if check.is_malformed() is None and await check.check_file():
+                return Comparison(Outcome.CORRUPT)
             reports = await self._peers.fetch_reports()
             result = await compare_with_peers(
                 self._config.address, self._store, self._peers, reports
             )
+            # A snapshot may have arrived meanwhile, or a peer may have this file's damage.
+            is_suspect = result.differing_names or check.is_malformed() is None
+            if is_suspect and await check.check_file():
+                return Comparison(Outcome.CORRUPT)
         except (UnavailableError, OSError):
             return Comparison(Outcome.UNKNOWN)
         # A database that has just been started is the suspect, not one that agreed while running.

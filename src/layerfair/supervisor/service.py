@@ -35,6 +35,7 @@ from layerfair.supervisor.etcd_versions import (
     read_disk_version,
     save_disk_version,
 )
+from layerfair.supervisor.file_scrub import DatabaseCheck
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.quota import QuotaMaintainer
@@ -92,6 +93,9 @@ class _Supervisor:
             is_migrated=self._peers.is_migrated(),
             is_disk_proven=self._disk.is_proven,
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
+            is_database_malformed=self._scrubber.file_check.is_malformed()
+            if self._scrubber
+            else None,
             replaced_addresses=self._peers.list_replaced_addresses(),
             running_machines=self._list_machines() if self._list_machines else None,
         )
@@ -166,7 +170,9 @@ class _Supervisor:
 
     async def _monitor_process(self, process: subprocess.Popen[bytes], record: DiskRecord) -> None:
         store = open_local_etcd(self._config)
-        self._scrubber = scrubber = Scrubber(self._config, self._peers, store, self._condition)
+        file_check = DatabaseCheck(self._config, bool(self._disk.database_damage))
+        scrubber = Scrubber(self._config, self._peers, store, self._condition, file_check)
+        self._scrubber = scrubber
         tasks = [
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
             asyncio.create_task(self._scrub_database(scrubber)),
