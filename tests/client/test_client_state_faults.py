@@ -1,5 +1,6 @@
 """State directories that are shared, locked, damaged or unusable."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -204,6 +205,42 @@ def test_the_state_follows_each_change_of_the_kits_permissions(
     train(False, 3)
     check_state(False, 3)
     check_state(True, 3)
+
+
+@pytest.fixture
+def import_state(kit_directory, tmp_path, monkeypatch):
+    """Return a function that replaces a read-only kit's saved tensors, and starts a Client."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "home"))
+    with Client(kit_directory) as client:
+        client.fetch_model()
+    source, timestamps = client.transport.state_directory, itertools.count(2**32)
+    monkeypatch.setattr(os, "access", lambda path, _: not path.is_relative_to(kit_directory))
+
+    def import_files(contents):
+        for path in source.glob("*.safetensors"):
+            path.unlink()
+        for name, content in contents.items():
+            (path := source / f"{name}.safetensors").write_text(content)
+            os.utime(path, (0, next(timestamps)))
+        with Client(kit_directory) as client:
+            return client.transport.state_directory
+
+    return import_files
+
+
+@pytest.mark.parametrize(("trained_version", "copied_content"), [(1, "first"), (7, "second")])
+def test_a_new_copy_of_a_kit_keeps_later_tensors(import_state, trained_version, copied_content):
+    directory = import_state({"evaluated-1-a": "", "local": "first"})
+    (directory / f"evaluated-{trained_version}-a.safetensors").touch()
+    (directory / "local.safetensors").write_text("latest")
+    import_state({"evaluated-1-a": "", "local": copied_content})
+    assert (directory / "local.safetensors").read_text() == "latest"
+
+
+def test_an_import_deletes_expired_versions_and_committed_tensors(import_state):
+    import_state({"best-0": "", "best-1": "", "local": "0", "local-trained": "1"})
+    directory = import_state(expected := {"best-1": "", "best-2": "", "local": "2"})
+    assert {path.stem: path.read_text() for path in directory.glob("*.safetensors")} == expected
 
 
 def test_a_member_that_is_added_again_replaces_its_rejected_update(tmp_path):

@@ -63,6 +63,7 @@ def test_the_curl_member_connects_only_to_the_server_urls_of_its_kit(tmp_path, m
     kit = {"member_id": "https://127.0.0.1:1", "server_urls": ["https://[::1]:2/a/", "https://b"]}
     (tmp_path / "kit.json").write_text(json.dumps(kit, indent=2))
     (tmp_path / "credential").write_text("secret")
+    (tmp_path / "ca.pem").touch()
     # This curl records its URL and connects to nothing.
     for name, body in {"curl": 'echo "${@: -1}" >> urls; exit 7', "sleep": ""}.items():
         (tmp_path / name).write_text(f"#!/bin/bash\n{body}\n")
@@ -71,7 +72,7 @@ def test_the_curl_member_connects_only_to_the_server_urls_of_its_kit(tmp_path, m
     command = [EXAMPLES_DIRECTORY / "curl/member.sh", tmp_path, "false"]
     assert subprocess.run(command, cwd=tmp_path, check=False).returncode == 1
     urls = set((tmp_path / "urls").read_text().split())
-    assert urls == {"https://[::1]:2/a/v1/model", "https://b/v1/model"}
+    assert urls == {"https://[::1]:2/a/v1/status", "https://b/v1/status"}
 
 
 def test_the_opacus_example_learns_and_keeps_its_budget_across_runs(tmp_path, monkeypatch):

@@ -148,3 +148,26 @@ def test_local_statistics_do_not_count_in_the_shared_ones(tmp_path, mode):
         published = client.fetch_model(after_version=0, timeout=60).weights
     for name in ("norm.running_mean", "norm.running_var"):
         np.testing.assert_allclose(published[name], expected[name], atol=1e-6)
+
+
+@pytest.mark.parametrize("mode", ["tied", "untied", "recorded"])
+def test_tied_tensors_may_have_different_shapes(tmp_path, mode):
+    model = nn.ParameterDict({"matrix": torch.randn(3, 2)})
+    model["kernel"] = nn.Parameter(model["matrix"].view(3, 2, 1))
+    with (
+        create_cluster(tmp_path, model) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        base, evaluation = client.fetch_model(), Evaluation(1.0, 0.5, 10)
+        if mode != "tied":
+            model["kernel"] = nn.Parameter(model["kernel"].detach().clone())
+        if mode == "recorded":
+            with adapter.record_update(model, local_tensors=["kernel"]) as update:
+                model["matrix"].data += 0.01
+            client.submit_delta(base, update.delta, evaluation)
+        else:
+            for _ in adapter.iterate_rounds(kit_directory, model, lambda _: evaluation, once=True):
+                model["matrix"].data += 0.01
+        weights = client.fetch_model(after_version=0, timeout=60).weights
+    assert np.array_equal(weights["matrix"], weights["kernel"][..., 0])
+    assert (weights["matrix"] > base.weights["matrix"]).all()

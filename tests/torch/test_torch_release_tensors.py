@@ -123,13 +123,13 @@ def test_a_failed_load_changes_nothing(tmp_path):
     assert model.accuracy.tolist() == other_model.accuracy.tolist() == [0.25] * 2
 
 
-def train_rounds(kit_directory, accuracies):
+def train_rounds(kit_directory, accuracies, **options):
     """Set the local tensor to each of `accuracies`, and return its values before each training."""
-    initial_accuracies = []
+    initial_accuracies, options = [], LOCAL | options
     with Client(kit_directory) as client:
         for accuracy in accuracies:
             version, model = client.fetch_model().version, create_model()
-            for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **LOCAL):
+            for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **options):
                 initial_accuracies.append(model.accuracy[0].item())
                 model.accuracy.fill_(accuracy)
             client.fetch_model(after_version=version, timeout=60)
@@ -164,3 +164,22 @@ def test_a_rollback_reverts_the_tensors_that_its_discarded_rounds_trained(
         assert train_rounds(kit_directory, [0.75, 0.875]) == [0.5, 0.75]
     discarded = load_file(client.transport.state_directory / "discarded.safetensors")
     assert discarded["accuracy"][0] == later_accuracies[-1]
+
+
+def test_a_release_that_was_never_evaluated_gets_no_discarded_tensors(tmp_path):
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.5])
+        base = client.fetch_model()
+        trained = {name: array + 0.01 for name, array in base.weights.items()}
+        for _ in range(2):  # Versions 2 and 3, of which the member loop sees only the second.
+            client.submit_delta(base, trained, evaluate(create_model()))
+            base = client.fetch_model(after_version=base.version, timeout=60)
+        train_rounds(kit_directory, [0.125], evaluate_candidates=False)
+        for command in ("release", "rollback"):
+            run_command(cluster.admin_kit, "model", command, 2)
+        client.fetch_model(after_version=4, timeout=60)
+        adapter.load_released_model(kit_directory, model := create_model(), **LOCAL)
+    assert model.accuracy[0] == 0.5

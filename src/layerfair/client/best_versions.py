@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.state import lock_state
-from layerfair.client.state_import import prepare_state_directory
+from layerfair.client.state_import import BEST_LOCK_NAME, prepare_state_directory
 from layerfair.client.transport import Transport
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.kit import load_kit
@@ -25,7 +25,6 @@ from layerfair.tensors import Weights
 logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "2"
-_LOCK_NAME = "best.lock"
 _STATUS_TIMEOUT_SECONDS = 5.0
 
 
@@ -46,7 +45,7 @@ def keep_version(
     window_size: int,
 ) -> None:
     """Save a version, and delete those before the latest `window_size` versions."""
-    with lock_state(state_directory / _LOCK_NAME):
+    with lock_state(state_directory / BEST_LOCK_NAME):
         path = state_directory / f"best-{version}.safetensors"
         save_weights(path, weights, _FORMAT_VERSION, {"version": str(version), "loss": repr(loss)})
         for kept_version, kept_path in _list_kept_files(state_directory).items():
@@ -65,7 +64,7 @@ def _is_discarded(version: int, status: Mapping[str, Any]) -> bool:
 
 def delete_discarded_versions(state_directory: Path, status: Mapping[str, Any]) -> None:
     """Delete the kept versions that a restore, a rollback or a replacement has discarded."""
-    with lock_state(state_directory / _LOCK_NAME):
+    with lock_state(state_directory / BEST_LOCK_NAME):
         for version, path in _list_kept_files(state_directory).items():
             if _is_discarded(version, status):
                 path.unlink()
@@ -94,7 +93,7 @@ def read_best_version(
 ) -> BestVersion:
     """Return the version with the lowest loss, and of equal ones the latest."""
     is_writable = os.access(state_directory, os.W_OK)
-    with lock_state(state_directory / _LOCK_NAME) if is_writable else nullcontext():
+    with lock_state(state_directory / BEST_LOCK_NAME) if is_writable else nullcontext():
         paths = _list_kept_files(state_directory)
         losses = {
             version: float(read_saved_weights(path, _FORMAT_VERSION)[1]["loss"])

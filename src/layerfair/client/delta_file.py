@@ -112,14 +112,12 @@ def create_delta_file(
             f"trained_weights must map names to arrays, received {type(trained_weights).__name__}"
         )
     base, metadata = model.published_weights, dict(metadata or {})
+    omitted: dict[str, NDArray[Any]] = {}
     if isinstance(trained_weights, Delta):
         base = {name: np.broadcast_to(np.float32(0), array.shape) for name, array in base.items()}
         if trained_weights.direction != "weights":
             metadata[DIRECTION_METADATA_KEY] = trained_weights.direction
         omitted = {name: base[name] for name in base if name in trained_weights.local_names}
-        for names in model.tied_groups:  # A local tensor's published one follows its tied partner.
-            if shared := [trained_weights[name] for name in names if name in trained_weights]:
-                omitted |= {name: shared[0] for name in names if name in omitted}
         trained_weights, local_names = omitted | trained_weights, {*local_names, *omitted}
     if local_names:
         metadata[LOCAL_METADATA_KEY] = json.dumps(sorted(local_names))
@@ -129,6 +127,9 @@ def create_delta_file(
         {name: array.shape for name, array in base.items()},
         {name: array.shape for name, array in trained.items()},
     )
+    for names in model.tied_groups:  # A local tensor's published one follows its tied partner.
+        if shared := [trained[name] for name in names if name not in omitted]:
+            trained |= {n: shared[0].reshape(base[n].shape) for n in names if n in omitted}
     for name in model.frozen_names:
         if (array := trained.pop(name)) is not base[name]:
             for _ in _iterate_deltas(name, array, base[name], is_frozen=True):

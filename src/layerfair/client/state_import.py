@@ -5,20 +5,28 @@ is never written, and may still be in use, as by a training process beside a rea
 """
 
 import errno
+import hashlib
 import logging
+import re
 import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from layerfair._support.files import inherit_owner, stage_file
+from layerfair._support.files import delete_file, inherit_owner, stage_file
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
-from layerfair.client.state import StateFile, get_state_directory, select_default_directory
+from layerfair.client.state import (
+    StateFile,
+    get_state_directory,
+    lock_state,
+    select_default_directory,
+)
 from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import Kit
 
 logger = logging.getLogger("layerfair.client")
 
-# Holds the modification time of each file of the other directory, when it was last imported.
+BEST_LOCK_NAME = "best.lock"
+# Holds the modification time and digest of each file of the other directory, at its last import.
 _RECORD_FILE_NAME = "imported.json"
 _MARK_KEY_BY_FILE_NAME = {"client.json": "version", "release.json": "release"}
 _LOCK_TIMEOUT_SECONDS = 300.0
@@ -46,6 +54,7 @@ def _import_changed_files(source: Path, destination: Path) -> None:
     record_file = StateFile(destination, _RECORD_FILE_NAME)
     # The source's own record prevents a file that was deleted here from returning.
     records = [record_file.read(), StateFile(source, _RECORD_FILE_NAME).load()]
+    version_difference = _get_loop_version(source) - _get_loop_version(destination)
     for path in sorted(source.iterdir()):  # Staged tensors precede the update that commits them.
         is_temporary = path.name.startswith((".", "held-")) or path.suffix in (".lock", ".staged")
         if is_temporary or path.name == _RECORD_FILE_NAME or not path.is_file():
@@ -56,12 +65,41 @@ def _import_changed_files(source: Path, destination: Path) -> None:
         with record_file.edit(_LOCK_TIMEOUT_SECONDS) as record:
             if record.get(path.name) != modified_at:
                 with suppress(FileNotFoundError):  # A running loop has sent its update.
-                    _import_file(path, destination)
+                    # A copy of the kit has new modification times.
+                    key, digest = f"{path.name}:sha256", _compute_digest(path)
+                    if digest not in (record.get(key), records[1].get(key)):
+                        _import_file(path, destination, version_difference)
+                    record[key] = digest
                 record[path.name] = modified_at
+    if version_difference >= 0:
+        first_kept_version = min(_list_versions(source, "best"), default=0)
+        for version in _list_versions(destination, "best"):
+            if version < first_kept_version:
+                with lock_state(destination / BEST_LOCK_NAME, _LOCK_TIMEOUT_SECONDS):
+                    delete_file(destination / f"best-{version}.safetensors")
 
 
-def _import_file(path: Path, destination: Path) -> None:
-    """Keep the higher mark and every revocation, and of any other file the later one."""
+def _compute_digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _list_versions(directory: Path, prefix_pattern: str) -> list[int]:
+    matches = (re.match(rf"(?:{prefix_pattern})-(\d+)", path.name) for path in directory.glob("*"))
+    return [int(match[1]) for match in matches if match]
+
+
+def _get_loop_version(directory: Path) -> int:
+    """Return the latest version of which a member loop saved tensors in `directory`, or -1."""
+    return max(_list_versions(directory, "best|evaluated"), default=-1)
+
+
+def _import_file(path: Path, destination: Path, version_difference: int) -> None:
+    """Keep the higher mark and every revocation, and of any other file the later one.
+
+    `version_difference` is the source's loop version minus the destination's. Modification times
+    decide only if it is 0.
+    """
     if key := _MARK_KEY_BY_FILE_NAME.get(path.name):
         source_state = StateFile(path.parent, path.name).load()
         with StateFile(destination, path.name).edit(_LOCK_TIMEOUT_SECONDS) as state:
@@ -73,7 +111,9 @@ def _import_file(path: Path, destination: Path) -> None:
         return
     replaced_names = {path.name, LOCAL_FILE_NAME if path.name == STAGED_FILE_NAME else path.name}
     replaced_at = max(_get_modification_time(destination / name) for name in replaced_names)
-    if _get_modification_time(path) > replaced_at:
+    if (version_difference, _get_modification_time(path)) > (0, replaced_at):
+        if path.name == LOCAL_FILE_NAME and not path.with_name(STAGED_FILE_NAME).exists():
+            delete_file(destination / STAGED_FILE_NAME)  # Its commit would replace this file.
         with stage_file(destination / path.name) as temporary_path:
             shutil.copy2(path, temporary_path)
             temporary_path.chmod(0o600)  # The source may be read-only through its mode.

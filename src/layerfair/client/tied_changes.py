@@ -22,10 +22,10 @@ def join_tied_changes(base: Model, trained: Arrays) -> Arrays:
 
     joined: Weights = {}
     for names in base.tied_groups:
-        changes = list(map(get_change, names))
+        changes = [get_change(name).ravel() for name in names]
         if not all(np.array_equal(changes[0], change) for change in changes[1:]):
             mean = np.mean([change for change in changes if change.any()], axis=0)
-            joined |= dict.fromkeys(names, np.asarray(mean))
+            joined |= {name: mean.reshape(trained[name].shape) for name in names}
     if not joined:
         return trained
     direction = trained.direction if isinstance(trained, Delta) else "weights"

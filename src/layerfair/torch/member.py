@@ -9,7 +9,7 @@ from typing import TypeVar, Unpack
 
 from torch import nn
 
-from layerfair.client import Client, NoReleaseError
+from layerfair.client import Client, Model, NoReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
@@ -141,6 +141,7 @@ def load_released_model(
                 "the earlier model definition, or wait for the new model's first release"
             ) from error
         saved = find_release_tensors(client, release, state.local_names, get_remaining_seconds())
+        saved = saved or _find_reverted_tensors(client, state, None, get_remaining_seconds)
     _load_for_inference(state, release.published_weights, saved)
     return release.number
 
@@ -157,16 +158,30 @@ def load_latest_model(
     get_remaining_seconds = _start_timer(timeout)
     with Client(kit_directory, state_directory=state_directory) as client:
         state = ModuleState(model, local_tensors, client.transport.state_directory)
-        latest, earlier = client.fetch_model(timeout=timeout), None
-        if state.local_names:  # The member loop may not have seen a rollback yet.
-            status = client.get_status(get_remaining_seconds())
-            seconds = get_remaining_seconds() or math.inf
-            earlier = find_undiscarded_tensors(
-                state.directory, latest.version, latest.digest, status, seconds
-            )
-    is_complete = earlier is not None and earlier.keys() == state.local_names
-    _load_for_inference(state, latest.published_weights, earlier if is_complete else None)
+        latest = client.fetch_model(timeout=timeout)
+        earlier = _find_reverted_tensors(client, state, latest, get_remaining_seconds)
+    _load_for_inference(state, latest.published_weights, earlier)
     return latest.version
+
+
+def _find_reverted_tensors(
+    client: Client,
+    state: ModuleState,
+    model: Model | None,
+    get_remaining_seconds: Callable[[], float | None],
+) -> Arrays | None:
+    """Return the local tensors before a rollback that the member loop has not seen yet.
+
+    `model` defaults to the latest version.
+    """
+    if not state.local_names:
+        return None
+    status = client.get_status(get_remaining_seconds())
+    model = model or Model(status["published_version"], status["digest"], {})
+    earlier = find_undiscarded_tensors(
+        state.directory, model.version, model.digest, status, get_remaining_seconds() or math.inf
+    )
+    return earlier if earlier and earlier.keys() == state.local_names else None
 
 
 def load_best_model(
