@@ -118,14 +118,37 @@ def test_slices_upload_every_training(wrap):
     assert outcomes == ["completed"] * 3
 
 
+@pytest.mark.parametrize("name", WRAPPERS)
+def test_the_end_of_a_temporary_slice_uploads_unless_a_wrapper_has_code_left(name, caplog):
+    has_code_left = name in ("generator", "delegation", "class")
+    for _ in islice(WRAPPERS[name](create_rounds(outcomes := [])), 2):
+        pass
+    for _ in zip(range(2), WRAPPERS[name](create_rounds(zip_outcomes := [])), strict=False):
+        pass
+    assert outcomes == zip_outcomes == (["completed"] if has_code_left else ["completed", "last"])
+    assert caplog.text.count("the last training was not uploaded") == 2 * has_code_left
+
+
+def test_no_training_is_uploaded_before_the_code_after_a_generators_yield():
+    def add_noise(rounds):
+        for version in rounds:
+            yield version
+            events.append("noise")
+
+    for _ in islice(add_noise(create_rounds(events := [])), 2):
+        pass
+    assert events == ["noise", "completed"]
+    for _ in islice(add_noise(rounds := create_rounds(events := [])), 2):
+        pass
+    rounds.close()
+    assert events == ["noise", "completed"]
+
+
 @each_wrapper
-def test_the_end_of_a_temporary_slice_uploads_the_last_training(wrap):
-    for _ in islice(wrap(create_rounds(outcomes := [])), 2):
+def test_a_version_that_a_wrapper_consumes_is_completed(wrap):
+    for _ in islice(wrap(create_rounds(outcomes := [])), 1, None, 2):
         pass
-    assert outcomes == ["completed", "last"]
-    for _ in zip(range(2), wrap(create_rounds(outcomes := [])), strict=False):
-        pass
-    assert outcomes == ["completed", "last"]
+    assert outcomes == ["completed"] * 3
 
 
 @each_wrapper
@@ -210,3 +233,13 @@ def test_the_tracer_of_a_debugger_stays_in_place():
         assert sys.gettrace() is tracer
     sys.settrace(None)
     assert outcomes == ["completed"] * 3
+
+
+def test_under_a_debugger_another_statement_discards_the_training(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("sys.gettrace", lambda: print)
+        rounds = enumerate(create_rounds(outcomes := [], 1))
+        for _ in rounds:
+            break
+        list(rounds)
+    assert outcomes == ["interrupted", "completed"]

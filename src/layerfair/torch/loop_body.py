@@ -62,6 +62,20 @@ def _is_wrapper(frame: FrameType) -> bool:
     return bool(frame.f_code.co_flags & inspect.CO_GENERATOR) or frame.f_code.co_name == "__next__"
 
 
+def _may_continue_training(frame: FrameType) -> bool:
+    """Return whether `frame`, which is requesting a version, may train after it passed that on.
+
+    A generator can add noise after its `yield`. A progress bar or a generator expression cannot.
+    """
+    is_progress_bar = str(frame.f_globals.get("__name__")).startswith("tqdm.")
+    return not (is_progress_bar or frame.f_code.co_name == "<genexpr>")
+
+
+def _find_previous_offset(code: CodeType, offset: int) -> int:
+    offsets = range(offset - _INSTRUCTION_BYTES, -1, -_INSTRUCTION_BYTES)
+    return next((other for other in offsets if _get_operation(code, other) != "CACHE"), -1)
+
+
 class LoopBody:
     """The use of one version by `frame`, which is calling `__next__`.
 
@@ -74,15 +88,20 @@ class LoopBody:
         self._end_offsets: dict[int, frozenset[int]] = {}  # By ID, of the frames that are traced.
         self._has_ended: dict[int, bool] = {}  # By frame ID, of each traced `for` statement's body.
         self._header_line: tuple[CodeType, int] | None = None  # Of the outermost one.
+        self._requester_id: int | None = None  # Of the frame that has not run since its request.
+        self._training_frame_ids: set[int] = set()  # See `_may_continue_training`.
         self._untraced_header: Instruction | None = None
         self._thread_bodies = _thread_state.bodies
         if frame is None:
             return
         header_offset = min(_find_end_offsets(frame.f_code, frame.f_lasti), default=0)
-        is_direct = iteration_start == (frame.f_code, header_offset - _INSTRUCTION_BYTES)
-        if is_direct and not _is_wrapper(frame):  # Each new `for` then calls `__iter__`.
+        previous_offset = _find_previous_offset(frame.f_code, header_offset)
+        # Without a wrapper, each new `for` calls `__iter__`.
+        is_direct = iteration_start == (frame.f_code, previous_offset)
+        can_trace = sys.gettrace() in (None, _trace_call)
+        if header_offset and (is_direct or not can_trace) and not _is_wrapper(frame):
             self._untraced_header = get_instruction(frame)
-        elif sys.gettrace() in (None, _trace_call) and self._observe_frame(frame):
+        elif can_trace and self._observe_frame(frame):
             self._thread_bodies.append(self)
             sys.settrace(_trace_call)
 
@@ -93,6 +112,9 @@ class LoopBody:
         if not ((offsets := _find_end_offsets(frame.f_code, frame.f_lasti)) or _is_wrapper(frame)):
             return False
         self._end_offsets[id(frame)], frame.f_trace = offsets, _trace_frame
+        self._requester_id = id(frame)
+        if _may_continue_training(frame):
+            self._training_frame_ids.add(id(frame))
         if offsets:
             self._has_ended[id(frame)], self._header_line = False, (frame.f_code, frame.f_lineno)
         return True
@@ -100,10 +122,13 @@ class LoopBody:
     def record_event(self, frame: FrameType, event: str, argument: Any) -> None:
         if (offsets := self._end_offsets.get(key := id(frame))) is None:
             return
+        if key == self._requester_id:
+            self._requester_id = None
         if event == "line" and offsets:
             self._has_ended[key] = frame.f_lasti in offsets
             if self._has_ended[key]:
                 del self._end_offsets[key]
+                self._training_frame_ids.discard(key)
         elif event == "exception" and argument[0] is GeneratorExit:
             del self._end_offsets[key]
         elif event == "return" and not frame.f_code.co_flags & _ASYNC_FLAGS:
@@ -121,10 +146,13 @@ class LoopBody:
     def has_traced_end(self) -> bool:
         return bool(self._has_ended) and all(self._has_ended.values())
 
+    def has_unfinished_wrapper(self) -> bool:
+        return bool(self._training_frame_ids)
+
     def is_complete(self, frame: FrameType | None) -> bool:
         """Return whether the body has ended, now that `frame` requests the next version."""
-        if self._has_ended:
-            return self.has_traced_end()
+        if self._has_ended:  # A wrapper such as `filter` requests again before a body has begun.
+            return all(ended or key == self._requester_id for key, ended in self._has_ended.items())
         is_same_statement = self._untraced_header in (None, get_instruction(frame))
         return is_same_statement and not self.has_new_iteration
 

@@ -17,6 +17,7 @@ from layerfair.client.update_builder import Arrays
 from layerfair.client.version_tensors import find_undiscarded_tensors
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.tensors import Weights
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
@@ -169,7 +170,7 @@ def _find_reverted_tensors(
     state: ModuleState,
     model: Model | None,
     get_remaining_seconds: Callable[[], float | None],
-) -> Arrays | None:
+) -> Weights | None:
     """Return the local tensors before a rollback that the member loop has not seen yet.
 
     `model` defaults to the latest version.

@@ -59,21 +59,20 @@ class Rounds(Generator[int, None, None]):
 
     def close(self) -> None:
         """Upload the last training of a wrapper that has ended, such as `islice`."""
-        if (body := self._pop_body()) and body.has_traced_end():
-            with suppress(StopIteration):
-                self._versions.send("last")
-        self._versions.close()
+        self._end_loop(may_upload=True)
 
     def __del__(self) -> None:
         # Later than at the end of the `for` statement, the program may have changed the module.
-        if (
-            self._body
-            and self._body.has_traced_end()
-            and not self._body.is_at_header(_get_caller())
-        ):
-            self._pop_body()
-            logger.warning(
-                "the last training was not uploaded, because a wrapper such as islice ended the "
-                "loop; call close() on the result of iterate_rounds, or use round_count"
-            )
-        self.close()
+        self._end_loop(self._body is not None and self._body.is_at_header(_get_caller()))
+
+    def _end_loop(self, may_upload: bool) -> None:
+        if (body := self._pop_body()) and body.has_traced_end():
+            if may_upload and not body.has_unfinished_wrapper():
+                with suppress(StopIteration):
+                    self._versions.send("last")
+            else:
+                logger.warning(
+                    "the last training was not uploaded, because a wrapper such as islice ended "
+                    "the loop; use round_count or once"
+                )
+        self._versions.close()
