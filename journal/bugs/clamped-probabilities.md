@@ -5,11 +5,9 @@
 - **Cause:** An output counted as probabilities only if it shared its storage with the last sigmoid or softmax.
 - **Fix:** `torch/output_ranges.py` follows each tensor's possible range through one forward pass: unbounded means
   logits, and [0, 1] probabilities. If neither is shown, the rows do not sum to 1, and no batch leaves [0, 1], the
-  evaluation raises `ValueError`. Probabilities that are multiplied by a parameter are unbounded, and count as logits.
+  evaluation raises `ValueError`. See also [scaled-probabilities](scaled-probabilities.md).
 - **Failed or rejected:** Marking whatever derives from an activation was rejected, because a gate would mark the logits
   that it scales. Perturbing the parameters to see whether the output stays bounded was rejected for its side effects on
   observers and on autocast's cache.
-  Refusing probabilities times a parameter was tried and undone: that is also a hidden sigmoid with a trained scale, which
-  `test_small_logits_after_a_hidden_sigmoid_are_not_taken_for_probabilities` requires to be logits.
 - **Cost:** Ambiguous models need `predict`. The extra forward pass now runs once per evaluation, not per batch.
 - **Test:** `tests/torch/test_torch_ambiguous_outputs.py::test_transformed_probabilities_are_scored_as_probabilities`

@@ -86,6 +86,46 @@ def test_an_output_of_unknown_origin_is_refused_unless_a_batch_shows_logits():
     check_scores(model, batches, model(features).detach())
 
 
+@pytest.mark.parametrize(
+    ("class_count", "convert"),
+    [
+        (1, lambda x, scale: x.sigmoid() * scale),
+        (1, lambda x, scale: x.sigmoid() * (5 * scale)),
+        (1, lambda x, scale: (scale.exp() * x.sigmoid()).double()),
+        (1, lambda x, scale: 100 * x.sigmoid()),
+        (1, lambda x, scale: x.sigmoid() + x.sigmoid()),
+        (1, lambda x, scale: (x.sigmoid() + 1e-7).log()),
+        (1, lambda x, scale: nn.functional.logsigmoid(x)),
+        (2, lambda x, scale: x.log_softmax(1)[:, 1]),
+        (3, lambda x, scale: 100 * x.softmax(1)),
+        (3, lambda x, scale: x.softmax(1) * (5 * scale)),
+    ],
+)
+@pytest.mark.parametrize("batch_size", [1, 256])
+def test_scaled_and_logarithmic_probabilities_are_refused(class_count, convert, batch_size):
+    model = Classifier(class_count, lambda x: convert(x, model.scale))
+    model.scale = nn.Parameter(torch.ones(()))
+    batches = list(zip(FEATURES.split(batch_size), LABELS.split(batch_size), strict=True))
+    with pytest.raises(ValueError, match=r"probabilities.*; pass predict"):
+        adapter.evaluate_classifier(model, batches)
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda x: x - 20,
+        lambda x: x + 20,
+        lambda x: (10 * x).relu(),
+        lambda x: 30 * ((x - 20) / 30).tanh(),
+        lambda x: (x - 5).sigmoid().log() - (5 - x).sigmoid().log(),
+        lambda x: torch.from_numpy(x.detach().numpy() - 20),
+    ],
+)
+def test_logits_of_one_sign_stay_logits(convert):
+    model = Classifier(1, convert)
+    check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
 def test_an_ensemble_with_trained_coefficients_is_refused():
     model = Classifier(1, lambda x: model.share * x.sigmoid() + (1 - model.share) * x.sigmoid())
     model.share = nn.Parameter(torch.tensor(0.3))

@@ -154,5 +154,9 @@ def test_saturated_probabilities_give_a_finite_loss():
 
 def test_small_logits_after_a_hidden_sigmoid_are_not_taken_for_probabilities():
     model = nn.Sequential(nn.Sigmoid(), Identity())
+    with pytest.raises(ValueError, match="pass predict"):  # Equally a scaled probability.
+        adapter.evaluate_classifier(model, [(LOGITS[:, :1], CLASSES % 2)])
+    model[1] = nn.Linear(1, 1, bias=False)
+    nn.init.ones_(model[1].weight)
     evaluation = adapter.evaluate_classifier(model, [(LOGITS[:, :1], CLASSES % 2)])
     assert evaluation.confusion_matrix == [[0, 50], [0, 50]]

@@ -108,8 +108,14 @@ def test_a_module_that_overrides_train_is_scored_as_the_version(
                 model.train(is_training)(FEATURES)
 
 
-def test_loading_leaves_a_serving_module_in_evaluation_mode(tmp_path):
-    model, modes = nn.Sequential(nn.BatchNorm1d(8), MergingLinear(8, 2)), []
+class OverridingSequential(nn.Sequential):
+    def train(self, mode=True):
+        return super().train(mode)
+
+
+@pytest.mark.parametrize("module_class", [nn.Sequential, OverridingSequential])
+def test_loading_leaves_a_serving_module_in_evaluation_mode(tmp_path, module_class):
+    model, modes = module_class(nn.BatchNorm1d(8), MergingLinear(8, 2)), []
 
     def record_mode(module, *_):
         modes.append(module.training)
@@ -120,6 +126,30 @@ def test_loading_leaves_a_serving_module_in_evaluation_mode(tmp_path):
         adapter.load_latest_model(cluster.member_kits["a"], model.eval())
     assert set(modes) == {False}
     assert model[1].is_merged
+
+
+@pytest.mark.parametrize("layer", [nn.Dropout(), nn.BatchNorm1d(8)], ids=["dropout", "batch-norm"])
+@pytest.mark.parametrize("is_decomposed", [False, True])
+def test_an_exported_module_is_evaluated_unless_its_graph_trains(layer, is_decomposed):
+    def export_module(module):
+        program = torch.export.export(module, (FEATURES,))
+        return (program.run_decompositions() if is_decomposed else program).module()
+
+    model = nn.Sequential(layer, create_model())
+    with pytest.raises(InvalidModelError, match=r"call eval\(\) before torch.export"):
+        evaluate(export_module(model.train()))
+    for exported in (module := export_module(model.eval()), nn.Sequential(module)):
+        assert evaluate(exported).loss == pytest.approx(evaluate(model).loss)
+    with pytest.raises(NotImplementedError):
+        module.eval()
+
+
+def test_an_exported_module_joins_the_loop(tmp_path):
+    model = torch.export.export(create_model(), (FEATURES,)).module()
+    initial_loss = evaluate(model).loss
+    with create_cluster(tmp_path, model) as cluster:
+        adapter.run_member(cluster.member_kits["a"], model, train, evaluate, round_count=1)
+    assert evaluate(model).loss < initial_loss
 
 
 def reload_script(model):

@@ -232,3 +232,24 @@ def test_a_librarys_wrapper_trains_again_after_a_divergence(tmp_path, library_na
         )
     train_through_divergence(tmp_path, model, optimizer)
     assert library_name == "accelerate" or wrapper.param_groups is optimizer.param_groups
+
+
+def test_a_hook_that_is_registered_later_runs_once_in_a_subclass_step(monkeypatch):
+    class Subclass(torch.optim.RMSprop):
+        def step(self):
+            super().step()
+
+    model, calls = create_model(), []
+    torch.optim.RMSprop(model.parameters())
+    monkeypatch.setattr(torch.optim.RMSprop, "step", torch.optim.RMSprop.step.__wrapped__)
+    with adapter.record_update(model) as update:
+        (reference := Reference(model)).train_epoch(optimizer := Subclass(model.parameters()))
+        optimizer.register_step_post_hook(lambda *_: calls.append(None))
+        reference.train_epoch(optimizer)
+    reference.train_epoch(optimizer)
+    assert len(calls) == 2 * len(BATCHES)
+    assert update.direction == "weights"
+    for optimizer_class in (Subclass, torch.optim.RMSprop, Subclass):
+        with adapter.record_update(model) as update:
+            (reference := Reference(model)).train_epoch(optimizer_class(model.parameters()))
+        reference.check_gradient(update.delta)

@@ -2,6 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache, partial
 from typing import Any
 
@@ -31,6 +32,8 @@ class BatchReader:
         self._class_count = 0
         self._ambiguous_shapes: str | None = None
         self._has_row_labels = False
+        self._has_negative_output = self._has_positive_output = False
+        self._classify_output: Callable[[], OutputKind] | None = None
 
     def read_rows(self, batch: Any) -> tuple[torch.Tensor, torch.Tensor]:
         """Return float32 logits of shape (rows, classes) and each row's class index, on the CPU."""
@@ -52,17 +55,30 @@ class BatchReader:
         return logits, labels
 
     def check_unambiguous(self) -> None:
-        """Call this after the last batch."""
+        """Call this after the last batch, in evaluation mode."""
         if self._kind == "unknown":
             raise ValueError(
                 "every output of the model lies in [0, 1], and its operations do not show whether "
                 f"these are logits or probabilities; {_PREDICT_HINT}"
+            )
+        if self._kind == "logits" and self._has_transformed_probabilities():
+            raise ValueError(
+                "the model's outputs have one sign for any input, so they may be multiples or "
+                f"logarithms of probabilities instead of logits; {_PREDICT_HINT}"
             )
         if self._ambiguous_shapes and not self._has_row_labels:
             raise ValueError(
                 f"{self._ambiguous_shapes} may be one-hot rows, or one logit for each label; "
                 f"{_PREDICT_HINT} with the shapes (rows, classes) and (rows,)"
             )
+
+    def _has_transformed_probabilities(self) -> bool:
+        # The logarithms of several classes' probabilities are valid logits.
+        if self._has_negative_output and (self._has_positive_output or self._class_count > 1):
+            return False
+        with suppress(Exception):  # Some operators cannot run under a dispatch mode.
+            return self._classify_output is not None and self._classify_output() == "transformed"
+        return False
 
     def _convert_to_logits(self, output: torch.Tensor) -> torch.Tensor:
         limits, has_one_column = torch.finfo(torch.float32), output.shape[1] == 1
@@ -92,8 +108,13 @@ class BatchReader:
             arguments, keywords, labels = batch[:index], {}, batch[index]
             self._label_index = index if torch.as_tensor(labels).numel() else None
         output = _compute_output(model, arguments, keywords)
-        if self._kind == "logits" or not output.numel():
+        has_both_signs = self._has_negative_output and self._has_positive_output
+        if (self._kind == "logits" and has_both_signs) or not output.numel():
             return output, labels
+        self._has_negative_output |= bool((output < 0).any())
+        self._has_positive_output |= bool((output > ROUNDING_TOLERANCE).any())
+        compute_again = partial(_compute_output, module, arguments, keywords)
+        self._classify_output = lambda: classify_output(compute_again, module.parameters())
         if ((output < -ROUNDING_TOLERANCE) | (output > 1 + ROUNDING_TOLERANCE)).any():
             if self._kind in ("sigmoid", "softmax"):
                 raise ValueError(
@@ -102,8 +123,7 @@ class BatchReader:
                 )
             self._kind = "logits"
         elif self._kind is None:
-            compute_again = partial(_compute_output, module, arguments, keywords)
-            self._kind = classify_output(compute_again, module.parameters())
+            self._kind = "unknown" if (kind := self._classify_output()) == "transformed" else kind
         if self._kind == "unknown" and (output < 0).any():
             self._kind = "logits"
         return output, labels

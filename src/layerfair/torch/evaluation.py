@@ -49,11 +49,12 @@ def evaluate_classifier(
             has_auc = class_count <= min(MAX_CLASS_COUNT, _MAX_AUC_SCORE_COUNT / row_count)
             if has_auc:
                 scores_by_batch.append(_compute_class_scores(logits))
+        if row_count and not math.isnan(loss_sum):
+            reader.check_unambiguous()
     if may_be_exhausted:
         raise ValueError("batches is empty; pass a DataLoader or a list, not a used iterator")
     if not row_count or math.isnan(loss_sum):
         return Evaluation(math.nan, None, row_count)
-    reader.check_unambiguous()
     labels, predictions = torch.cat(labels_by_batch), torch.cat(predictions_by_batch)
     matrix, metrics = None, None
     if class_count <= MAX_CLASS_COUNT:

@@ -6,10 +6,11 @@ Another step may clip, mask or noise internally, and leave the private gradient 
 import inspect
 import sys
 import traceback
-from collections.abc import Mapping
-from functools import cache
+from collections.abc import Callable, Mapping
+from functools import cache, wraps
 from typing import Any, cast
 
+import torch
 from torch.optim.optimizer import (
     Optimizer,
     _global_optimizer_post_hooks,
@@ -17,6 +18,7 @@ from torch.optim.optimizer import (
 )
 
 CONSENT_ATTRIBUTE = "layerfair_record_gradients"
+_RESTRICTED_ATTRIBUTE = "layerfair_is_restricted"
 # None of these packages has a privacy mechanism. See journal/gradient-recorder.md.
 _KNOWN_PACKAGES = (
     "bitsandbytes.optim.",
@@ -49,7 +51,7 @@ _L2_CLASS_NAMES = {
 _DECOUPLED_CLASS_NAMES = {
     "Adan", "DAdaptAdan", "DAdaptSGD", "Kron", "Lamb", "NovoGrad", "NvNovoGrad",
 }  # fmt: skip
-_DECORATOR_PACKAGES = ("torch.utils.", "torch._dynamo.")
+_DECORATOR_PACKAGES = ("torch.utils.", "torch._dynamo.", __name__)
 # The code of PyTorch's wrapper that calls the hooks around a step function `func`.
 _HOOK_WRAPPER_CODE = Optimizer.profile_hook_step(print).__code__
 
@@ -79,8 +81,12 @@ def has_observed_inner_step(optimizer: Optimizer) -> bool:
 
 def _has_member_hooks(optimizer: Optimizer) -> bool:
     hooks = [getattr(optimizer, f"_optimizer_step_{kind}_hooks", ()) for kind in ("pre", "post")]
-    # One global hook is the recorder's.
-    return any(hooks) or len(_global_optimizer_pre_hooks) + len(_global_optimizer_post_hooks) > 1
+    return any(hooks) or _has_global_member_hooks()
+
+
+def _has_global_member_hooks() -> bool:
+    """One global hook is the recorder's."""
+    return len(_global_optimizer_pre_hooks) + len(_global_optimizer_post_hooks) > 1
 
 
 @cache
@@ -118,10 +124,50 @@ def hook_inherited_step(optimizer: Optimizer) -> bool:
     is_abstract = base is Optimizer or inspect.isabstract(base)
     if is_abstract or _overrides_helper(optimizer) or list_inner_optimizers(optimizer):
         return False
-    # PyTorch does this for a class's first instance. It would run the member's own hooks twice.
-    if not _has_member_hooks(optimizer):
-        object.__new__(base)._patch_step_function()
-    return hasattr(base.step, "hooked")
+    if hasattr(base.step, "hooked"):  # PyTorch does that for a class's first instance.
+        return True
+    if not _has_only_restricted_hooks(optimizer):
+        return False
+    if base.step.__globals__ is not globals():
+        base.step = _wrap_inherited_step(base.step)
+    return True
+
+
+def restrict_to_known_step(hook: Callable[..., Any]) -> Callable[..., Any]:
+    """Return a hook for the known `super().step()` of an unknown step."""
+
+    def call_hook(optimizer: Optimizer, *arguments: object) -> Any:
+        return hook(optimizer, *arguments) if _is_in_known_step(optimizer) else None
+
+    setattr(call_hook, _RESTRICTED_ATTRIBUTE, True)
+    return call_hook
+
+
+def _is_in_known_step(optimizer: Optimizer) -> bool:
+    return any(classify_running_steps(optimizer)[:1])
+
+
+def _has_only_restricted_hooks(optimizer: Optimizer) -> bool:
+    hooks = optimizer._optimizer_step_pre_hooks | optimizer._optimizer_step_post_hooks
+    is_restricted = all(hasattr(hook, _RESTRICTED_ATTRIBUTE) for hook in hooks.values())
+    return is_restricted and not _has_global_member_hooks()
+
+
+def _wrap_inherited_step(step: Callable[..., Any]) -> Callable[..., Any]:
+    """Like PyTorch's wrapper, which alone would run the member's own hooks a second time."""
+    hooked_step = Optimizer.profile_hook_step(step)
+
+    def needs_hooks(optimizer: Optimizer) -> bool:
+        return _has_only_restricted_hooks(optimizer) and not _is_in_known_step(optimizer)
+
+    needs_hooks = torch.compiler.disable(needs_hooks)  # type: ignore[no-untyped-call]
+
+    @wraps(step)
+    def call_step(self: Optimizer, *arguments: Any, **keywords: Any) -> Any:
+        is_recorded = getattr(self, "_optimizer_step_pre_hooks", None) and needs_hooks(self)
+        return (hooked_step if is_recorded else step)(self, *arguments, **keywords)
+
+    return call_step
 
 
 def classify_running_steps(optimizer: Optimizer) -> list[bool]:

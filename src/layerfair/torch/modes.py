@@ -4,11 +4,38 @@ A module may override `train` to clear a cache, or to merge an adapter into its 
 `training` flags alone do not describe its mode.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import torch
 from torch import nn
+
+from layerfair.torch.exported import check_evaluation_graph, is_exported
+
+
+def _has_builtin_train(module: nn.Module) -> bool:
+    return str(getattr(module.train, "__module__", None)).startswith("torch.")
+
+
+def _train_children(module: nn.Module, mode: bool = True) -> nn.Module:
+    for child in module.children():
+        child.train(mode)
+    return module
+
+
+@contextmanager
+def _keep_flags(module: nn.Module, is_kept: Callable[[nn.Module], bool]) -> Iterator[None]:
+    """Inside the block, submodules that satisfy `is_kept` only pass a mode to their children."""
+    with ExitStack() as stack:
+        for submodule in filter(is_kept, module.modules()):
+            attributes, train = vars(submodule), partial(_train_children, submodule)
+            for name, method in (("train", train), ("eval", partial(train, False))):
+                if name in attributes:
+                    stack.callback(attributes.update, {name: attributes[name]})
+                stack.callback(attributes.pop, name, None)
+                attributes[name] = method
+        yield
 
 
 @contextmanager
@@ -29,7 +56,9 @@ def _use_mode(module: nn.Module, is_training: bool) -> Iterator[None]:
 @contextmanager
 def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
     """Disable training mode and gradients inside the block."""
-    with _use_mode(module, False), torch.no_grad():
+    for submodule in filter(is_exported, module.modules()):
+        check_evaluation_graph(submodule)
+    with _keep_flags(module, is_exported), _use_mode(module, False), torch.no_grad():
         yield
 
 
@@ -38,7 +67,7 @@ def _iterate_modules_to_switch(module: nn.Module) -> Iterator[nn.Module]:
 
     PyTorch's own methods only set flags, which a thread that serves predictions may be reading.
     """
-    if str(getattr(module.train, "__module__", None)).startswith("torch."):
+    if _has_builtin_train(module):
         for child in module.children():
             yield from _iterate_modules_to_switch(child)
     elif not all(submodule.training for submodule in module.modules()):
@@ -50,6 +79,7 @@ def use_training_mode(module: nn.Module) -> Iterator[None]:
     """Inside the block, the module's tensors are those of a version, and may be read or loaded."""
     with ExitStack() as stack:
         for submodule in _iterate_modules_to_switch(module):
+            stack.enter_context(_keep_flags(submodule, _has_builtin_train))
             stack.enter_context(_use_mode(submodule, True))
         yield
 
@@ -59,7 +89,8 @@ def revert_evaluation_state(module: nn.Module) -> Iterator[None]:
     """Like `use_training_mode`, but restore only the flags, so that the tensors stay as loaded."""
     modes = [(submodule, submodule.training) for submodule in module.modules()]
     for submodule in _iterate_modules_to_switch(module):
-        submodule.train(True)
+        with _keep_flags(submodule, _has_builtin_train):
+            submodule.train(True)
     try:
         yield
     finally:

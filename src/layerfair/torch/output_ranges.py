@@ -1,4 +1,4 @@
-"""Determine from a model's operations whether an output in [0, 1] holds logits or probabilities.
+"""Determine from a model's operations whether an output of one sign holds logits or probabilities.
 
 Each tensor of one forward pass gets the range that its values have for any weights. Logits are
 unbounded, and probabilities span [0, 1].
@@ -16,7 +16,8 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 # "sigmoid" is one independent probability per class, and "softmax" a distribution over them.
-OutputKind = Literal["logits", "sigmoid", "softmax", "unknown"]
+# "transformed" has one sign for any input, like a multiple or the logarithm of a probability.
+OutputKind = Literal["logits", "sigmoid", "softmax", "transformed", "unknown"]
 
 
 class _Range(NamedTuple):
@@ -26,11 +27,13 @@ class _Range(NamedTuple):
 
 
 _UNBOUNDED = _Range(-math.inf, math.inf)
-# A probability times a parameter. It is a logit as the output, but unknown in a weighted ensemble.
+# A probability times a parameter. A trained bias makes it a logit, and other operations unknown.
 _SCALED = _Range(-math.inf, math.inf, True)
 _LOG_SOFTMAX = _Range(-math.inf, 0, True)
 _RANGE_BY_ACTIVATION = {
     "hardsigmoid": _Range(0, 1),
+    "log_sigmoid": _Range(-math.inf, 0),
+    "log_sigmoid_forward": _Range(-math.inf, 0),
     "log_softmax": _LOG_SOFTMAX,
     "safe_softmax": _Range(0, 1, True),
     "sigmoid": _Range(0, 1),
@@ -151,6 +154,10 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         first = _merge_ranges(
             [self._get_operand_range(value) for value in tree_leaves(args[0])] or [None]
         )
+        if name in _SELECTIONS and self.get_range(args[0]) is _SCALED:
+            return _SCALED
+        if name == "log" and first and 0 <= first.low < first.high <= 1 + ROUNDING_TOLERANCE:
+            return _Range(-math.inf, 0, first.is_distribution)
         if name in _SELECTIONS or (name in _UNBOUNDED_FUNCTIONS and first == _UNBOUNDED):
             return first
         if name == "copy" and output.nbytes == output.untyped_storage().nbytes():
@@ -168,7 +175,9 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
             if first and second:
                 if name == "mul" and {first[:2], second[:2]} == {(0, 1), _UNBOUNDED[:2]}:
                     factor = args[0] if first == _UNBOUNDED else args[1]
-                    return _SCALED if factor.numel() < output.numel() else _UNBOUNDED
+                    is_coefficient = _get_key(factor) in self._coefficient_keys
+                    is_scale = is_coefficient or factor.numel() < output.numel()
+                    return _SCALED if is_scale else _UNBOUNDED
                 return _combine_ranges(name, first, second)
             return _UNBOUNDED if name != "div" and _UNBOUNDED in (first, second) else None
         if name == "sum" and first:
@@ -203,4 +212,6 @@ def classify_output(
     low, high = bounds[:2]
     if -ROUNDING_TOLERANCE <= low <= _MAX_MARGIN and -_MAX_MARGIN <= high - 1 <= ROUNDING_TOLERANCE:
         return "softmax" if bounds.is_distribution else "sigmoid"
-    return "logits" if low < -_MAX_MARGIN and high > 0 else "unknown"
+    if bounds is _SCALED or high <= 0 or (low >= 0 and high < math.inf):
+        return "transformed"
+    return "logits" if low < -_MAX_MARGIN else "unknown"

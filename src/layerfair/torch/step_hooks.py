@@ -14,11 +14,11 @@ import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 from layerfair.torch.known_steps import (
-    classify_running_steps,
     has_known_step,
     has_observed_inner_step,
     hook_inherited_step,
     list_inner_optimizers,
+    restrict_to_known_step,
 )
 
 _Arguments = tuple[tuple[Any, ...], dict[str, Any]]
@@ -71,13 +71,6 @@ def _is_function(value: object) -> bool:
     return callable(value) and not isinstance(value, torch.nn.Module | type)
 
 
-def _restrict_to_known_step(hook: Callable[..., Any]) -> Callable[..., Any]:
-    def call_hook(optimizer: Optimizer, *arguments: object) -> Any:
-        return hook(optimizer, *arguments) if any(classify_running_steps(optimizer)[:1]) else None
-
-    return call_hook
-
-
 class StepHooks(ExitStack):
     """Reports the steps of the attached optimizers to `observer`, until it is closed."""
 
@@ -100,7 +93,7 @@ class StepHooks(ExitStack):
             if not has_known_step(optimizer):
                 if not hook_inherited_step(optimizer):
                     return False
-                functions = [_restrict_to_known_step(function) for function in functions]
+                functions = [restrict_to_known_step(function) for function in functions]
             self._inner_optimizers.update(list_inner_optimizers(optimizer))
             pre_hook = optimizer.register_step_pre_hook(_run_eagerly(functions[0]))
             post_hook = optimizer.register_step_post_hook(_run_eagerly(functions[1]))
