@@ -21,3 +21,14 @@ Each procedure had its own tests, but most bugs of 0.3.0 in this area needed two
 
 ## Results
 
+Seeds 1 to 16 with six steps each passed on commit 585920e, with etcd 3.4.23, on a loaded machine.
+
+| | Count |
+|---|---|
+| Replacements, moves (abandoned), restores | 27, 25 (7), 21 |
+| Renewals, upgrades from 0.3.0 | 23, 8 |
+| Overlapping revocations, rotations, backups | 37, 46, 21 |
+| Commands finished, killed, duplicated | 749, 309, 187 |
+| Killed servers | 144 |
+| Verified receipts, models | 4,977, 1,244 |
+| Requests with a revoked credential that were refused | 20,137 |

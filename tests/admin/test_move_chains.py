@@ -217,3 +217,15 @@ def test_objects_that_the_new_servers_have_lost_are_copied_again(
         options = (version, "-o", tmp_path / f"{version}.safetensors")
         run_command(target.admin_kit, "model", "export", *options)
     assert (tmp_path / "1.safetensors").read_bytes() == model.content
+
+
+def test_directory_of_a_finished_move_is_not_reused(cluster, tmp_path, stack):
+    finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+    cluster.close()
+    run_command(moved.admin_kit, "backup", "create", tmp_path / "backup")
+    moved.servers[0].kill()
+    with restore_cluster(moved, tmp_path / "backup", tmp_path / "new", server_count=1) as restored:
+        options = list_server_options([moved.servers[0].config.address.base_port])
+        options += ["--from", restored.directory, "--directory", moved.directory]
+        error = run_command(None, "move", "prepare", *options, expected_code=1)
+        assert "choose another --directory" in error

@@ -12,6 +12,7 @@ from support.commands import run_command
 from support.etcd_versions import parametrize_etcd
 from support.metadata_cluster import read_metadata
 from support.moves import finish_move, prepare_move
+from support.raw_api import RawApi, connect_members
 
 from layerfair import Client
 from layerfair.cluster.local import LocalServer
@@ -169,3 +170,35 @@ def test_certificates_of_an_abandoned_move_are_refused(tmp_path):
         with Client(cluster.member_kits["member-001"]) as client:
             assert client.get_status()["revoked_serials"] == [f"{read_serial(path):x}"]
         finish_move(prepare_move(stack, cluster, tmp_path / "moved", 1))
+
+
+def test_replacement_keeps_the_certificate_of_another_server_valid(tmp_path):
+    def get_user_name():
+        status = RawApi(cluster.admin_kit).request("GET", "/v1/status").json
+        items = status.get("used_serials", {}).items()
+        return next((name for name, serials in items if serial in serials), None)
+
+    with start_cluster(tmp_path / "running", server_count=3) as cluster:
+        operator, (first, _, third) = copy_deployment(cluster, tmp_path / "a"), cluster.servers
+        serial = f"{read_serial(first.config.identity_path):x}"
+        wait_until(lambda: get_user_name() == "server-1")
+        shutil.copy(first.config.identity_path, third.config.identity_path)  # They share a host.
+        wait_until(lambda: get_user_name() == "server-3")
+        arguments = ("server-3", "--directory", operator.directory, "--timeout", 120)
+        run_command(None, "cluster", "replace", *arguments)
+    assert serial not in operator.list_addresses()[2].revoked_serials
+
+
+def test_refused_certificate_is_not_recorded_as_used(tmp_path):
+    foreign = start_cluster(tmp_path / "foreign")
+    foreign.close()
+    with start_cluster(tmp_path / "running") as cluster:
+        (server,), admin = cluster.servers, RawApi(cluster.admin_kit)
+        path = server.config.identity_path
+        wait_until(lambda: admin.get_json("/v1/status")["used_serials"])
+        serials = {f"{read_serial(path):x}"}
+        shutil.copy(foreign.servers[0].config.identity_path, path)
+        wait_until(lambda: "cannot reload" in server.log_path.read_text())
+        for _ in range(2):  # The server checks its certificate after each publication.
+            connect_members(cluster)[0].complete_round()
+        assert set(admin.get_json("/v1/status")["used_serials"]["server-1"]) == serials

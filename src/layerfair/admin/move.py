@@ -92,6 +92,21 @@ def _check_shared_urls(old_urls: set[str], new_urls: set[str]) -> None:
         )
 
 
+def _is_prepared(
+    source: Deployment, deployment: Deployment, urls: tuple[str, ...], current_move: Move | None
+) -> bool:
+    """Return whether an earlier attempt wrote `deployment` for a move of `source` to `urls`."""
+    kit_directory = _get_move_kit(deployment)
+    if not (deployment.servers_directory.exists() and kit_directory.exists()):
+        return False
+    kit, path = load_kit(kit_directory), kit_directory / _SOURCE_ID_FILE_NAME
+    if kit.server_urls != urls:
+        return False
+    if path.exists():
+        return path.read_text().strip() == read_deployment_id(source.load_server_configs()[0])
+    return current_move is not None and current_move.move_id == _get_move_id(kit)
+
+
 def prepare_move(
     source: Deployment, directory: Path, servers: Sequence[ServerAddress], timeout: float
 ) -> tuple[Deployment, set[str]]:
@@ -108,8 +123,7 @@ def prepare_move(
                 f"the deployment of {source.directory} has moved; pass its new directory as --from"
             )
         check_deployment_id(source, status)
-        is_written = deployment.servers_directory.exists() and kit_directory.exists()
-        if not (is_written and load_kit(kit_directory).server_urls == urls):
+        if not _is_prepared(source, deployment, urls, status.move):
             if status.move:
                 raise ConfigurationError(
                     f"a move to {', '.join(status.move.server_urls)} is in progress; "

@@ -223,7 +223,8 @@ def _replace_machine(
         address = parse_address(server_name, host, default_port=address.base_port)
     serials = list_serials(deployment, target).union(*(item.revoked_serials for item in previous))
     if status:  # Another directory may have renewed the certificate.
-        serials.update(status.used_serials.get(server_name, ()))
+        others = (list_serials(deployment, config) for config in configs if config is not target)
+        serials |= set(status.used_serials.get(server_name, ())).difference(*others)
     addresses[index] = address = address.model_copy(
         update={"generation": generation, "revoked_serials": tuple(sorted(serials))}
     )

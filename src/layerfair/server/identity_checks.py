@@ -38,7 +38,7 @@ from layerfair.supervisor.disk import read_record
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.supervisor.waiting import WaitLog
 from layerfair.tensors import ModelSchema
-from layerfair.tls.certificates import read_serial
+from layerfair.tls.contexts import get_loaded_serial
 from layerfair.tls.revocation import extend_revocation_list
 
 logger = logging.getLogger(__name__)
@@ -160,10 +160,10 @@ class IdentityMonitor:
 
     async def _record_certificate(self) -> None:
         """Let a restore revoke the certificate, which an older deployment directory lacks."""
-        # The file may be being replaced, or the deployment sealed. The next check tries again.
-        with suppress(OSError, ValueError, UnavailableError):
+        # The deployment may be sealed. The next check tries again.
+        with suppress(OSError, UnavailableError):
             config, metadata = self._node.config, self._node.metadata
-            serial = f"{read_serial(config.identity_path):x}"
+            serial = f"{get_loaded_serial(config):x}"
             if serial != self._recorded_serial and await record_machine(
                 metadata, config.address, serial
             ):

@@ -10,7 +10,12 @@ from weakref import WeakKeyDictionary, WeakSet
 
 from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import ConfigurationError
-from layerfair.tls.certificates import check_certificate, describe_expiry, read_expiry_time
+from layerfair.tls.certificates import (
+    check_certificate,
+    describe_expiry,
+    read_expiry_time,
+    read_serial,
+)
 from layerfair.tls.revocation import read_revocation_list
 
 RELOAD_INTERVAL_SECONDS = 2.0
@@ -22,6 +27,7 @@ logger = logging.getLogger(__name__)
 _configs_by_context: WeakKeyDictionary[ssl.SSLContext, ServerConfig] = WeakKeyDictionary()
 # By `identity_path`.
 _expiry_times: dict[Path, datetime] = {}
+_serials: dict[Path, int] = {}
 _reload_errors: dict[Path, str] = {}
 
 
@@ -78,6 +84,10 @@ def is_peer_revoked(config: ServerConfig, connection: ssl.SSLObject) -> bool:
     return _is_serial_revoked(config, _get_peer_serial(connection))
 
 
+def _record_loaded_certificate(path: Path) -> None:
+    _expiry_times[path], _serials[path] = read_expiry_time(path), read_serial(path)
+
+
 def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.sslobject_class = _RecordSizedSSLObject
@@ -85,7 +95,7 @@ def _create_context(config: ServerConfig, protocol: ssl._SSLMethod) -> ssl.SSLCo
     try:
         context.load_cert_chain(config.identity_path)
         context.load_verify_locations(config.ca_path)
-        _expiry_times[config.identity_path] = read_expiry_time(config.identity_path)
+        _record_loaded_certificate(config.identity_path)
     except (OSError, ValueError) as error:
         raise ConfigurationError(
             f"cannot load {config.identity_path} and {config.ca_path}: {error}"
@@ -124,6 +134,10 @@ def get_loaded_expiry_time(config: ServerConfig) -> datetime:
     return _expiry_times[config.identity_path]
 
 
+def get_loaded_serial(config: ServerConfig) -> int:
+    return _serials[config.identity_path]
+
+
 def describe_certificate_problem(config: ServerConfig) -> str | None:
     """A refused file is a problem too, since etcd and each new worker read it."""
     if expiry := describe_expiry(get_loaded_expiry_time(config)):
@@ -146,7 +160,7 @@ def _reload_contexts(config: ServerConfig) -> None:
     for context, context_config in list(_configs_by_context.items()):
         if context_config.identity_path == path:
             context.load_cert_chain(path)
-    _expiry_times[path] = read_expiry_time(path)
+    _record_loaded_certificate(path)
 
 
 async def reload_certificates(config: ServerConfig) -> NoReturn:
