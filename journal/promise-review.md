@@ -9,14 +9,14 @@ These decisions rest on reading the code, the manual and the bug records of 0.4.
 |---|---|---|
 | 1 | A step conflicts with no update, but may with relaxed members and unrounded values. | The exception stays: two opposite updates admit no step. Each summary states it. |
 | 2 | Partitions and old disks break no promise, but one of each could lose writes. | [Fixed](bugs/old-disk-votes.md), except for a revert with memory or of under a second, which is open. |
-| 3 | Corrupt files are tolerated, but a damaged value could be returned for a minute. | [Fixed](bugs/corrupt-metadata-spreads.md) by checksums. Lost keys and older values wait for the next comparison. |
+| 3 | Corrupt files are tolerated, but a damaged value could be returned for a minute. | [Fixed](bugs/corrupt-metadata-spreads.md) by checksums. Lost keys, older values and [flipped revisions](bugs/flipped-revision-acknowledges-lost-update.md) (open) wait for the next comparison. |
 | 4 | Every round has scores, but one before a rollback could have none. | A rollback [waits](bugs/round-before-rollback-has-no-scores.md) up to 10 s. Without a bound, a broken version would stop training. |
 | 5 | Rounds advance with a majority, but one can fail until it is rejected. | Any such failure is a bug, and rejection is the recovery. The guarantees name it. |
 | 6 | A restore revives nothing revoked, but only for changes recorded in one directory. | Fixed for kits on one machine. [Open](bugs/restore-revives-revocation-with-another-kit.md) for the rest. |
 | 7 | Norms are bounded by 2 medians, or by 10. | Both: 2 in the mean update, 10 in the typical norm, layers and buffers. The settings say so. |
 | 8 | Only relaxed members are made worse off, but absent ones are forgotten. | The claim was false. Forgetting is [open](bugs/long-absence-release-falls.md). |
 | 9 | A negated update blocks nothing, but none of three members is relaxed. | The code relaxes none of three. The manual says so. |
-| 10 | A server that cannot store fails `/readyz`, but a full disk is not listed as a cause. | The list of problems stands, and the changelog's claim is removed. |
+| 10 | A server that cannot store fails `/readyz`, but a full disk is not listed as a cause. | It fails if it reaches no majority to store on. The changelog says so. |
 | 11 | `healthy` means no problem, except `settings_mismatch`. | That server uses the agreed settings. The definition names the exception. |
 | 12 | `export --best` writes the release, unless releases have stalled. | [Fixed](bugs/x12-export-best-is-worse-than-release.md): only for a higher headline or a replaced model. |
 | 13 | Only an administrator releases under manual approval, but a replaced model is released at once. | The code keeps the stronger promise, and the manual states it. |
