@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+import tomlkit
 from support.backups import restore_cluster
 from support.cluster import restart_server, wait_until
 from support.commands import add_credential, run_command
@@ -19,6 +20,7 @@ from layerfair.client import Transport
 from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.cluster.provisioning import Deployment, parse_addresses
+from layerfair.config import CONFIG_FILE_NAME
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
@@ -229,3 +231,36 @@ def test_directory_of_a_finished_move_is_not_reused(cluster, tmp_path, stack):
         options += ["--from", restored.directory, "--directory", moved.directory]
         error = run_command(None, "move", "prepare", *options, expected_code=1)
         assert "choose another --directory" in error
+
+
+def test_move_does_not_revert_settings_edited_after_its_preparation(cluster, tmp_path, stack):
+    def retain_more_versions(server):
+        document = tomlkit.parse((path := server.config.directory / CONFIG_FILE_NAME).read_text())
+        document["rounds"]["retained_versions"] = 123
+        path.write_text(tomlkit.dumps(document))
+        server.stop()
+        server.start()
+
+    def has_edited_value(cluster):
+        return (
+            RawApi(cluster.admin_kit).get_json("/v1/status")["settings"]["retained_versions"] == 123
+        )
+
+    def has_target_agreed():
+        with Transport(target.admin_kit / "move") as transport:
+            transport.pool.probe_path = "/healthz"
+            return (
+                transport.request_json("GET", "/move/progress")["settings"]["retained_versions"]
+                == 123
+            )
+
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    retain_more_versions(cluster.servers[0])
+    cluster.wait_until_ready()
+    wait_until(lambda: has_edited_value(cluster))
+    assert "retained_versions = 123" in finish_move(target, expected_code=1)
+    connect_members(cluster)[0].complete_round()
+    retain_more_versions(target.servers[0])
+    wait_until(has_target_agreed)
+    finish_move(target)
+    assert has_edited_value(target)

@@ -118,6 +118,15 @@ def test_revocation_with_a_copied_kit_survives_a_restore(cluster, tmp_path):
     assert list_holders(result) == ["admin", "member-002", "member-003"]
 
 
+def test_enrollment_and_rotation_with_a_copied_kit_survive_a_restore(cluster, tmp_path):
+    copied_kit = shutil.copytree(cluster.admin_kit, tmp_path / "home" / "kit")
+    saved = take_backup(cluster, tmp_path / "backup")
+    run_command(copied_kit, "member", "add", "new")
+    run_command(copied_kit, "member", "rotate", "member-001")
+    result = provision(saved, cluster.directory, tmp_path / "restored")
+    assert list_holders(result) == ["admin", "member-001", "member-002", "member-003", "new"]
+
+
 def test_revocation_with_a_read_only_kit_survives_a_restore(cluster, admin, tmp_path, monkeypatch):
     saved, session = take_backup(cluster, tmp_path / "backup"), AdminSession(admin)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))

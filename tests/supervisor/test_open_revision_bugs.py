@@ -18,12 +18,18 @@ _RECORD_PREFIX = re.compile(rb"compared-key\x10[\x80-\xff]*[\0-\x7f]\x18")
 async def test_server_with_a_flipped_revision_confirms_only_replicated_writes(
     start_metadata_cluster,
 ):
-    async def find_offsets():
-        return [match.end() for match in _RECORD_PREFIX.finditer(path.read_bytes())]
+    async def read_revision():
+        return (await store.read("compared-key")).get("compared-key").revision
 
-    async def read_flipped_revision():
-        snapshot = await store.read("compared-key")
-        return snapshot.get("compared-key").revision == revision ^ 1
+    async def has_written_padding():
+        return b"padding-7" in path.read_bytes()
+
+    async def flip_revision():
+        with path.open("r+b") as file:
+            for match in _RECORD_PREFIX.finditer(content := file.read()):
+                flipped_byte = content[match.end()] & ~1 | ~revision & 1
+                os.pwrite(file.fileno(), bytes([flipped_byte]), match.end())
+        return await read_revision() == revision ^ 1
 
     async def commit_value():
         return [await store.commit(Transaction({"compared-key": revision ^ 1}, {"saved": b"1"}))]
@@ -31,17 +37,13 @@ async def test_server_with_a_flipped_revision_confirms_only_replicated_writes(
     damaged, intact, _ = (await start_metadata_cluster(3)).servers
     path = get_etcd_directory(damaged.config) / "member/snap/db"
     await write_value(damaged, b"1", "compared-key")
-    offsets = await retry_until(find_offsets)
+    for index in range(8):  # The key's page is then no longer rewritten.
+        await write_value(damaged, bytes(4096), f"padding-{index}")
+    await retry_until(has_written_padding)
     os.kill(damaged.pid, signal.SIGSTOP)  # Its next comparison of databases would stop its etcd.
     async with connect(damaged) as store:
-        revision = (
-            (await retry_until(lambda: store.read("compared-key"))).get("compared-key").revision
-        )
-        with path.open("r+b") as file:
-            for offset in offsets:
-                (byte,) = os.pread(file.fileno(), 1, offset)
-                os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
-        await retry_until(read_flipped_revision)
+        revision = await retry_until(read_revision)
+        await retry_until(flip_revision)
         (commit_revision,) = await retry_until(commit_value)
     damaged.kill()
     is_saved = await read_value(intact, "saved") == b"1"

@@ -41,7 +41,7 @@ def _write_unless_older(directory: Path, access_list: dict[str, Any]) -> None:
 
 
 def save_access_list(session: AdminSession) -> None:
-    """List who has access in the kit, and in those that succeed it."""
+    """List who has access in the kit, in its original, and in those that succeed them."""
     # `members` gives the list its version, so `credentials` must be read after it.
     members, credentials = session.get("/v1/admin/members"), session.get(CREDENTIALS_PATH)
     # Every release that restores backups reads format version 1, and ignores unknown fields.

@@ -137,18 +137,20 @@ def repair_links(kit: Kit) -> None:
                 extend_file(directory, KitRecord(predecessors=link))
 
 
-def list_linked_kits(kit: Kit, includes_predecessors: bool = True) -> list[Kit]:
+def list_linked_kits(
+    kit: Kit, includes_predecessors: bool = True, includes_originals: bool = True
+) -> list[Kit]:
     """Return `kit` and the kits that its links reach, if they still exist with the same authority.
 
     A named credential's kit is linked to the administrator kit of the directory that holds it.
-    A copy of an administrator kit has the original as a predecessor.
+    A copy of an administrator kit is linked to its original.
     """
     certificate, kits = kit.ca_path.read_bytes(), [kit]
     visited = {kit.directory.resolve()}
     for current in kits:
         record = _read_file(current.directory)
         links = set(record.successors).union(record.predecessors if includes_predecessors else ())
-        if includes_predecessors and (path := current.directory / ORIGIN_FILE_NAME).exists():
+        if includes_originals and (path := current.directory / ORIGIN_FILE_NAME).exists():
             links.add(quote(path.read_bytes()))
         if current.credential_name:
             links.add("../../admin")

@@ -108,7 +108,9 @@ def _update_running_successor(kit: Kit, deployment_id: str | None, credential: s
     from layerfair.cluster.provisioning import Deployment
     from layerfair.deployment_id import read_deployment_id
 
-    for successor in list_linked_kits(kit, includes_predecessors=False)[1:]:
+    for successor in list_linked_kits(kit, includes_predecessors=False, includes_originals=False)[
+        1:
+    ]:
         shares_credential = successor.credential == kit.credential
         if shares_credential and is_writable(successor) and is_in_deployment(successor):
             config = Deployment(successor.directory.parent).load_server_configs()[0]

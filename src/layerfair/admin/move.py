@@ -16,7 +16,7 @@ from typing import Any
 
 from layerfair._support.files import create_directory
 from layerfair._support.quorum import get_minority_count
-from layerfair._support.serialization import encode_json
+from layerfair._support.serialization import decode_json, encode_json
 from layerfair.admin.access import save_access_list
 from layerfair.admin.backup import CopiedSnapshot, ProgressCallback, SnapshotSource
 from layerfair.admin.health import fetch_status
@@ -48,6 +48,7 @@ from layerfair.storage.layout import ObjectReference
 from layerfair.tls.certificates import read_serial
 
 _SOURCE_ID_FILE_NAME = "source-id"  # The old deployment's ID. 0.3 did not write it.
+_SOURCE_SETTINGS_FILE_NAME = "source-settings.json"  # Its `[rounds]` at the preparation. Likewise.
 _BLOCK_BYTES = 1 << 20
 _LOAD_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.2
@@ -160,6 +161,25 @@ def _write_directory(
         (_get_move_kit(staged) / MOVE_SOURCE_FILE_NAME).write_bytes(os.fsencode(source_path))
         source_id = read_deployment_id(source.load_server_configs()[0])
         (_get_move_kit(staged) / _SOURCE_ID_FILE_NAME).write_text(source_id)
+        settings = encode_json(manifest.configured_settings)
+        (_get_move_kit(staged) / _SOURCE_SETTINGS_FILE_NAME).write_bytes(settings)
+
+
+def _check_edited_settings(target: AdminSession, manifest: Manifest) -> None:
+    """Refuse to revert a `[rounds]` value that was edited after the preparation."""
+    path = target.transport.kit.directory / _SOURCE_SETTINGS_FILE_NAME
+    prepared = decode_json(dict[str, Any], path.read_bytes()) if path.exists() else {}
+    target_settings = target.get("/move/progress").get("settings", manifest.configured_settings)
+    if edits := [
+        f"{name} = {encode_json(value).decode()}"
+        for name, value in manifest.configured_settings.items()
+        if value not in (prepared.get(name), target_settings[name])
+    ]:
+        raise ConfigurationError(
+            f"the old servers now have {', '.join(edits)}, which the move would revert. Set that "
+            "under [rounds] in every new server's layerfair.toml, restart them, and run this "
+            "command again, or run `layerfair move abandon`"
+        )
 
 
 @dataclass(frozen=True)
@@ -206,6 +226,7 @@ class _Copier:
             sizes.append(reference.size)
 
         copied = self.snapshots.copy_snapshot(select_objects, copy_object, self.on_progress)
+        _check_edited_settings(self.target, copied.manifest)
         return copied, sum(sizes)
 
     def _upload_body(self, target: str, body: bytes | Path) -> Any:
