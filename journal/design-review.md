@@ -32,7 +32,7 @@ operation concurrent or repeatable, while the code below it still assumed one wr
 | `init` and `backup restore` synced only the keys. A power loss soon afterwards could empty the configuration and the credentials. | Not reproduced. | `stage_deployment` syncs every file before the rename. |
 | `cluster replace` rewrote every credential without a sync. | Not reproduced. | An unchanged file is skipped, and a changed one is synced. |
 | A restore ignored the version in the saved roster, so a low estimate could reuse version numbers. | Not reproduced. | That version is a lower bound. |
-| A coordinator task that ended by a stray cancellation kept renewing its lease, which stops the rounds for ever. | No trigger is known. `tests/rounds/test_election.py` injects one. | The election starts a new term. |
+| A coordinator task that ended by a stray cancellation kept renewing its lease, which stops the rounds for ever. | No trigger is known. `tests/coordinator/test_election.py` injects one. | The election starts a new term. |
 | Sealing cleared a damage mark that appeared while it kept the existing shard. | Not reproduced. The next scrub would have marked it again. | Only a replacement clears the mark. |
 
 No bug was found in the metadata stores, the round transitions, admission, archiving, garbage

@@ -42,7 +42,7 @@ nothing. Timeouts then only decide who goes next.
 
 ## Evidence
 
-`tests/cluster/test_metadata_faults.py` with `LAYERFAIR_FAULT_COUNT=100`: 200 faults (40 each of
+`tests/supervisor/test_metadata_faults.py` with `LAYERFAIR_FAULT_COUNT=100`: 200 faults (40 each of
 kill, pause, empty disk, old disk and interrupted rejoin) on 3 and 5 servers, 33,929 acknowledged
 compare-and-swap writes, no stale read, fork or double win.
 

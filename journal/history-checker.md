@@ -127,7 +127,7 @@ cluster. The other servers went on.
 | The learner that never answered (seed 42111). | After 45 s without promotion the server rejoins again, with twice the timeout (5f6ed5b). Why etcd hung is still not known. |
 | Found in review: that timeout always discarded the disk, although a promotion can take effect and still time out. With one more of three servers down, no quorum was left. | The disk is discarded only after a write through a quorum of the others, and otherwise etcd restarts on it (741d3c0). |
 
-`tests/cluster/test_stalled_rejoin.py` has one test for each, which fails without its fix. Afterwards
+`tests/supervisor/test_stalled_rejoin.py` has one test for each, which fails without its fix. Afterwards
 106 lost-write faults passed: 40 on five servers (seeds 5 and 42111, on 5f6ed5b), and with all three
 fixes 15 on nine (seed 42111) and 51 on three. Each failure had occurred only once, so these runs show
 no regression, but are weak evidence of the fixes.
