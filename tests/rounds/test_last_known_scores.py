@@ -8,8 +8,12 @@ from statistics import fmean
 import pytest
 from support.cluster import create_small_weights, start_cluster, wait_until
 from support.commands import run_command
+from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, connect_members
 
+from layerfair.rounds import keys
+from layerfair.rounds.last_known import collect_last_known
+from layerfair.rounds.records import Published, get_record
 from layerfair.tensors.model_file import write_model
 
 
@@ -121,6 +125,18 @@ def test_failed_member_is_behind_when_the_mean_is_0(driver):
     driver.others[0].put_evaluation(driver.publish_version(), loss=None, accuracy=None)
     driver.trainer.put_evaluation(driver.model, accuracy=0)
     assert driver.admin.wait_for_report(2)["behind_member_ids"] == [driver.others[0].member_id]
+
+
+def test_backup_of_a_restored_version_has_its_last_known_scores(driver):
+    member = driver.others[0]
+    for fields in ({"metrics": {"auc": 0.7}}, {}, {}):
+        member.put_evaluation(driver.publish_version(), **fields)
+        driver.commit_round()
+    driver.publish_version(restore_version=2)
+    driver.commit_round()
+    snapshot = read_metadata(driver.cluster)
+    last_known = collect_last_known(snapshot, get_record(snapshot, keys.PUBLISHED, Published))
+    assert last_known[member.member_id].metrics == {"auc": 0.7}
 
 
 def test_rollback_to_version_0_keeps_its_scores(driver):

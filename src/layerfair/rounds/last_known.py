@@ -182,18 +182,21 @@ class ScoreLineage:
         schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
         self._first_version = schema_version if schema_version <= version else 0
         self._min_trusted_version = 0
-        self._restored, source = restored, restored.record if restored else None
+        self._restored = restored
         parent = publication.restored_version if publication else None
         if (lineage_version := find_lineage_version(snapshot, version)) < version:
             parent = version - 1
-            source = find_record(snapshot, keys.build_key(keys.ROUNDS, parent), RoundRecord)
             if lineage_version > published.lineage_version:  # It may lack what that discarded.
                 self._min_trusted_version = lineage_version
+        source = restored.record if restored else None
+        if parent and not restored:
+            source = find_record(snapshot, keys.build_key(keys.ROUNDS, parent), RoundRecord)
         commitment = source.commitment if source else None
         self._inherited: LastKnown = record.inherited_scores if record else {}
         counts = commitment.evaluation_counts if commitment else None
-        if commitment:
-            self._inherited = commitment.last_known
+        # A backup's snapshot lacks an archived parent, whose scores this round's commit has kept.
+        if known := commitment or (record.commitment if record else None):
+            self._inherited = known.last_known
         if counts is None:
             # Before format version 3, `published` lacks the versions that a restore discarded.
             first_version = max(
