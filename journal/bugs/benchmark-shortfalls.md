@@ -1,7 +1,8 @@
 # Three shortfalls of the fairness benchmarks (open)
 
 **Found by** the project's own benchmarks, on release 0.3.0. They were not measured again after the fixes of 0.4.0, no fix has been
-attempted since, and they have no test: each needs minutes of training, or a data set that the tests do not install.
+attempted since, and the last two have no test. The first has a scripted case, which is expected to fail, in
+`tests/known_issues/test_open_short_runs.py`.
 
 | Shortfall | Earlier attempts |
 |---|---|

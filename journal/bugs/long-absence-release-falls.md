@@ -17,7 +17,12 @@
   | The same after 6. It also costs that task's mean 0.7 ± 0.3. | -5.2 ± 1.9 | +4.2 ± 1.7 | -1.7 ± 1.1 |
 
   Counting members for 80 candidates, but delaying a release by at most 15, changed the fall by only -0.7 ± 0.4 on 20 seeds.
-  Not tried: estimating an absent member's change from its stored update.
+  The displacement against a member's stored update does not predict its loss: their rank correlation is -0.24.
+- **Promising, not adopted:** After ten missed candidates, the presumed loss grows by up to six distances to the median, and the margin
+  is at most two clear changes. Replayed on seeds 7000-7019, which chose the rule, the fall of 9.4 changes by -2.9 ± 0.9; on 7020-7027,
+  by -3.8 ± 2.1. The last release of `wrong-labels`, `deep`, `multiclass` and `fraud` is unchanged (six seeds), and the present members'
+  mean over a run falls by up to 0.3. It has not run on `wabash`, on real data or with attacks. Starting after six candidates costs
+  `deep` 0.8 ± 0.5, and a margin by member costs `wrong-labels` 1.4 to 9.5.
 - **No rule keeps both bounds:** Until a group returns, its absence for days equals a departure in everything that the servers
   receive. So a rule that protects it for n candidates also waits that long for a group that has left. The earlier 15 candidates are
   25 hours, and members stay away for days. A revocation ends the wait, whereas nothing replaces the protection. No fall at all would
