@@ -1,8 +1,9 @@
-# An evaluation just before its version is archived misses the next reports (open)
+# An evaluation between a commit and the archiving of its version missed the next reports
 
-- **Found by:** a model tester of the core.
-- **Symptom:** A member evaluated version 8 at 10% after round 42. Lowering `max_staleness` then archived that version, and round 44
-  had a `worst_decile` of 0.8125 instead of 0.1.
-- **Cause:** `rounds/last_known.py` assumes that the last commit has seen all evaluations of archived versions, but their window closes later.
-- **Fix:** None yet.
-- **Test:** None yet.
+- **Found by:** a model tester of the servers
+- **Symptom:** A member evaluated version 8 at 10% just before it was archived. The next `worst_decile` was 81%.
+- **Cause:** A commit assumed that the previous one had seen every evaluation of an archived version.
+- **Fix:** A member's latest evaluation is merged if its version is archived, as it already was after 48 rounds.
+- **Rejected:** Replaying the newly archived versions, which reads 40 versions' evaluations every eight rounds.
+- **Limit,** from reading: if the member has also evaluated a newer version, a score that only the late evaluation has is still missed.
+- **Test:** `test_evaluation_between_a_commit_and_its_archiving_enters_the_next_report` in `tests/rounds/test_last_known_scores.py`.

@@ -13,7 +13,7 @@ from support.raw_api import RawApi, connect_members
 
 from layerfair.rounds import keys
 from layerfair.rounds.last_known import collect_last_known
-from layerfair.rounds.records import Published, get_record
+from layerfair.rounds.records import Published, get_archive, get_record
 from layerfair.tensors.model_file import write_model
 
 
@@ -129,14 +129,28 @@ def test_failed_member_is_behind_when_the_mean_is_0(driver):
 
 def test_backup_of_a_restored_version_has_its_last_known_scores(driver):
     member = driver.others[0]
-    for fields in ({"metrics": {"auc": 0.7}}, {}, {}):
+    for fields in ({"metrics": {"auc": 0.7}}, *[{}] * 40):
         member.put_evaluation(driver.publish_version(), **fields)
         driver.commit_round()
+    wait_until(lambda: get_archive(read_metadata(driver.cluster)).watermark)
     driver.publish_version(restore_version=2)
     driver.commit_round()
     snapshot = read_metadata(driver.cluster)
     last_known = collect_last_known(snapshot, get_record(snapshot, keys.PUBLISHED, Published))
     assert last_known[member.member_id].metrics == {"auc": 0.7}
+
+
+def test_evaluation_between_a_commit_and_its_archiving_enters_the_next_report(driver):
+    member, models = driver.others[0], []
+    run_command(driver.cluster.admin_kit, "cluster", "set", "max_staleness=47")
+    for _ in range(41):
+        models.append(driver.publish_version())
+        driver.commit_round()
+    assert member.put_evaluation(models[7], accuracy=0.1).status == 204
+    run_command(driver.cluster.admin_kit, "cluster", "set", "max_staleness=10")
+    wait_until(lambda: get_archive(read_metadata(driver.cluster)).watermark)
+    driver.publish_version()
+    assert get_figures(driver.commit_round()) == (2, 0.1)
 
 
 def test_rollback_to_version_0_keeps_its_scores(driver):

@@ -211,7 +211,7 @@ class ScoreLineage:
         self._counts = {} if parent is None else counts | {parent: _UNKNOWN_COUNT}
 
     def _list_replayed_versions(self) -> list[int]:
-        """The last commit has seen all evaluations of archived versions, but an earlier may not."""
+        """Archived versions are replayed only for a restore."""
         numbers, watermark = sorted(self._counts), get_archive(self._snapshot).watermark
         if self._restored:
             return numbers
@@ -244,7 +244,9 @@ class ScoreLineage:
             and not published.is_discarded(entry.version)
             and not (entry.version < self._min_trusted_version and entry.member_id in inherited)
         ]
-        tracked = {*self._counts, published.version}
+        # An evaluation can arrive between the last commit and the archiving of its version.
+        watermark = get_archive(self._snapshot).watermark
+        tracked = {n for n in (*self._counts, published.version) if not watermark or n > watermark}
         covered_ids = {e.member_id for e in latest if e.version in tracked} & inherited.keys()
         return [
             e for e in latest if e.version < published.version and e.member_id not in covered_ids
