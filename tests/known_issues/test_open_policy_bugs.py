@@ -153,11 +153,17 @@ def test_late_member_with_inverted_labels_costs_the_others_at_most_two_points():
         learning_rate=0.05,
     )
     honest = Attack(source="own", scale=1, loss_scale=1, member_count=1)
-    honest_score, attacked_score = (
-        run_simulation(
-            build_federation(replace(scenario, attack=attack), 3003), "fair", 60
-        ).final.worst_decile
-        for attack in (honest, replace(honest, inverts_labels=True, first_round=30))
+    # One seed's cost depends on rounding errors, so check all seeds of the benchmark.
+    seeds = range(3000, 3005)
+    honest_scores, attacked_scores = (
+        [
+            run_simulation(build_federation(task, seed), "fair", 60).final.worst_decile
+            for seed in seeds
+        ]
+        for task in (
+            replace(scenario, attack=honest),
+            replace(scenario, attack=replace(honest, inverts_labels=True, first_round=30)),
+        )
     )
-    cost = honest_score - attacked_score
+    cost = np.subtract(honest_scores, attacked_scores).max()
     check_promise(cost <= 0.02, f"the latest version's worst 10% lost {100 * cost:.1f} points")
