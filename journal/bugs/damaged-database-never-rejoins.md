@@ -9,3 +9,4 @@
   Each time the server rejoined or continued within 5 s.
 - **Cost:** None.
 - **Test:** `tests/supervisor/test_malformed_databases.py`, `test_database_on_which_a_read_crashes_etcd_is_replaced`.
+  Without the fix it fails on 3.4.23, and passes on 3.5.16. The symptom and cause are inferred from the fix.
