@@ -1,6 +1,7 @@
 # Three shortfalls of the fairness benchmarks (open)
 
-**Found by** the project's own benchmarks, on release 0.3.0. They were not measured again after the fixes of 0.4.0, no fix has been
+**Found by** the project's own benchmarks, on release 0.3.0. The fixes of 0.4.0 [leave the scores](../fairness-comparison.md) of these tasks
+unchanged (`large` and Opacus were not run again), no fix has been
 attempted since, and the last two have no test. The first has a scripted case, which is expected to fail, in
 `tests/known_issues/test_open_short_runs.py`.
 
