@@ -270,8 +270,33 @@ class _Supervisor:
             logger.info("caught up, and promoted to voter %x", record.member_id)
             record = record.model_copy(update={"is_voter": True})
             self._disk.record = record
-        await scrubber.first_verified.wait()
+        record = await self._record_unverified_positions(store, record, scrubber.first_verified)
         await self._record_positions(store, record)
+
+    async def _record_unverified_positions(
+        self, store: EtcdStore, record: DiskRecord, verified: asyncio.Event
+    ) -> DiskRecord:
+        """Advance the local position until `verified` is set, since the member already votes.
+
+        This reads no value from the database, and writes none to it.
+        """
+        recorded_state, log_index = None, record.log_index
+        while True:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(verified.wait(), RECORD_INTERVAL_SECONDS)
+                return record
+            with suppress(UnavailableError, OSError):
+                status = await store.gateway.read_status()
+                if (
+                    state := (status["header"]["revision"], status.get("raftTerm"))
+                ) == recorded_state:
+                    continue
+                await store.read()  # Needs a quorum, and syncs the entries that `status` counts.
+                position = Position(record.position.join_revision, record.position.sequence + 1)
+                member_id = record.member_id or (await etcd_cluster.read_member_status(store))[0]
+                fields = {"position": position, "member_id": member_id, "log_index": log_index}
+                await self._disk.save_record(record := record.model_copy(update=fields))
+                recorded_state, log_index = state, int(status["raftIndex"])
 
     async def _record_positions(self, store: EtcdStore, record: DiskRecord) -> NoReturn:
         """Store the peers' positions, and advance this server's after each write or election."""
