@@ -3,7 +3,6 @@
 import copy
 import io
 import json
-from itertools import islice
 
 import numpy as np
 import pytest
@@ -219,35 +218,6 @@ def test_iterating_again_discards_the_interrupted_training(tmp_path, monkeypatch
             model[0].bias.data += 1
     assert (versions, len(uploads)) == ([0], 1)
     assert not uploads[0]["0.weight"].any()
-
-
-def test_iterating_again_over_a_wrapper_discards_the_training(tmp_path, monkeypatch):
-    model, uploads = create_model(), capture_uploads(monkeypatch)
-    with create_cluster(tmp_path, model) as cluster:
-        rounds = enumerate(
-            adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
-        )
-        for _ in rounds:
-            train(model)
-            break
-        list(rounds)
-    assert not uploads[0]["0.weight"].any()
-
-
-def test_every_training_of_a_slice_is_uploaded(tmp_path, monkeypatch):
-    model, uploads, versions = create_model(), capture_uploads(monkeypatch), []
-    with create_cluster(tmp_path, model) as cluster:
-        rounds = adapter.iterate_rounds(kit_directory := cluster.member_kits["a"], model, evaluate)
-        for _ in range(2):
-            for version in islice(rounds, 1):
-                versions.append(version)
-                train(model)
-        rounds.close()
-        assert (versions, len(uploads)) == ([0, 1], 2)
-        for version in islice(adapter.iterate_rounds(kit_directory, model, evaluate), 1):
-            versions.append(version)
-            train(model)
-    assert (versions, len(uploads)) == ([0, 1, 2], 3)
 
 
 @pytest.mark.parametrize("is_separated", [False, True])

@@ -50,10 +50,6 @@ class LocalModel(Protocol):
         """Return whether every update that is sent spends a budget, even if it is refused."""
         return False
 
-    def should_stop(self) -> bool:
-        """Return whether the loop ends after the upload, because its consumer has ended."""
-        return False
-
     def discard_training(self) -> None:
         """Revert the local state that a diverged training changed."""
         return

@@ -169,8 +169,9 @@ class _MemberLoop:
                     self._save_update(base, evaluation, is_first)
                 except TrainingCancelledError:
                     logger.warning(
-                        "version %d: the training was discarded, because the loop's body was not "
-                        "seen to end: a break, an exception or a debugger interrupted it",
+                        "version %d: the training was discarded, because a new iteration began "
+                        "before the loop's body was known to have ended; use round_count, once or "
+                        "next() instead of islice or zip",
                         version,
                     )
                     version -= 1
@@ -182,7 +183,7 @@ class _MemberLoop:
             if evaluate_candidates:
                 with self._explain_replacement(math.inf):
                     compare_candidate(self.client, self.local_model, self.reporter)
-            if once or self.local_model.should_stop():
+            if once:
                 return
 
     def _has_contributed(self, status: Mapping[str, Any]) -> bool:

@@ -201,7 +201,6 @@ class TorchModel:
         self._recorder: GradientRecorder | None = None
         self._is_cancelled = False
         self.is_sender = True
-        self.is_last_training = False
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
     def load_weights(self, model: Model) -> Model:
@@ -283,9 +282,6 @@ class TorchModel:
 
     def has_privacy_budget(self) -> bool:
         return has_private_parameter(self.state.module.parameters())
-
-    def should_stop(self) -> bool:
-        return self.is_last_training
 
     def cancel_training(self) -> None:
         """Revert a training that a `break` or an exception ended. `get_weights` then raises."""

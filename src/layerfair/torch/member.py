@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable, Generator, Sequence
 from functools import partial
 from os import PathLike
-from typing import TypeVar, Unpack
+from threading import Event
+from typing import Any, Self, TypeVar, Unpack
 
 from torch import nn
 
@@ -21,7 +22,6 @@ from layerfair.tensors import Weights
 from layerfair.torch.distributed import DistributedModel
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.lost_tensors import warn_of_lost_tensors
-from layerfair.torch.rounds import Rounds, Versions
 
 Module = TypeVar("Module", bound=nn.Module)
 
@@ -66,9 +66,32 @@ def iterate_rounds(
 
     The change is uploaded when the body ends. A `break` or an exception discards it.
     """
-    return Rounds(
-        _generate_rounds(kit_directory, model, evaluate, local_tensors, distributed, options)
+    return _Rounds(
+        partial(
+            _generate_rounds, kit_directory, model, evaluate, local_tensors, distributed, options
+        )
     )
+
+
+class _Rounds(Generator[int, None, None]):
+    """Unlike a generator, this can tell a new `for` statement from the end of the loop's body."""
+
+    def __init__(self, create_versions: Callable[[Event], Generator[int, None, None]]) -> None:
+        self._has_new_iteration = Event()
+        self._versions = create_versions(self._has_new_iteration)
+
+    def __iter__(self) -> Self:
+        self._has_new_iteration.set()
+        return self
+
+    def send(self, value: None) -> int:
+        return self._versions.send(value)
+
+    def throw(self, *arguments: Any) -> int:
+        return self._versions.throw(*arguments)
+
+    def close(self) -> None:
+        self._versions.close()
 
 
 def _generate_rounds(
@@ -78,7 +101,8 @@ def _generate_rounds(
     local_tensors: Sequence[str],
     distributed: bool,
     options: MemberOptions,
-) -> Versions:
+    has_new_iteration: Event,
+) -> Generator[int, None, None]:
     state_directory = find_state_directory(kit_directory, options.get("state_directory"))
     state = ModuleState(model, local_tensors, state_directory)
     run_loop = partial(iterate_versions, kit_directory, **options)
@@ -93,11 +117,11 @@ def _generate_rounds(
         warn_of_lost_tensors, kit_directory, options.get("state_directory")
     )
     for version in versions:
+        has_new_iteration.clear()
         with local_model.observe_training(options.get("update_direction") != "weights"):
-            outcome = yield version
-        if outcome == "interrupted":
+            yield version
+        if has_new_iteration.is_set():
             local_model.cancel_training()
-        local_model.is_last_training = outcome == "last"
 
 
 def _start_timer(timeout: float | None) -> Callable[[], float | None]:
