@@ -162,8 +162,8 @@ def test_a_rollback_reverts_the_tensors_that_its_discarded_rounds_trained(
         adapter.load_latest_model(kit_directory, model := create_model(), **LOCAL)
         assert model.accuracy[0] == 0.5
         assert train_rounds(kit_directory, [0.75, 0.875]) == [0.5, 0.75]
-    discarded = load_file(client.transport.state_directory / "discarded.safetensors")
-    assert discarded["accuracy"][0] == later_accuracies[-1]
+    (path,) = client.transport.state_directory.glob("discarded*.safetensors")
+    assert load_file(path)["accuracy"][0] == later_accuracies[-1]
 
 
 def test_a_release_that_was_never_evaluated_gets_no_discarded_tensors(tmp_path):
@@ -183,3 +183,78 @@ def test_a_release_that_was_never_evaluated_gets_no_discarded_tensors(tmp_path):
         client.fetch_model(after_version=4, timeout=60)
         adapter.load_released_model(kit_directory, model := create_model(), **LOCAL)
     assert model.accuracy[0] == 0.5
+
+
+def roll_back(cluster, client, version):
+    latest_version = client.fetch_model().version
+    run_command(cluster.admin_kit, "model", "rollback", version)
+    return client.fetch_model(after_version=latest_version, timeout=60).version
+
+
+def publish_without_loop(client):
+    """Publish a version with a new digest, which the member loop does not evaluate."""
+    base = client.fetch_model()
+    trained = {name: array + 0.01 for name, array in base.weights.items()}
+    client.submit_delta(base, trained, evaluate(create_model()))
+    client.fetch_model(after_version=base.version, timeout=60)
+
+
+@pytest.mark.parametrize("missed_round_count", [0, 1])
+def test_undoing_a_rollback_returns_the_tensors_that_it_discarded(tmp_path, missed_round_count):
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        publish_without_loop(client)
+        train_rounds(kit_directory, [0.375, 0.5, 0.625])
+        publish_without_loop(client)
+        roll_back(cluster, client, 2)
+        assert train_rounds(kit_directory, [0.125]) == [0.375]
+        other_version = client.fetch_model().version
+        roll_back(cluster, client, 5)
+        for _ in range(missed_round_count):
+            publish_without_loop(client)
+        adapter.load_latest_model(kit_directory, model := create_model(), **LOCAL)
+        assert model.accuracy[0] == 0.625
+        assert train_rounds(kit_directory, [0.75]) == [0.625]
+        roll_back(cluster, client, other_version)
+        assert train_rounds(kit_directory, [0.875]) == [0.125]
+
+
+def test_a_member_that_missed_a_rollback_and_its_undoing_keeps_its_tensors(tmp_path):
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625])
+        roll_back(cluster, client, 1)
+        roll_back(cluster, client, 3)
+        publish_without_loop(client)
+        assert train_rounds(kit_directory, [0.75]) == [0.625]
+
+
+def test_a_rollback_before_a_replacement_reverts_the_tensors(tmp_path):
+    adapter.save_initial_model(create_model(), path := tmp_path / "new", **LOCAL)
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625])
+        version = roll_back(cluster, client, 1)
+        run_command(cluster.admin_kit, "model", "replace", path)
+        client.fetch_model(after_version=version, timeout=60)
+        assert train_rounds(kit_directory, [0.75]) == [0.375]
+
+
+def test_a_backup_restore_after_a_rollback_keeps_the_tensors_of_the_backup(tmp_path):
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625])
+        publish_without_loop(client)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+        roll_back(cluster, client, 1)
+        assert train_rounds(kit_directory, [0.125]) == [0.375]
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
+        assert train_rounds(kit_directory, [0.75]) == [0.625]

@@ -68,6 +68,7 @@ def renumber_rounds(
         published_at=now,
         checkpoint=checkpoint_reference,
         discarded_versions=join_ranges([*published.discarded_versions, lost_versions]),
+        restores=published.append_restore(first_version, published.version),
     )
     values = _shift_records(snapshot, set(archived_keys), published.version, offset)
     if committed_version == published.version:

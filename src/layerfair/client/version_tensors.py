@@ -1,11 +1,13 @@
 """The local tensors with which the member evaluated each recent version, before it trained on it.
 
-A release of that version loads with them, and a restore or a rollback reverts to them.
+A release of that version loads with them, and a restore or a rollback reverts to them. The result
+of the training on version N is in the next `evaluated` file or, if a restore came between the two,
+in `discarded-N`, from which a later rollback can recover it.
 """
 
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +27,6 @@ logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "1"
 _LOCK_NAME = "evaluated.lock"
-_DISCARDED_FILE_NAME = "discarded.safetensors"
 _MIN_FILE_COUNT, _MAX_FILE_COUNT, _MAX_TOTAL_BYTES = 3, 500, 1 << 30
 
 
@@ -34,19 +35,28 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
     if not (current := local_model.get_local_weights()):
         return
     directory, status = client.transport.state_directory, client.get_status()
-    earlier = find_undiscarded_tensors(directory, model.version, model.digest, status)
-    if earlier and has_same_layout(earlier, current) and not _has_same_values(earlier, current):
-        with lock_state(directory / _LOCK_NAME):
-            save_weights(path := directory / _DISCARDED_FILE_NAME, current, _FORMAT_VERSION, {})
-        logger.warning(
-            "version %d discards the rounds in which the local tensors were last trained, so they "
-            "return to their earlier values; the later ones are in %s",
-            model.version,
-            path,
-        )
-        local_model.stage_local_weights(earlier)
-        commit_staged_tensors(directory)
+    earlier = find_undiscarded_tensors(directory, model.version, status)
+    if earlier and has_same_layout(earlier, current):
+        path = _save_discarded_tensors(directory, current)
+        if not _has_same_values(earlier, current):
+            logger.warning(
+                "version %d discards the rounds in which the local tensors were last trained, so "
+                "they return to their values in the restored version; the later ones are in %s",
+                model.version,
+                path,
+            )
+            local_model.stage_local_weights(earlier)
+            commit_staged_tensors(directory)
     _save_version_tensors(directory, model, local_model.get_local_weights(), status)
+
+
+def _save_discarded_tensors(directory: Path, local_weights: Arrays) -> Path:
+    with lock_state(directory / _LOCK_NAME):
+        path = directory / f"discarded-{_get_version(_list_paths(directory)[-1])}.safetensors"
+        if not path.exists():  # After an interrupted revert, `local_weights` are the earlier ones.
+            save_weights(path, local_weights, _FORMAT_VERSION, {})
+        _delete_oldest_files(_list_paths(directory, "discarded"), None)
+    return path
 
 
 def _save_version_tensors(
@@ -58,13 +68,16 @@ def _save_version_tensors(
         path = directory / f"evaluated-{model.version}-{model.digest}.safetensors"
         if not path.exists():
             save_weights(path, local_weights, _FORMAT_VERSION, {})
-        total_bytes = 0
-        for index, path in enumerate(reversed(_list_paths(directory))):
-            total_bytes += path.stat().st_size
-            is_excess = index >= _MAX_FILE_COUNT or total_bytes > _MAX_TOTAL_BYTES
-            is_released = _get_version(path) == release.get("version")
-            if is_excess and index >= _MIN_FILE_COUNT and not is_released:
-                path.unlink()
+        _delete_oldest_files(_list_paths(directory), release.get("version"))
+
+
+def _delete_oldest_files(paths: list[Path], released_version: int | None) -> None:
+    total_bytes = 0
+    for index, path in enumerate(reversed(paths)):
+        total_bytes += path.stat().st_size
+        is_excess = index >= _MAX_FILE_COUNT or total_bytes > _MAX_TOTAL_BYTES
+        if is_excess and index >= _MIN_FILE_COUNT and _get_version(path) != released_version:
+            path.unlink()
 
 
 def find_version_tensors(
@@ -77,18 +90,38 @@ def find_version_tensors(
 
 
 def find_undiscarded_tensors(
-    directory: Path, version: int, digest: str, status: Mapping[str, Any], timeout: float = math.inf
+    directory: Path, version: int, status: Mapping[str, Any], timeout: float = math.inf
 ) -> Weights | None:
-    """If the latest training was in a round that `version` discards, return the tensors before."""
+    """Return the tensors that `version`'s ancestors trained, or None if those are the latest."""
     with lock_state(directory / _LOCK_NAME, timeout):
-        paths = _list_paths(directory)
-        for first, last in status.get("discarded_versions", ()) if paths else ():
-            # The first discarded round trained the version before `first`.
-            if first - 1 <= _get_version(paths[-1]) <= last < version:
-                paths = [path for path in paths if _get_version(path) >= first - 1]
-                # A rollback to a version that was itself discarded shows only in the digest.
-                return _read_first(sorted(paths, key=lambda path: not path.stem.endswith(digest)))
-    return None
+        evaluated = {_get_version(path): path for path in _list_paths(directory)}
+        if (last_version := max(evaluated, default=version)) >= version:
+            return None
+        trained = dict(zip(evaluated, list(evaluated.values())[1:], strict=False))
+        trained |= {_get_version(path): path for path in _list_paths(directory, "discarded")}
+        paths: list[Path | None] = []
+        for first, last in _iterate_ancestor_ranges(version, status):
+            if first <= last_version < last and last_version not in trained:
+                return None
+            for ancestor in sorted(evaluated.keys() | trained.keys(), reverse=True):
+                if first <= ancestor < last:  # A restore discards the training on `last`.
+                    paths.append(trained.get(ancestor))
+                if first <= ancestor <= last:
+                    paths.append(evaluated.get(ancestor))
+        # Without a file of an ancestor, the oldest one has the least discarded training.
+        return _read_first(dict.fromkeys(filter(None, [*paths, *evaluated.values()])))
+
+
+def _iterate_ancestor_ranges(version: int, status: Mapping[str, Any]) -> Iterator[tuple[int, int]]:
+    """Yield the inclusive ranges of `version` and the versions it descends from, latest first."""
+    # Joined ranges hide a rollback to a discarded version, but `restores` has only recent ones.
+    restores = {last + 1: first - 1 for first, last in status.get("discarded_versions", ())}
+    restores.update(status.get("restores", ()))
+    for first_version, restored_version in sorted(restores.items(), reverse=True):
+        if first_version <= version:
+            yield first_version, version
+            version = restored_version
+    yield 0, version
 
 
 def has_same_layout(first: Arrays, second: Arrays) -> bool:
@@ -99,7 +132,7 @@ def _has_same_values(first: Arrays, second: Arrays) -> bool:
     return all(np.array_equal(array, second[name]) for name, array in first.items())
 
 
-def _read_first(paths: list[Path]) -> Weights | None:
+def _read_first(paths: Iterable[Path]) -> Weights | None:
     for path in paths:
         try:
             return {n: a.copy() for n, a in read_saved_weights(path, _FORMAT_VERSION)[0].items()}
@@ -109,8 +142,8 @@ def _read_first(paths: list[Path]) -> Weights | None:
 
 
 def _get_version(path: Path) -> int:
-    return int(path.name.split("-")[1])
+    return int(path.stem.split("-")[1])
 
 
-def _list_paths(directory: Path) -> list[Path]:
-    return sorted(directory.glob("evaluated-*-*.safetensors"), key=_get_version)
+def _list_paths(directory: Path, kind: str = "evaluated") -> list[Path]:
+    return sorted(directory.glob(f"{kind}-*.safetensors"), key=_get_version)

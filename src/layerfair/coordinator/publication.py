@@ -158,6 +158,9 @@ def _build_version(
         schema_version=previous.schema_version,
         discarded_versions=join_ranges(previous.discarded_versions + plan.state.discarded_versions),
         steps=() if plan.restore_reason else append_step(previous.steps, step, stored.model),
+        restores=previous.append_restore(number, plan.base_version)
+        if plan.restore_reason
+        else previous.restores,
     )
 
 

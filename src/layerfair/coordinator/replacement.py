@@ -54,6 +54,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
             checkpoint=checkpoint,
             lineage_version=version,
             schema_version=version,
+            restores=get_record(state_snapshot, keys.PUBLISHED, Published).restores,
         )
         publication = Publication(
             digest=replacement.model.digest,

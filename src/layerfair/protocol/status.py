@@ -132,6 +132,8 @@ class Status(_Document):
     pending_rollback: PendingRollback | None = None
     discarded_versions: tuple[tuple[int, int], ...] = ()
     """Inclusive ranges of the current model's versions that restores and rollbacks discarded."""
+    restores: tuple[tuple[int, int], ...] = ()
+    """(version, restored version) of the last 100 restores and rollbacks, oldest first."""
     move: Move | None = None
     """A move in progress. Its state is "activated" if an old server forwarded this request."""
     lost_rounds: tuple[tuple[int, int], ...] = ()

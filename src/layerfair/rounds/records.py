@@ -3,7 +3,10 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from typing import Any, Literal, NamedTuple, TypeVar
+from operator import not_
+from typing import Annotated, Any, Literal, NamedTuple, TypeVar
+
+from pydantic import Field
 
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
@@ -23,6 +26,9 @@ from layerfair.storage.layout import ObjectReference, StoredModel
 T = TypeVar("T")
 # Bounds the records that every download reads, for models that are nearly all frozen.
 _MAX_STEP_COUNT = 64
+_MAX_RESTORE_COUNT = 100
+# A server refuses an unknown field, so one that is added within a format is written only if set.
+_OMITTED_IF_EMPTY = Field(exclude_if=not_)
 
 
 @dataclass(frozen=True)
@@ -95,6 +101,12 @@ class Published:
     discarded_versions: tuple[tuple[int, int], ...] = ()
     blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3
+    restores: Annotated[tuple[tuple[int, int], ...], _OMITTED_IF_EMPTY] = ()
+    """(version, restored version) of the latest restores and rollbacks, oldest first."""
+
+    def append_restore(self, version: int, restored_version: int) -> tuple[tuple[int, int], ...]:
+        """Return the `restores` of `version`, which has the weights of `restored_version`."""
+        return (*self.restores, (version, restored_version))[-_MAX_RESTORE_COUNT:]
 
     def is_discarded(self, version: int) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""

@@ -10,7 +10,7 @@ from typing import Any, Self, TypeVar, Unpack
 
 from torch import nn
 
-from layerfair.client import Client, Model, NoReleaseError
+from layerfair.client import Client, NoReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
@@ -184,7 +184,7 @@ def load_latest_model(
     with Client(kit_directory, state_directory=state_directory) as client:
         state = ModuleState(model, local_tensors, client.transport.state_directory)
         latest = client.fetch_model(timeout=timeout)
-        earlier = _find_reverted_tensors(client, state, latest, get_remaining_seconds)
+        earlier = _find_reverted_tensors(client, state, latest.version, get_remaining_seconds)
     _load_for_inference(state, latest.published_weights, earlier)
     return latest.version
 
@@ -192,20 +192,19 @@ def load_latest_model(
 def _find_reverted_tensors(
     client: Client,
     state: ModuleState,
-    model: Model | None,
+    version: int | None,
     get_remaining_seconds: Callable[[], float | None],
 ) -> Weights | None:
     """Return the local tensors before a rollback that the member loop has not seen yet.
 
-    `model` defaults to the latest version.
+    `version` defaults to the latest one.
     """
     if not state.local_names:
         return None
     status = client.get_status(get_remaining_seconds())
-    model = model or Model(status["published_version"], status["digest"], {})
-    earlier = find_undiscarded_tensors(
-        state.directory, model.version, model.digest, status, get_remaining_seconds() or math.inf
-    )
+    version = status["published_version"] if version is None else version
+    timeout = get_remaining_seconds() or math.inf
+    earlier = find_undiscarded_tensors(state.directory, version, status, timeout)
     return earlier if earlier and earlier.keys() == state.local_names else None
 
 

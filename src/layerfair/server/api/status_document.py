@@ -113,6 +113,7 @@ def build_status(
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
         discarded_versions=state.published.discarded_versions,
+        restores=state.published.restores,
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),
         lost_rounds=get_archive(snapshot).lost_rounds,
