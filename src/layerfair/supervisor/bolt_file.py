@@ -9,7 +9,7 @@ from pathlib import Path
 from layerfair.supervisor.raft_log import decode_varint
 
 _PAGE_HEADER = struct.Struct("<QHHI")  # ID, flags, element count, overflow page count.
-_META = struct.Struct("<8xI4xQ24xQQ")  # Page size, root page, transaction ID, checksum.
+_META = struct.Struct("<8xI4xQ16xQQQ")  # Page size, root, page count, transaction ID, checksum.
 _BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
 _LEAF_ELEMENT = struct.Struct("<IIII")  # Flags, key offset, key size, value size.
 _BUCKET_HEADER = struct.Struct("<Q8x")  # The root page, or 0 if that page follows inline.
@@ -84,18 +84,22 @@ class _BoltFile:
     def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
         self._page_size = self._read_meta(0)[1]
-        self.root_id = max(map(self._read_meta, (0, self._page_size)))[2]
+        _, _, root_id, page_count = max(map(self._read_meta, (0, self._page_size)))
+        self.root_id = root_id
         """0 if the file has no valid header, as before etcd has written one."""
+        self.is_truncated = os.fstat(descriptor).st_size < page_count * self._page_size
+        """bbolt writes its pages before the header that counts them."""
         self.page_id = 0
         """Of the page that was read last."""
 
-    def _read_meta(self, offset: int) -> tuple[int, int, int]:
-        """Return the transaction ID, or -1 if the page is torn, the page size and the root."""
+    def _read_meta(self, offset: int) -> tuple[int, int, int, int]:
+        """Return the transaction ID (-1 if the page is torn), page size, root and page count."""
         content = os.pread(self._descriptor, _META.size, offset + _PAGE_HEADER.size)
-        page_size, root_id, transaction_id, checksum = _META.unpack(content.ljust(_META.size))
+        fields = _META.unpack(content.ljust(_META.size))
+        page_size, root_id, page_count, transaction_id, checksum = fields
         if checksum != _compute_fnv1a(content[:-8]):
-            return -1, os.sysconf("SC_PAGE_SIZE"), 0
-        return transaction_id, page_size, root_id
+            return -1, os.sysconf("SC_PAGE_SIZE"), 0, 0
+        return transaction_id, page_size, root_id, page_count
 
     def _read_page(self, page_id: int) -> bytes:
         self.page_id = page_id
@@ -153,8 +157,14 @@ def _check_buckets(database: _BoltFile) -> None:
                 raise _MalformedError(f"the entry {key.hex()} is invalid")
 
 
+def is_database_truncated(path: Path) -> bool:
+    """Return whether the file is shorter than its header states. This reads only the header."""
+    with path.open("rb") as file:
+        return _BoltFile(file.fileno()).is_truncated
+
+
 def find_structural_damage(path: Path) -> str | None:
-    """Describe damage that hides or changes keys without failing a value's checksum.
+    """Describe damage that hides or changes keys, or prevents snapshots, and fails no checksum.
 
     While etcd runs, a single result can also come from a page that it has reused.
     """
@@ -165,6 +175,8 @@ def find_structural_damage(path: Path) -> str | None:
                 _check_buckets(database)
             except (IndexError, struct.error, _MalformedError) as error:
                 return f"the etcd database is malformed at page {database.page_id}: {error}"
+            if database.is_truncated:  # A leader sends the free pages too, and fails at the end.
+                return "the etcd database is malformed: the file is shorter than its page count"
     except FileNotFoundError:  # etcd builds it from its log, or reports that it cannot.
         pass
     return None

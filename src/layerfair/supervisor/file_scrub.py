@@ -7,12 +7,13 @@ from pathlib import Path
 
 from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
 from layerfair.config import ServerConfig
-from layerfair.supervisor.bolt_file import find_structural_damage
+from layerfair.supervisor.bolt_file import find_structural_damage, is_database_truncated
 from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory
 from layerfair.supervisor.raft_log import is_snapshot_intact, read_log_end
 
 _CHUNK_BYTES = 2**20
 _MIN_MISMATCH_COUNT = 3
+_DELETED_DATABASE = "the etcd database was deleted"
 
 logger = logging.getLogger(__name__)
 
@@ -50,12 +51,18 @@ class DatabaseCheck:
     def _read_inode(self) -> int:
         try:
             return self._path.stat().st_ino
-        except OSError:  # `find_damaged_file` reports a deleted file.
+        except OSError:  # `check_file` reports a deleted file.
             return 0
 
     def is_malformed(self) -> bool | None:
         """Return None if the current file has not been checked."""
         return self._is_malformed if self._read_inode() == self._checked_inode else None
+
+    async def is_check_due(self) -> bool:
+        """Return whether the file is unchecked, or has been truncated since its check."""
+        if self.is_malformed() is None:
+            return True
+        return await asyncio.to_thread(is_database_truncated, self._path)
 
     async def check_file(self) -> bool:
         """Return whether the file is malformed. etcd reuses pages, so that must be repeatable."""
@@ -64,6 +71,8 @@ class DatabaseCheck:
         for _ in range(_MIN_MISMATCH_COUNT - 1):
             if damage and damage != await asyncio.to_thread(find_structural_damage, self._path):
                 damage = None
+        if not self._path.exists():  # etcd opens it by name for each snapshot that it sends.
+            damage = _DELETED_DATABASE
         if damage:
             logger.error("%s", damage)
         self._checked_inode = inode
@@ -88,7 +97,7 @@ async def find_damaged_file(config: ServerConfig, log_index: int) -> str | None:
             else:
                 return f"{path.name} is damaged"
         if not database_path.exists():
-            return "the etcd database was deleted"
+            return _DELETED_DATABASE
         if not await asyncio.to_thread(_matches_page_cache, database_path):
             return "the etcd database is damaged on the device"
     except OSError as error:

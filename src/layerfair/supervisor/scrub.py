@@ -131,7 +131,7 @@ class Scrubber:
         check = self.file_check
         try:
             await self._store.read()
-            if check.is_malformed() is None and await check.check_file():
+            if await check.is_check_due() and await check.check_file():
                 return Comparison(Outcome.CORRUPT)
             reports = await self._peers.fetch_reports()
             result = await compare_with_peers(
