@@ -40,7 +40,7 @@ def load_documented_replay():
     return namespace["replay_rounds"]
 
 
-def replay_reports(*changes):
+def replay_reports(*changes, **options):
     """Run the documented replay on one report per item of `changes`, and return the versions."""
     update = {"member_id": "m", "update_id": "u", "sample_count": 9, "encoding": "float32"}
     reports = [
@@ -54,13 +54,25 @@ def replay_reports(*changes):
             "rejected_updates": [],
             "removed_member_ids": [],
             "dropped_member_ids": [],
+            "local_buffers": [],
             **dict.fromkeys(["has_paired_evaluations", "is_replacement"], False),
+            "is_direction_dropped": False,
             "restore_version": None,
+            "restore_release": None,
         }
         | change
         for index, change in enumerate(changes)
     ]
-    return [w["a"][0] for w in load_documented_replay()(WEIGHTS, reports, lambda *_: DELTA)]
+    replayed = load_documented_replay()(WEIGHTS, reports, lambda *_: DELTA, **options)
+    return [weights["a"][0] for weights in replayed]
+
+
+def test_documented_replay_restores_a_release_or_raises_without_its_weights():
+    changes = [{}, {}, {"restore_release": {"number": 4, "version": 1}}]
+    with pytest.raises(KeyError, match="4"):
+        replay_reports(*changes)
+    weights = {name: array + 0.5 for name, array in WEIGHTS.items()}
+    assert replay_reports(*changes, release_weights={4: weights}) == [1, 2, 0.5]
 
 
 def test_documented_replay_follows_late_updates_and_old_rollbacks_and_stops_at_a_replacement():

@@ -77,6 +77,7 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         record = replace(record, restore_release=None)
     if previous.direction and _is_lost(term, previous.direction):
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
+        record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
     record = _remove_members(record, removal_reasons.keys())
     revisions = (get_revision(snapshot, key) for key in (rejections_key, keys.REVOCATIONS))

@@ -28,6 +28,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import (
     Checkpoint,
+    LocalBuffers,
     Publication,
     Published,
     RetainedVersion,
@@ -197,4 +198,14 @@ def _build_publication(
         step_encoding=computed.step_encoding,
         step_bytes=stored.step.reference.size,
         stored_update_bytes=sum(update.reference.size for update in updates),
+        local_buffers=_group_local_buffers(plan),
     )
+
+
+def _group_local_buffers(plan: RoundPlan) -> tuple[LocalBuffers, ...]:
+    """Most members keep the same layers local, so groups keep the round's record small."""
+    member_ids: dict[tuple[int, ...], list[str]] = {}
+    for update in plan.updates:
+        if update.local_buffer_indexes:
+            member_ids.setdefault(update.local_buffer_indexes, []).append(update.member_id)
+    return tuple(LocalBuffers(indexes, tuple(ids)) for indexes, ids in member_ids.items())

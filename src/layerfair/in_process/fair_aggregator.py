@@ -164,12 +164,13 @@ class FairAggregator:
         dropped_member_ids: Sequence[str] = (),
         restore_release: Release | None = None,
         has_paired_evaluations: bool = False,
+        is_direction_dropped: bool = False,
     ) -> AggregationResult:
         """Run one round. Members without an update are absent; invalid updates are rejected.
 
         A member's later update supersedes its earlier one. `evaluations` are of the latest
         version. `restore_version` republishes those weights and rejects every update. The last
-        three arguments are for replays of a deployment's rounds (docs/reports.md).
+        four arguments are for replays of a deployment's rounds (docs/reports.md).
         """
         update_list = list(updates)
 
@@ -191,6 +192,8 @@ class FairAggregator:
             dropped_member_ids=tuple(dropped_member_ids),
             has_paired_evaluations=has_paired_evaluations,
         )
+        if is_direction_dropped:
+            self.state = replace(self.state, has_direction=False)
         return self._run_round(update_list, read_delta, evaluations, inputs, restore_release)
 
     def aggregate_matrix(

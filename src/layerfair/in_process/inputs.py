@@ -1,6 +1,6 @@
 """Validation of the inputs of `FairAggregator`, as the server's admission does it."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from numbers import Integral
 from typing import Any
@@ -28,7 +28,8 @@ class MemberUpdate:
     """`delta` is `record_update`'s, or trained minus base weights. `loss` is that of the base.
 
     `base_version` defaults to the latest version. `delta` is rounded as an upload in `encoding`
-    would be, which defaults to the aggregator's `encodings.upload_dtype`.
+    would be, which defaults to the aggregator's `encodings.upload_dtype`. The update does not count
+    in the averages of `local_buffer_names`, nor of the local tensors of a recorded `delta`.
     """
 
     member_id: str
@@ -37,6 +38,7 @@ class MemberUpdate:
     sample_count: int
     base_version: int | None = None
     encoding: Encoding | None = None
+    local_buffer_names: Collection[str] = ()
 
 
 def admit_updates(
@@ -93,10 +95,8 @@ def _summarize_update(
     if isinstance(update, UpdateSummary):
         local_indexes = update.local_buffer_indexes
     else:
-        delta = update.delta
-        local_indexes = (
-            schema.find_local_buffers(delta.local_names) if isinstance(delta, Delta) else ()
-        )
+        recorded_names = update.delta.local_names if isinstance(update.delta, Delta) else ()
+        local_indexes = schema.find_local_buffers({*update.local_buffer_names, *recorded_names})
     return UpdateSummary(
         str(update.member_id),
         validate_score("loss", update.loss),

@@ -187,6 +187,13 @@ class ReportedEvaluation(TypedDict):
     metrics: NotRequired[dict[str, float]]
 
 
+class ReportedLocalBuffers(TypedDict):
+    """The updates of these members do not count in the averages of these buffers."""
+
+    tensor_names: list[str]
+    member_ids: list[str]
+
+
 class Layer(TypedDict):
     """One trainable layer, or layers that had to be merged."""
 
@@ -219,3 +226,5 @@ class Report(Summary):
     has_paired_evaluations: bool
     removed_member_ids: list[str]
     dropped_member_ids: list[str]
+    local_buffers: list[ReportedLocalBuffers]
+    is_direction_dropped: bool

@@ -215,6 +215,14 @@ class LastKnownScores(NamedTuple):
 
 
 @dataclass(frozen=True)
+class LocalBuffers:
+    """The updates of `member_ids` do not count in the buffer layers with `layer_indexes`."""
+
+    layer_indexes: tuple[int, ...]
+    member_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
 class Publication:
     digest: str
     published_at: float
@@ -234,6 +242,7 @@ class Publication:
     policy_version: int = 1
     restored_release: int | None = None
     """If set, the weights are this release's, and `restored_version` is its version."""
+    local_buffers: Annotated[tuple[LocalBuffers, ...], _OMITTED_IF_EMPTY] = ()
 
     @property
     def participant_ids(self) -> set[str]:
@@ -292,6 +301,8 @@ class RoundRecord:
     """Later evaluations must not revoke its restore, since the round may lack `min_updates`."""
     inherited_scores: dict[str, LastKnownScores] = field(default_factory=dict)
     """Only in a round that a restore has renumbered, and thus separated from the previous one."""
+    is_direction_dropped: Annotated[bool, _OMITTED_IF_EMPTY] = False
+    """Whether the round has no momentum, because the previous direction was lost."""
 
 
 @dataclass(frozen=True)

@@ -163,11 +163,14 @@ def build_report(
     tensor_names: Mapping[str, Sequence[str]],
     revision: int | None = None,
 ) -> Report:
-    """Build the whole report, by default its latest revision. `tensor_names` is by layer name."""
+    """Build the whole report, by default its latest revision.
+
+    `tensor_names` is by layer name, in the order of the schema's layers.
+    """
     selected = _select_revision(committed, revision)
     record, publication, summary = selected.record, selected.publication, _build_summary(selected)
     rejections, last_known = publication.rejections, selected.commitment.last_known
-    headline = summary["headline"]
+    headline, names_by_index = summary["headline"], list(tensor_names.values())
     if not selected.commitment.has_merged_scores:
         last_known = {k: v for k, v in last_known.items() if k not in selected.table.evaluations}
     members = {
@@ -203,6 +206,14 @@ def build_report(
         "has_paired_evaluations": record.has_paired_evaluations,
         "removed_member_ids": list(record.removed_member_ids),
         "dropped_member_ids": list(record.dropped_member_ids),
+        "local_buffers": [
+            {
+                "tensor_names": [name for i in group.layer_indexes for name in names_by_index[i]],
+                "member_ids": list(group.member_ids),
+            }
+            for group in publication.local_buffers
+        ],
+        "is_direction_dropped": record.is_direction_dropped,
     }
 
 

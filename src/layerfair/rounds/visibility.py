@@ -208,4 +208,10 @@ def anonymize_report(report: Report, member_id: str) -> Report:
         "has_paired_evaluations": report["has_paired_evaluations"],
         "removed_member_ids": keep_own_id(report["removed_member_ids"]),
         "dropped_member_ids": keep_own_id(report["dropped_member_ids"]),
+        "local_buffers": [
+            {"tensor_names": group["tensor_names"], "member_ids": [member_id]}
+            for group in report["local_buffers"]
+            if member_id in group["member_ids"]
+        ],
+        "is_direction_dropped": report["is_direction_dropped"],
     }

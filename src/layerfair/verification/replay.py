@@ -177,6 +177,7 @@ def _replay_round(
         has_paired_evaluations=report["has_paired_evaluations"],
         removed_member_ids=report["removed_member_ids"],
         dropped_member_ids=report.get("dropped_member_ids", ()),
+        is_direction_dropped=report.get("is_direction_dropped", False),
     )
     rejected_ids = {entry["member_id"] for entry in report["rejected_updates"]}
     if set(result.rejections) != rejected_ids:
