@@ -1,11 +1,11 @@
-# Sign-compressed updates that cancel exactly miss the cosine bound (open)
+# Sign-compressed updates that cancel exactly miss the cosine bound
 
 - **Found by:** a model tester of aggregation.
 - **How it showed:** Two of three members sent v and -v, with values of equal magnitude. 17 of 150 steps had a cosine below
   -1e-6, down to -1.6e-6. Other BLAS kernels reach -4.3e-6.
 - **Cause:** Such updates admit no margin, so the solver does not charge them the bias of float32 Gram entries.
   The step is sent as float32, and no pass measures it.
-- **Fix:** None was attempted. Charging the bias would block the layer. It needs float64 Gram entries for those
-  updates, or a pass that corrects the step.
-- **Test:** `test_cancelling_sign_compressed_updates_keep_the_cosine_bound` in
-  `tests/known_issues/test_open_policy_bugs.py`, an expected failure.
+- **Fix:** The Gram matrix of a layer without a sketch is computed in float64. Charging the bias instead would block the layer.
+- **Cost:** For a block of 4,096 columns and 10, 63 or 400 rows, the product takes 1.7, 2.3 or 2.4 times as long.
+  Sketched layers stay in float32. Whole rounds were not timed.
+- **Test:** `test_cancelling_sign_compressed_updates_keep_the_cosine_bound` in `tests/aggregation/test_gram_precision.py`.

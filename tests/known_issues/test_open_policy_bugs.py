@@ -5,8 +5,9 @@ from dataclasses import replace
 import numpy as np
 from support.aggregation import RoundRunner, compute_cosines, generate_matrix
 from support.known_issues import check_promise, mark_known_issue
+from support.member_rounds import run_round
 
-from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
+from layerfair import FairAggregator
 from layerfair.simulation import (
     SCENARIOS,
     build_federation,
@@ -14,19 +15,6 @@ from layerfair.simulation import (
 )
 from layerfair.simulation.attacks import Attack
 from layerfair.simulation.attendance import Attendance
-
-
-def run_round(aggregator, deltas, losses=0.5, first_index=0):
-    """Return the step, after members evaluated and updated the model."""
-    losses, previous = np.broadcast_to(losses, len(deltas)).tolist(), aggregator.weights["w"]
-    updates = [
-        MemberUpdate(f"m{first_index + index}", {"w": np.float32(delta)}, loss, 100)
-        for index, (delta, loss) in enumerate(zip(deltas, losses, strict=True))
-    ]
-    evaluations = {update.member_id: Evaluation(update.loss, None, 100) for update in updates}
-    result = aggregator.aggregate(updates, evaluations)
-    assert not result.ignored_updates
-    return result.weights["w"] - previous
 
 
 @mark_known_issue("losses under 5% of the median first loss are compared on a linear scale")
@@ -58,31 +46,6 @@ def test_extreme_steps_of_a_lone_first_member_are_reverted_after_a_falling_loss(
         run_round(aggregator, generator.normal(0, 0.01, (9, 64)), 5.0, first_index=1)
     norm = np.linalg.norm(aggregator.weights["w"])
     check_promise(norm < 100, f"updates of norm 0.08 left the weights at norm {norm:.3g}")
-
-
-@mark_known_issue("the float32 bias of Gram entries is not charged to updates that cancel")
-def test_cancelling_sign_compressed_updates_keep_the_cosine_bound():
-    aggregator, generator = FairAggregator({"w": np.zeros(1000)}), np.random.default_rng(0)
-    cosines = []
-    for _ in range(600):  # Which rounds fail depends on the summation order of the BLAS kernel.
-        values = generator.normal(generator.normal(0, generator.uniform(0, 3), 1000), 1, (3, 1000))
-        deltas = np.float32(np.sign(values) * generator.uniform(0.005, 0.01))
-        deltas[1] = -deltas[0]
-        cosines.append(compute_cosines(deltas, run_round(aggregator, deltas)).min())
-    check_promise(min(cosines) >= -1e-6, f"the lowest cosine is {min(cosines):.3g}")
-
-
-@mark_known_issue("the exact passes do not correct the sketched alignment, which sets the size")
-def test_sketched_step_has_the_length_of_the_exact_step():
-    size, lengths = 131_072, {}
-    scales = np.float32(1e-3 / (1 + np.arange(size) / 20_000))
-    for encoding in ("int8", "float32"):
-        generator, encodings = np.random.default_rng(0), Encodings("float32", encoding)
-        aggregator = FairAggregator({"w": np.zeros(size)}, encodings=encodings)
-        rounds = (scales * generator.standard_normal((64, size), np.float32) for _ in range(6))
-        lengths[encoding] = [np.linalg.norm(run_round(aggregator, deltas)) for deltas in rounds]
-    error = np.abs(np.divide(lengths["int8"], lengths["float32"]) - 1).max()
-    check_promise(error < 0.005, f"the lengths differ by {error:.1%}")
 
 
 @mark_known_issue("a float32 step's cosine is computed from Gram entries, and not measured")

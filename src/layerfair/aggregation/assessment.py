@@ -83,10 +83,12 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     mean = norms * priorities * is_live / priorities[is_live].sum()
     # A member that joins a converged model needs steps as long as the others' once were.
     weighted_norm = float(mean @ np.minimum(plain_influences, peak_norm) / (mean.sum() or 1.0))
+    mean_length, direction_norm = compute_length(rows.cosines, mean), rows.norms @ rows.is_direction
+    # Only an update that was trained on the latest version has seen the last step.
+    fresh_mean = mean * (rows.ages == 0)
+    scale = float(mean.sum() * mean_length * direction_norm)
     # Momentum that outweighs the current updates would overshoot a minimum that they have reached.
-    norms[rows.is_direction] = np.minimum(
-        rows.norms[rows.is_direction], compute_length(rows.cosines, mean)
-    )
+    norms[rows.is_direction] = min(direction_norm, mean_length)
     return Assessment(
         loss_ratios=tuple(np.minimum(loss_ratios, np.sqrt(settings.max_priority_ratio)).tolist()),
         priorities=tuple(priorities.tolist()),
@@ -100,8 +102,8 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
         suspects=update_suspects(plan, rows, mean),
         update_norms={key: norm for key, norm in update_norms.items() if key not in outlier_ids},
         typical_norm=max(compute_typical_norm(plan, update_norms, untrusted_ids), weighted_norm),
-        # Only an update that was trained on the latest version has seen the last step.
-        alignment=_measure_alignment(rows, mean * (rows.ages == 0)),
+        alignment=_measure_alignment(rows, fresh_mean),
+        alignment_factor=scale and float(fresh_mean.sum()) / scale,
         coverage=coverage,
         live_count=int(is_live.sum()),
         absent_history=absent_history,

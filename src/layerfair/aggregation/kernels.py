@@ -12,7 +12,15 @@ MAX_BLOCK_COLUMNS = 16384
 _RUN_LENGTH = 1024
 
 
-def accumulate_gram(gram_columns: FloatArray, block: NDArray[np.float32]) -> None:
+def widen_block(block: NDArray[np.float32], is_sketch: bool) -> NDArray[np.floating]:
+    """Return `block` in the precision of its Gram matrix. Passes correct that of a sketch.
+
+    Float32 sums of equal products are biased, and updates that cancel admit no margin for that.
+    """
+    return block if is_sketch else block.astype(np.float64)
+
+
+def accumulate_gram(gram_columns: FloatArray, block: NDArray[np.floating]) -> None:
     """Add the last `gram_columns.shape[1]` columns of `block @ block.T` to `gram_columns`."""
     if block.shape[1] > MAX_BLOCK_COLUMNS:
         raise ValueError(f"block has {block.shape[1]} columns, maximum is {MAX_BLOCK_COLUMNS}")

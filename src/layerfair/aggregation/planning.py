@@ -108,6 +108,10 @@ def finish_round(
     trainable = {solution.report: solution for solution in solutions if solution.report}
     step = plan.state.step or start_step_state(plan.settings)
     length = math.hypot(*(solution.length for solution in trainable.values()))
+    if assessment.alignment is not None:
+        error = math.fsum(solution.momentum_product_error for solution in trainable.values())
+        alignment = assessment.alignment + assessment.alignment_factor * error
+        assessment = replace(assessment, alignment=min(1.0, max(-1.0, alignment)))
     step = choose_step(plan.settings, step, assessment, length)
     step_norm = step.applied_size * length
     unconfirmed_norm = step_norm * (len(assessment.update_norms) == 1)

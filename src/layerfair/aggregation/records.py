@@ -307,6 +307,8 @@ class Assessment:
     typical_norm: float = 0.0
     # Cosine between the mean fresh update and the previous direction, if both are nonzero.
     alignment: float | None = None
+    # Converts the layers' `momentum_product_error` into a correction of `alignment`.
+    alignment_factor: float = 0.0
     # The result of `compute_coverage`: below 1 while overdue members have gains to lose.
     coverage: float = 1.0
     # Live updates that are not outliers.
@@ -366,6 +368,8 @@ class LayerSolution:
     buffers: dict[str, BufferState] = field(default_factory=dict)
     outlier_member_ids: tuple[str, ...] = ()
     sketched_parts: SketchedParts | None = None
+    # The exact inner product of the mean update and the previous direction, minus the sketched one.
+    momentum_product_error: float = 0.0
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from layerfair.aggregation import accumulate_gram
+from layerfair.aggregation.kernels import widen_block
 from layerfair.aggregation.packed_matrix import Entries
 from layerfair.compute.growing_gram import narrow_entries
 from layerfair.compute.piece_rows import Matrix, RowGroup
@@ -51,10 +52,11 @@ class GramRows:
 
     def flush_block(self) -> None:
         block, self._column_count = self._block[:, : self._column_count], 0
+        values = widen_block(block, is_sketch=bool(self._sketch_width))
         if len(self._entries) == len(block):
-            accumulate_gram(self._entries, block)
+            accumulate_gram(self._entries, values)
         else:
-            self._entries += block[: len(self._entries)] @ block[len(self._entries) :].T
+            self._entries += values[: len(self._entries)] @ values[len(self._entries) :].T
 
     def pack_entries(self) -> Entries:
         """Return this part of the vector that `GrowingGram.replace_rows` takes."""

@@ -8,7 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfair.aggregation import accumulate_gram, combine_rows
-from layerfair.aggregation.kernels import accumulate_products, create_products, sum_squares
+from layerfair.aggregation.kernels import (
+    accumulate_products,
+    create_products,
+    sum_squares,
+    widen_block,
+)
 from layerfair.aggregation.passes.records import LayerSum
 from layerfair.aggregation.records import FloatArray
 from layerfair.errors import InvalidUpdateError
@@ -98,7 +103,7 @@ class RowMatrix:
             else:
                 index, matrix, squares = task[0], self._gather_columns(*task[1:]), gram.diagonal()
             for columns in _split_blocks(matrix):
-                accumulate_gram(gram, matrix[:, columns])
+                accumulate_gram(gram, widen_block(matrix[:, columns], isinstance(task, Piece)))
             return index, gram, squares.copy()
 
         tasks: list[_Task | Piece] = [task for task in self._tasks if not sketch_widths[task[0]]]

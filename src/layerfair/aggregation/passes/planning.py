@@ -14,7 +14,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from layerfair.aggregation.geometry import compute_length, invert_norms
+from layerfair.aggregation.geometry import compute_length, compute_norms, invert_norms
 from layerfair.aggregation.grams import Geometry, PartitionGrams
 from layerfair.aggregation.layers import solve_layers, solve_trainable
 from layerfair.aggregation.passes.records import (
@@ -24,7 +24,7 @@ from layerfair.aggregation.passes.records import (
     Refinement,
 )
 from layerfair.aggregation.passes.rounding import plan_rounding
-from layerfair.aggregation.records import Assessment, LayerSolution, RoundPlan
+from layerfair.aggregation.records import Assessment, FloatArray, LayerSolution, RoundPlan
 from layerfair.aggregation.solvers.secant import apply_secants
 
 _MAX_PASS_COUNT = 12
@@ -71,13 +71,27 @@ def replan_step(
     if geometry.is_sketched:
         vectors = measured.coefficients * geometry.norms
         products = measured.products * invert_norms(geometry.norms)
+        error = _measure_momentum_error(plan, geometry, vectors[0], products[0])
         if (cosines := apply_secants(geometry.cosines, vectors, products)) is None:
             return dict.fromkeys(measured.layer_indexes)
         geometry = replace(geometry, cosines=cosines)
         solution = solve_trainable(plan, assessment, geometry, solution.sketched_parts)
+        solution = replace(solution, momentum_product_error=error)
     rounding = plan_rounding(plan, geometry, solution, rounding.min_bit_count, rounding.min_margin)
     step = _plan_refinement(geometry, LayerStep(solution, rounding), measured)
     return dict.fromkeys(measured.layer_indexes, step)
+
+
+def _measure_momentum_error(
+    plan: RoundPlan, geometry: Geometry, mean: FloatArray, products: FloatArray
+) -> float:
+    """Return `momentum_product_error`, given the exact `products` of `mean` with the unit rows."""
+    if plan.rows[-1].kind != "direction":
+        return 0.0
+    # The assessment's sketch has the exact diagonal.
+    factors = invert_norms(compute_norms(geometry.cosines.diagonal(), 1))
+    sketched = (geometry.cosines @ (mean * factors))[-1] * factors[-1]
+    return float((products[-1] - sketched) * geometry.norms[-1])
 
 
 def _plan_refinement(
