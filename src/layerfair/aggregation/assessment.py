@@ -83,7 +83,8 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     mean = norms * priorities * is_live / priorities[is_live].sum()
     # A member that joins a converged model needs steps as long as the others' once were.
     weighted_norm = float(mean @ np.minimum(plain_influences, peak_norm) / (mean.sum() or 1.0))
-    mean_length, direction_norm = compute_length(rows.cosines, mean), rows.norms @ rows.is_direction
+    mean_length = compute_length(rows.cosines, mean)
+    direction_norm = float(rows.norms @ rows.is_direction)
     # Only an update that was trained on the latest version has seen the last step.
     fresh_mean = mean * (rows.ages == 0)
     scale = float(mean.sum() * mean_length * direction_norm)
