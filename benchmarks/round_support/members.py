@@ -188,17 +188,24 @@ def _run_process(workload: Workload, options: LoadOptions, indices: range, barri
         for future in as_completed(futures):
             future.result()
         if barrier.wait() == 0:  # One process of each machine polls.
-            _wait_for_commit(client, round_number, options.timeout + max(workload.arrival_seconds))
+            _wait_for_commit(workload, options, client, round_number)
         barrier.wait()
         digest = client.get_status(options.timeout)["digest"]
 
 
-def _wait_for_commit(client: Client, round_number: int, timeout: float) -> None:
-    poll_until(
-        lambda: client.get_status(timeout)["committed_version"] >= round_number,
-        f"the commit of round {round_number}",
-        timeout,
-    )
+def _wait_for_commit(
+    workload: Workload, options: LoadOptions, client: Client, round_number: int
+) -> None:
+    """With `close_delay`, also wait for the pause, or the next round could close before it."""
+    timeout = options.timeout + max(workload.arrival_seconds)
+    needs_pause = options.close_delay and round_number < workload.round_count
+
+    def is_committed() -> bool:
+        status = client.get_status(timeout)
+        is_pause_pending = needs_pause and not status["settings"]["paused"]
+        return status["committed_version"] >= round_number and not is_pause_pending
+
+    poll_until(is_committed, f"the commit of round {round_number}", timeout)
 
 
 def _delay_closes(workload: Workload, options: LoadOptions, admin: Transport) -> None:

@@ -60,6 +60,23 @@ def test_close_delay(tmp_path):
     assert min(delays) > 0.5
 
 
+def test_close_delay_applies_if_the_pause_after_a_close_is_slow(tmp_path):
+    launcher = f"""
+import runpy, sys, time
+sys.path.insert(0, {str(SCRIPT_PATH.parent)!r})
+from round_support import members
+set_paused = members._set_paused
+members._set_paused = lambda admin, value: (time.sleep(3 * value), set_paused(admin, value))
+runpy.run_path({str(SCRIPT_PATH)!r}, run_name="__main__")
+"""
+    json_path = tmp_path / "figures.json"
+    options = ("--close-delay", 1, "--timeout", 120, "--json", json_path)
+    arguments = map(str, ("local", "--servers", 1, *WORKLOAD, *options))
+    subprocess.run([sys.executable, "-c", launcher, *arguments], check=True)
+    rounds = json.loads(json_path.read_text())["rounds"]
+    assert [figures["last_ack_to_close"] > 0.5 for figures in rounds] == [True] * 3
+
+
 def test_observer_times_a_whole_download(tmp_path):
     json_path = tmp_path / "figures.json"
     run_script("local", "--servers", 1, *WORKLOAD, "--observer", "--json", json_path)
