@@ -153,6 +153,24 @@ def test_evaluation_between_a_commit_and_its_archiving_enters_the_next_report(dr
     assert get_figures(driver.commit_round()) == (2, 0.1)
 
 
+def test_evaluation_before_its_archiving_counts_beside_a_newer_one_without_scores(driver):
+    member, models = driver.others[0], []
+    run_command(driver.cluster.admin_kit, "cluster", "set", "max_staleness=47")
+    assert member.put_evaluation(driver.model, accuracy=0.95).status == 204
+    for _ in range(41):
+        models.append(driver.publish_version())
+        if len(models) == 40:
+            assert member.put_evaluation(models[-1], accuracy=None).status == 204
+        driver.commit_round()
+    assert member.put_evaluation(models[7], accuracy=0.1).status == 204
+    run_command(driver.cluster.admin_kit, "cluster", "set", "max_staleness=10")
+    wait_until(lambda: get_archive(read_metadata(driver.cluster)).watermark)
+    assert driver.list_accuracies()[1] == 0.1
+    for _ in range(2):
+        driver.publish_version()
+        assert get_figures(driver.commit_round()) == (2, 0.1)
+
+
 def test_rollback_to_version_0_keeps_its_scores(driver):
     driver.others[0].put_evaluation(driver.model, accuracy=0.55)
     driver.others[0].put_evaluation(driver.publish_version(), accuracy=0.99)

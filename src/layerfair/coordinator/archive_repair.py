@@ -117,7 +117,8 @@ async def _replace_segment(
     content, lost = await asyncio.to_thread(_recover_frames, index, damaged_content, numbers)
     reference = create_reference("archive", len(content))
     segments[position] = replace(segments[position], reference=reference)
-    repaired = Archive(tuple(segments), join_ranges([*archive.lost_rounds, *lost]))
+    lost_rounds = join_ranges([*archive.lost_rounds, *lost])
+    repaired = replace(archive, segments=tuple(segments), lost_rounds=lost_rounds)
     puts = {key: encode_json(repaired)}
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import defaultdict
-from dataclasses import replace
 
 from layerfair._support.serialization import encode_json
 from layerfair._support.task_failures import NextWork
@@ -10,6 +9,7 @@ from layerfair.archive.frames import ArchivedRound, encode_frame, is_round_lost
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.last_known import extend_archived_counts
 from layerfair.rounds.receipts import derive_outcome
 from layerfair.rounds.records import (
     Archive,
@@ -68,7 +68,10 @@ async def archive_rounds(term: Term) -> NextWork:
         deletes=round_keys + update_keys[:_MAX_DELETES],
         delete_prefixes=[key_range.key for key_range in evaluations],
     )
-    if await append_segment(term, state_snapshot, keys.ARCHIVE, numbers[-1], content, deletion):
+    counts = extend_archived_counts(archive, snapshot, numbers)
+    if await append_segment(
+        term, state_snapshot, keys.ARCHIVE, numbers[-1], content, deletion, counts
+    ):
         # Readers ignore update keys below the watermark, and the next batch retries these.
         for start in range(_MAX_DELETES, len(update_keys), _MAX_DELETES):
             await term.commit(Transaction(deletes=update_keys[start : start + _MAX_DELETES]))
@@ -82,6 +85,7 @@ async def append_segment(
     last_number: int,
     content: bytes,
     deletion: Transaction,
+    evaluation_counts: dict[int, int] | None = None,
 ) -> bool:
     """Add the frames up to `last_number` to the archive at `key`, and commit `deletion` with it."""
     archive = find_record(snapshot, key, Archive) or Archive()
@@ -94,7 +98,8 @@ async def append_segment(
     reference = create_reference("archive", len(content))
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))
-        archive = replace(archive, segments=(*segments, ArchiveSegment(last_number, reference)))
+        segments.append(ArchiveSegment(last_number, reference))
+        archive = Archive(tuple(segments), archive.lost_rounds, evaluation_counts or {})
         transaction = Transaction(get_revisions(snapshot, key), {key: encode_json(archive)})
         return await intent.commit(
             term.metadata, term.fence_transaction(transaction.merge(deletion))

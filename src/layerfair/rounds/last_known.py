@@ -9,6 +9,7 @@ from layerfair.metadata import Range, Snapshot
 from layerfair.protocol.evaluation import MAX_METRIC_COUNT
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
+    Archive,
     CommittedRound,
     LastKnownScores,
     OpenRound,
@@ -129,6 +130,14 @@ def _list_tracked_versions(version: int) -> range:
     return range(max(0, version - _TRACKED_VERSION_COUNT), version)
 
 
+def extend_archived_counts(archive: Archive, snapshot: Snapshot, numbers: range) -> dict[int, int]:
+    """Return `archive.evaluation_counts` with `numbers`, whose evaluations `snapshot` has."""
+    counts = archive.evaluation_counts | {
+        number: snapshot.count(keys.build_prefix(keys.EVALUATIONS, number)) for number in numbers
+    }
+    return {n: count for n, count in counts.items() if n in _list_tracked_versions(numbers.stop)}
+
+
 def list_score_ranges(version: int) -> list[Range]:
     """Return the ranges from which `ScoreLineage` finds the evaluations that it must read."""
     numbers = range(max(0, version - 1), version + 1)
@@ -211,14 +220,14 @@ class ScoreLineage:
         self._counts = {} if parent is None else counts | {parent: _UNKNOWN_COUNT}
 
     def _list_replayed_versions(self) -> list[int]:
-        """Archived versions are replayed only for a restore."""
-        numbers, watermark = sorted(self._counts), get_archive(self._snapshot).watermark
+        numbers, archive = sorted(self._counts), get_archive(self._snapshot)
         if self._restored:
             return numbers
 
         def is_unchanged(number: int) -> bool:
-            if watermark and number <= watermark:
-                return number != self._parent
+            if 0 < number <= archive.watermark:
+                count = archive.evaluation_counts.get(number)
+                return number != self._parent and count in (None, self._counts[number])
             prefix = keys.build_prefix(keys.EVALUATIONS, number)
             return self._snapshot.count(prefix) == self._counts[number]
 

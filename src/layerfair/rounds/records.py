@@ -324,6 +324,8 @@ class Archive:
     segments: tuple[ArchiveSegment, ...] = ()
     lost_rounds: tuple[tuple[int, int], ...] = ()
     """Inclusive ranges of the rounds that no segment holds any more, because of damage."""
+    evaluation_counts: dict[int, int] = field(default_factory=dict)
+    """By version, of the latest archived rounds. A commit may not have seen all evaluations."""
 
     @property
     def watermark(self) -> int:
