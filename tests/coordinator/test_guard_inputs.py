@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 from support.cluster import start_cluster, wait_until
+from support.commands import run_command
 from support.injection import Injector
 from support.members import EVALUATION, perturb_weights
 from support.raw_api import RawApi, connect_members
@@ -61,3 +62,31 @@ def test_round_that_the_guard_closes_early_aggregates_no_update(tmp_path, monkey
         assert members[0].put_evaluation(members[0].fetch_model(model.version)).status == 204
         report = RawApi(cluster.admin_kit).wait_for_report(2)
     assert (report["update_count"], report["restored_version"]) == (0, 0)
+
+
+@pytest.mark.parametrize("change", ["late_updates", "revocations"])
+def test_early_close_aggregates_no_update_if_its_reason_disappears(tmp_path, monkeypatch, change):
+    injector = Injector(tmp_path, monkeypatch)
+    settings = {"round_seconds": 0.01, "evaluation_timeout": 0, "min_updates": 7}
+    with start_cluster(tmp_path, member_count=7, **settings) as cluster:
+        members = connect_members(cluster)
+        good = members[0].fetch_model()
+        for member in members:
+            assert member.put_update("first", good).status == 200
+        model = members[0].fetch_model(good.version)
+        assert members[0].put_update("alone", model).status == 200
+        injector.arm("before_close", "delay")
+        for member in members[1:3]:
+            assert member.put_evaluation(model, loss=None, accuracy=None).status == 204
+        injector.wait_for_fault(cluster, "before_close", "delay")
+        if change == "late_updates":
+            for member in members[3:]:
+                assert member.put_update("late", model).status == 200
+        else:
+            for member_id in ("member-002", "member-003"):
+                run_command(cluster.admin_kit, "member", "revoke", member_id)
+        injector.resume()
+        assert members[0].put_evaluation(members[0].fetch_model(model.version)).status == 204
+        report = RawApi(cluster.admin_kit).wait_for_report(2)
+        receipt = members[0].get_json("/v1/updates/alone")
+    assert (report["update_count"], receipt["state"]) == (0, "rejected")

@@ -35,6 +35,7 @@ from layerfair.storage.layout import ObjectReference
 _LOSS_CONFIRMATION_COUNT = 3
 _REVOCATION_RANGES = (keys.REVOCATIONS, keys.build_range(keys.MEMBERS))
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
+_EARLY_CLOSE_REASON = "the regression guard closed the round with fewer updates than min_updates"
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,13 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
         record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
+    if record.is_closed_by_guard and len(updates) < record.round_settings["min_updates"]:
+        # An update or a revocation since the guard's check may have cancelled the restore.
+        plan = plan_closed_round(
+            _remove_members(record, removal_reasons.keys()), checkpoint, updates
+        )
+        if plan.restore_reason is None:
+            removal_reasons |= {update.member_id: _EARLY_CLOSE_REASON for update in plan.updates}
     record = _remove_members(record, removal_reasons.keys())
     revisions = (get_revision(snapshot, key) for key in (rejections_key, keys.REVOCATIONS))
     return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions)
