@@ -264,3 +264,40 @@ def test_move_does_not_revert_settings_edited_after_its_preparation(cluster, tmp
     wait_until(has_target_agreed)
     finish_move(target)
     assert has_edited_value(target)
+
+
+def test_move_does_not_rely_on_a_visibility_that_a_late_server_would_change(
+    cluster, tmp_path, stack
+):
+    def restart_with_visibility(server, value):
+        document = tomlkit.parse((path := server.config.directory / CONFIG_FILE_NAME).read_text())
+        document["rounds"]["report_visibility"] = value
+        server.stop()
+        path.write_text(tomlkit.dumps(document))
+        server.start()
+
+    def edit_source(value):
+        restart_with_visibility(cluster.servers[0], value)
+        cluster.wait_until_ready()
+        admin = RawApi(cluster.admin_kit)
+        wait_until(lambda: admin.get_json("/v1/status")["settings"]["report_visibility"] == value)
+
+    def get_target_visibility():
+        with Transport(target.admin_kit / "move") as transport:
+            transport.pool.probe_path = "/healthz"
+            settings = transport.request_json("GET", "/move/progress")["settings"]
+        return settings.get("report_visibility")
+
+    edit_source("named")
+    target = prepare_move(stack, cluster, tmp_path / "moved", 3, shared_count=1)
+    edit_source("anonymous")
+    assert 'report_visibility = "anonymous"' in finish_move(target, expected_code=1)
+    for server in target.servers[1:]:
+        restart_with_visibility(server, "anonymous")
+    wait_until(lambda: get_target_visibility() == "anonymous")
+    finish_move(target)
+    cluster.close()
+    target.servers[0].start()
+    target.wait_until_ready()
+    settings = RawApi(target.admin_kit).get_json("/v1/status")["settings"]
+    assert settings["report_visibility"] == "anonymous"

@@ -21,10 +21,11 @@ from support.released import extract_release
 from layerfair.admin import access, backup, restore
 from layerfair.admin.kits import fetch_member_list
 from layerfair.admin.session import AdminSession
+from layerfair.admin.settings import patch_settings
 from layerfair.backup.manifest import open_backup
 from layerfair.cluster.provisioning import Deployment
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.protocol.kit import load_kit
+from layerfair.protocol.kit import hash_credential, load_kit
 from layerfair.tls.certificates import create_authority, read_serial
 
 
@@ -177,6 +178,21 @@ def test_restore_allows_for_rounds_that_were_shortened_after_the_backup(
     assert provision(saved, cluster.directory, tmp_path / "restored").first_version > 2100
 
 
+def test_restore_allows_for_shortened_rounds_if_the_reply_was_lost(
+    cluster, admin, tmp_path, monkeypatch
+):
+    class InterruptedSession(AdminSession):
+        def apply(self, *arguments):
+            super().apply(*arguments)
+            raise UnavailableError("the reply was lost")
+
+    saved = take_backup(cluster, tmp_path / "backup")
+    with pytest.raises(UnavailableError, match="the reply was lost"):
+        patch_settings(InterruptedSession(admin), {"round_seconds": 1})
+    monkeypatch.setattr(restore, "time", SimpleNamespace(time=lambda: time.time() + 1000))
+    assert provision(saved, cluster.directory, tmp_path / "restored").first_version > 2100
+
+
 def test_restore_allows_for_a_server_clock_that_was_ahead(cluster, admin, tmp_path, monkeypatch):
     offset = -(10**8)  # Of the operator's clock.
     clock = SimpleNamespace(time=lambda: time.time() + offset, sleep=time.sleep)
@@ -254,3 +270,22 @@ def test_earlier_release_reads_a_backup_of_its_servers(cluster, admin, tmp_path)
     environment = os.environ | extract_release("0.2.0", tmp_path / "release")
     command = [sys.executable, "-m", "layerfair.cli", "backup", "verify", tmp_path / "backup"]
     assert b"intact" in subprocess.check_output(command, env=environment)
+
+
+@pytest.mark.parametrize("backup_index", [0, 1, 2])
+def test_administrator_rotation_with_a_copied_kit_survives_a_restore(
+    cluster, tmp_path, backup_index
+):
+    backups = [take_backup(cluster, tmp_path / "0")]
+    run_command(cluster.admin_kit, "cluster", "rotate-admin")
+    backups.append(take_backup(cluster, tmp_path / "1"))
+    copied_kit = shutil.copytree(cluster.admin_kit, tmp_path / "home" / "kit")
+    run_command(copied_kit, "cluster", "rotate-admin")
+    if backup_index == 2:
+        run_command(copied_kit, "backup", "create", tmp_path / "2")
+        backups.append(open_backup(tmp_path / "2"))
+    result = provision(backups[backup_index], cluster.directory, tmp_path / "restored")
+    kits = (copied_kit, result.deployment.admin_kit)
+    assert {item.credential_hash for item in result.access.access_list.credentials} == {
+        hash_credential(load_kit(kit).credential) for kit in kits
+    }

@@ -173,7 +173,7 @@ def _check_edited_settings(target: AdminSession, manifest: Manifest) -> None:
     if edits := [
         f"{name} = {encode_json(value).decode()}"
         for name, value in manifest.configured_settings.items()
-        if value not in (prepared.get(name), target_settings[name])
+        if value not in (prepared.get(name), target_settings.get(name))
     ]:
         raise ConfigurationError(
             f"the old servers now have {', '.join(edits)}, which the move would revert. Set that "

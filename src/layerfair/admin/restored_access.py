@@ -155,7 +155,9 @@ def choose_access(source: Deployment, snapshot: Snapshot, published_version: int
             saved, format_version=1, credentials=saved.credentials or latest.credentials
         )
     kit_hash = hash_credential(kit.credential)
-    if not (latest.has_credential(kit_hash) or saved.has_credential(kit_hash)):
+    # A copy of the kit may have rotated its credential, in which case `latest` has the successor.
+    is_outdated = kit_hash in (revoked_hashes if is_later else list_retired_hashes(snapshot))
+    if not (latest.has_credential(kit_hash) or saved.has_credential(kit_hash) or is_outdated):
         latest = _apply_unlisted_rotation(source, snapshot, latest, kit_hash)
     remaining = latest.revoke_hashes(revoked_hashes)
     removed_holders = tuple(sorted(latest.list_holders() - remaining.list_holders()))

@@ -72,6 +72,20 @@ def plan_file_record(
     return Transaction(get_revisions(snapshot, *AGREEMENT_KEYS), puts)
 
 
+def find_settled_values(snapshot: Snapshot, server_count: int) -> dict[str, Any] | None:
+    """Return the values that a server's first start can change only to a safer one, by name.
+
+    Until all files are recorded, the agreed settings are provisional. Then these are the values
+    that every recorded file has. Return None if no majority of files is recorded.
+    """
+    if (agreed := find_record(snapshot, keys.CONFIGURED_SETTINGS, RoundSettings)) is None:
+        return None
+    first, *others = (settings.model_dump() for settings in _get_files(snapshot).values())
+    if 1 + len(others) == server_count:
+        return agreed.model_dump()
+    return {name: value for name, value in first.items() if all(o[name] == value for o in others)}
+
+
 def describe_differing_files(snapshot: Snapshot) -> dict[str, str]:
     """Return, by server name, how that server's file differs from the agreed settings."""
     agreed = find_record(snapshot, keys.CONFIGURED_SETTINGS, RoundSettings)

@@ -15,7 +15,6 @@ from layerfair.admin_actions.audit import Change, Origin, apply_action
 from layerfair.admin_actions.moves import change_move, get_request_id
 from layerfair.backup import restoration
 from layerfair.backup.manifest import Manifest
-from layerfair.config import RoundSettings
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import Snapshot, Transaction
@@ -23,6 +22,7 @@ from layerfair.protocol.kit import hash_credential
 from layerfair.protocol.moves import Move, derive_move_id
 from layerfair.rounds import keys
 from layerfair.rounds.records import Archive, find_record
+from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, find_settled_values
 from layerfair.server.api.admin import parse_token
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.server.node import NODE, Node
@@ -51,7 +51,7 @@ async def get_progress(request: web.Request) -> web.Response:
     object_ids = await restoration.list_loaded_ids(node.metadata, node.network)
     request_id = get_request_id(Move(move_id, "activated", ()))
     activation_key = keys.build_key(keys.AUDIT_REQUESTS, request_id)
-    snapshot = await node.metadata.read(keys.PUBLISHED, keys.CONFIGURED_SETTINGS, activation_key)
+    snapshot = await node.metadata.read(keys.PUBLISHED, *AGREEMENT_KEYS, activation_key)
     is_open = snapshot.get(activation_key) is not None
     if snapshot.get(keys.PUBLISHED) and not is_open:
         raise RequestError(
@@ -59,9 +59,10 @@ async def get_progress(request: web.Request) -> web.Response:
             "the new servers hold a deployment that this move did not open. Stop them, run "
             "`layerfair move abandon`, and prepare another move with empty data directories",
         )
-    settings = find_record(snapshot, keys.CONFIGURED_SETTINGS, RoundSettings) or node.config.rounds
+    if (settings := find_settled_values(snapshot, len(node.config.servers))) is None:
+        raise UnavailableError("no majority of the new servers has recorded its [rounds] settings")
     return web.json_response(
-        {"is_open": is_open, "object_ids": sorted(object_ids), "settings": settings.model_dump()}
+        {"is_open": is_open, "object_ids": sorted(object_ids), "settings": settings}
     )
 
 
