@@ -3,6 +3,7 @@
 import json
 from contextlib import closing
 
+import psutil
 from support.backups import restore_cluster
 from support.cluster import start_cluster
 from support.commands import run_command
@@ -54,4 +55,30 @@ def test_last_server_of_the_first_release_answers_503(tmp_path):
             server.wait_until_ready()
         administrator = RawApi(cluster.admin_kit, last.config.server_index)
         statuses = {administrator.request("GET", "/v1/model").status for _ in range(20)}
+    check_promise(statuses == {503}, f"the old server answered {statuses}")
+
+
+@mark_known_issue("an HTTP worker of 0.3.0 reads migrated values until its server has exited")
+def test_last_server_of_the_previous_release_answers_503_before_it_exits(tmp_path):
+    cluster, _ = open_released_cluster("0.3.0", tmp_path, 3)
+    environment, (*upgraded, last) = extract_release("0.3.0", tmp_path / "old"), cluster.servers
+    with closing(cluster):
+        for server in cluster.servers:
+            server.start(environment)
+        cluster.wait_until_ready()
+        # The control process would exit on seeing the new format, and its parent restart it.
+        processes = [parent := psutil.Process(last.pid), *parent.children()]
+        for process in processes:
+            process.suspend()
+        for server in upgraded:
+            server.stop()
+            run_command(None, "server", server.config.directory, "--confirm-disk")
+            server.start()
+        for server in upgraded:
+            server.wait_until_ready()
+        administrator = RawApi(cluster.admin_kit, last.config.server_index)
+        statuses = {administrator.request("GET", "/v1/model").status for _ in range(20)}
+        for process in processes:
+            process.resume()
+    assert statuses <= {500, 503}
     check_promise(statuses == {503}, f"the old server answered {statuses}")
