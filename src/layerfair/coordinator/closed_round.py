@@ -80,13 +80,12 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
         record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
-    if record.is_closed_by_guard and len(updates) < record.round_settings["min_updates"]:
+    if record.is_closed_by_guard:
         # An update or a revocation since the guard's check may have cancelled the restore.
-        plan = plan_closed_round(
-            _remove_members(record, removal_reasons.keys()), checkpoint, updates
-        )
-        if plan.restore_reason is None:
-            removal_reasons |= {update.member_id: _EARLY_CLOSE_REASON for update in plan.updates}
+        remaining = _remove_members(record, removal_reasons.keys())
+        applied = plan_closed_round(remaining, checkpoint, updates).updates
+        if len(applied) < int(record.round_settings["min_updates"]):
+            removal_reasons |= {update.member_id: _EARLY_CLOSE_REASON for update in applied}
     record = _remove_members(record, removal_reasons.keys())
     revisions = (get_revision(snapshot, key) for key in (rejections_key, keys.REVOCATIONS))
     return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions)
