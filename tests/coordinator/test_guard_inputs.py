@@ -90,3 +90,28 @@ def test_early_close_aggregates_no_update_if_its_reason_disappears(tmp_path, mon
         report = RawApi(cluster.admin_kit).wait_for_report(2)
         receipt = members[0].get_json("/v1/updates/alone")
     assert (report["update_count"], receipt["state"]) == (0, "rejected")
+
+
+def test_updates_of_discarded_versions_do_not_count_toward_min_updates(cluster):
+    members, admin = connect_members(cluster), RawApi(cluster.admin_kit)
+
+    def evaluate_next_version(version):
+        model = members[0].fetch_model(version)
+        for member in members:
+            assert member.put_evaluation(model).status == 204
+        return model
+
+    initial = members[0].fetch_model()
+    for member in members:
+        assert member.put_update("first", initial).status == 200
+    discarded = evaluate_next_version(0)
+    run_command(cluster.admin_kit, "model", "rollback", "0")
+    restored = evaluate_next_version(1)
+    for member, base in zip(members, (discarded, discarded, restored), strict=True):
+        assert member.put_update("second", base).status == 200
+    status = admin.get_json("/v1/status")
+    assert (status["open_round"], status["update_count"]) == (3, 1)
+    for member in members[:2]:
+        assert member.put_update("third", restored).status == 200
+    evaluate_next_version(2)
+    assert admin.wait_for_report(3)["update_count"] == 3
