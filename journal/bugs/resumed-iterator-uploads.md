@@ -11,5 +11,10 @@
   For a retained wrapper, the caller's frame does not help: a retry loop calls from the same frame and instruction as a
   completed body. Python 3.11 has no `sys.monitoring`, and refusing wrappers would refuse `enumerate` and `tqdm`.
   Tracing the caller's `for` statement was [tried and undone](slice-uploads-before-generators-noise.md).
+- **Why a retained wrapper has no fix:** Take the body `train(); if failed: break; add_noise()` in a retry loop around a kept `enumerate`,
+  and the body `train()` in a single `for`. Both make the calls `__iter__`, `__next__`, `__next__`, with the same objects alive and the same
+  tensors. The first must not upload and the second must, so no rule on calls or tensors is right for both. Sending only the state of a completed
+  optimizer step is the leak itself, since the noise follows that step; noise before a step, as with Opacus, is never bypassed. A commit call in
+  the body would tell them apart, but no program for 0.3.0 makes it. `run_member` has that signal in the return of `train`.
 - **Cost:** [Slices](sliced-rounds-discard-completed-training.md) of one iterator lose their last training.
 - **Test:** `tests/torch/test_torch_module_state.py::test_iterating_again_discards_the_interrupted_training`

@@ -7,4 +7,7 @@
 - **Failed or rejected:** Undoing that fix, or exempting wrappers, would again upload a training before its noise is added.
   The warning now names `round_count` and `once`.
   Tracing the caller's `for` statement was [tried and undone](slice-uploads-before-generators-noise.md).
+- **Why it has no fix:** `for _ in islice(rounds, 1): train()` and `for _ in enumerate(rounds): train(); break` make the same calls, `__iter__`
+  and `__next__`, and then drop the same references. The second is documented to discard its training, which may lack its noise. Discarding costs one training and
+  is safe, so both discard.
 - **Test:** `tests/torch/test_torch_known_issues.py::test_the_last_training_of_a_slice_is_uploaded` (expected failure)

@@ -243,6 +243,23 @@ def test_an_import_deletes_expired_versions_and_committed_tensors(import_state):
     assert {path.stem: path.read_text() for path in directory.glob("*.safetensors")} == expected
 
 
+def test_an_import_deletes_the_copies_of_files_that_the_source_has_deleted(import_state):
+    names = ["evaluated-1-a", "discarded-1", "local-candidate-1-a", "local-winner-0-a", "update"]
+    directory = import_state(dict.fromkeys([*names, "evaluated-2-a", "local"], "imported"))
+    own = {"evaluated-0-a": "own", "evaluated-2-a": "own"}
+    for name, content in own.items():
+        (directory / f"{name}.safetensors").write_text(content)
+    import_state(latest := {"evaluated-3-a": "", "local-winner-1-a": ""})
+    contents = {path.stem: path.read_text() for path in directory.glob("*.safetensors")}
+    assert contents == own | latest | {"local": "imported"}
+    assert "evaluated-1-a" not in (directory / "imported.json").read_text()
+
+
+def test_an_older_copy_of_a_kit_deletes_no_imported_file(import_state):
+    import_state({"evaluated-1-a": "", "evaluated-2-a": ""})
+    assert (import_state({"evaluated-1-a": ""}) / "evaluated-2-a.safetensors").exists()
+
+
 def test_a_member_that_is_added_again_replaces_its_rejected_update(tmp_path):
     with start_cluster(tmp_path, member_count=2, min_updates=2, round_seconds=0.1) as cluster:
         first_kit, second_kit = cluster.member_kits.values()

@@ -122,6 +122,16 @@ def test_rollback_replaces_a_release_of_discarded_versions():
     np.testing.assert_equal(aggregator.releases.current.weights, results[0].weights)
 
 
+def test_undoing_a_rollback_replaces_the_release_that_it_made(tmp_path):
+    aggregator = FairAggregator({"w": np.zeros(2000, np.float32)}, release_interval=2)
+    results = [run_quadratic_round(aggregator) for _ in range(8)]
+    aggregator.aggregate([], restore_version=1)
+    aggregator.save(tmp_path / "saved")
+    aggregator = FairAggregator.load(tmp_path / "saved")
+    aggregator.aggregate([], restore_version=7)
+    np.testing.assert_equal(aggregator.releases.current.weights, results[6].weights)
+
+
 def test_releases_stall_without_paired_evaluations():
     aggregator = FairAggregator({"w": np.zeros(2)}, release_interval=2)
     for _ in range(8):

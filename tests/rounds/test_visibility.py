@@ -127,7 +127,7 @@ def test_named_score_of_one_member_is_omitted_whatever_its_name():
     assert anonymize_report(report, "m0")["metrics"] == {}
 
 
-@pytest.mark.parametrize(("absent_count", "is_disclosed"), [(0, True), (1, False), (11, True)])
+@pytest.mark.parametrize(("absent_count", "is_disclosed"), [(0, True), (1, False), (11, False)])
 def test_difference_of_groups_does_not_give_absent_members_recall(absent_count, is_disclosed):
     committed = create_round_with_recalls([0.9] * 12, 12)
     absent = {f"a{i}": LastKnownScores(4, 0.8, 9, 0.6, 0.3, 0.4) for i in range(absent_count)}
@@ -136,6 +136,33 @@ def test_difference_of_groups_does_not_give_absent_members_recall(absent_count, 
     recall = anonymize_report(build_report(committed, {}), "m0")["scores"]["recall"]
     assert recall["all_members"]["member_count"] == 12 + absent_count
     assert (recall["evaluated"] is not None) == is_disclosed
+
+
+@pytest.mark.parametrize(("evaluator_count", "is_disclosed"), [(1, False), (2, False), (11, True)])
+def test_difference_of_two_rounds_does_not_give_a_few_members_scores(evaluator_count, is_disclosed):
+    """The absent members' scores are also in the previous report."""
+    committed = create_round_with_recalls([0.9] * evaluator_count, evaluator_count)
+    absent = {f"a{i}": LastKnownScores(4, 0.8, 9, 0.6, 0.3, 0.4, {"auc": 0.5}) for i in range(12)}
+    commitment = replace(committed.record.commitment, last_known=absent)
+    committed = replace(committed, record=replace(committed.record, commitment=commitment))
+    report = anonymize_report(build_report(committed, {}), "m0")
+    assert ("recall" in report["scores"]) == ("auc" in report["metrics"]) == is_disclosed
+    assert report["scores"]["accuracy"]["all_members"]["member_count"] == 12 + evaluator_count
+
+
+def test_a_late_reader_does_not_take_the_only_other_score_for_its_own():
+    report = anonymize_report(build_report(create_round_with_recalls([0.3, 0.9], 1), {}), "m1")
+    assert (report["scores"].keys(), report["metrics"]) == ({"accuracy", "balanced_accuracy"}, {})
+
+
+def test_a_version_with_earlier_weights_has_no_class_scores():
+    committed = create_round_with_recalls([0.9] * 12, 12)
+    assert "recall" in anonymize_report(build_report(committed, {}), "m0")["scores"]
+    publication = replace(committed.record.publication, updates=(), restored_version=1)
+    committed = replace(committed, record=replace(committed.record, publication=publication))
+    report = anonymize_report(build_report(committed, {}), "m0")
+    assert (report["scores"].keys(), report["metrics"]) == ({"accuracy", "balanced_accuracy"}, {})
+    assert report["mean_recall"] is None
 
 
 @pytest.mark.parametrize(("initial_count", "expected_counts"), [(12, [12, 23]), (2, [11, 22])])

@@ -7,6 +7,7 @@ from layerfair.rounds.records import (
     Publication,
     RoundRecord,
     StoredEvaluation,
+    UpdateInput,
 )
 
 
@@ -18,7 +19,8 @@ def create_round(accuracies, committed_count, number=5):
     last_known = {
         entry.member_id: LastKnownScores(4, 0.123) for entry in evaluations[committed_count:]
     }
-    publication = Publication("digest", 2, (), {}, (), 1, (), None, None, {})
+    updates = (UpdateInput("m0", "update", number - 1, 0.5, 1),)
+    publication = Publication("digest", 2, updates, {}, (), 1, (), None, None, {})
     commitment = Commitment(3, committed_count, last_known | {"absent": None})
     record = RoundRecord(number, 0, 1, "projected", {}, None, (), publication, commitment)
     return CommittedRound(record, evaluations)

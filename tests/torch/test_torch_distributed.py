@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from support.commands import run_command
 from support.gradients import create_model
 from support.torch_models import adapter, create_cluster, evaluate
 
@@ -40,8 +41,10 @@ def train_partition(optimizer):
         optimizer.step()
 
 options = {"distributed": True, "once": True, "upload_dtype": "float32"}
-for _ in adapter.iterate_rounds(kit, model, evaluate, **options):
+for _ in adapter.iterate_rounds(kit, model, evaluate, settings=(settings := {"a": 1}), **options):
+    assert settings == {"a": 2}
     train_partition(torch.optim.Adam(model.parameters()))
+assert settings == {"a": 1}
 assert len(uploads) == (rank == 0)
 for upload in uploads:
     reference.check_gradient(upload)
@@ -57,6 +60,7 @@ torch.distributed.destroy_process_group()
 def test_two_ranks_refuse_sharded_modules_and_send_the_gradient_of_all_rows(tmp_path):
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "GLOO_SOCKET_IFNAME": "lo"}
     with create_cluster(tmp_path, create_model()) as cluster:
+        run_command(cluster.admin_kit, "member", "settings", "a=2")
         command = [sys.executable, "-c", RANK_PROGRAM, cluster.member_kits["a"], tmp_path / "ranks"]
         processes = [subprocess.Popen([*command, rank], env=environment) for rank in "01"]
         try:

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from support.cluster import wait_until
+from support.gradients import create_model
 from support.torch_models import Network, adapter, create_cluster, evaluate, nn, torch, train
 
 from layerfair import Client, Evaluation
@@ -11,7 +12,10 @@ from layerfair.client.best_versions import (
     keep_version,
     read_best_version,
 )
+from layerfair.cluster.local import LocalCluster
+from layerfair.config import RoundSettings
 from layerfair.errors import ConfigurationError, InvalidModelError
+from layerfair.tensors.model_file import write_model
 
 LOCAL = {"local_tensors": ["head.*"]}
 
@@ -171,3 +175,14 @@ def test_tied_tensors_may_have_different_shapes(tmp_path, mode):
         weights = client.fetch_model(after_version=0, timeout=60).weights
     assert np.array_equal(weights["matrix"], weights["kernel"][..., 0])
     assert (weights["matrix"] > base.weights["matrix"]).all()
+
+
+def test_the_best_model_has_its_local_tensors_if_published_names_have_a_prefix(tmp_path):
+    model, path = create_model(), tmp_path / "prefixed.safetensors"
+    write_model({f"_orig_mod.{n}": t.numpy() for n, t in copy_state(model).items()}, path)
+    rounds = RoundSettings(round_seconds=0.2, evaluation_timeout=0.2)
+    with LocalCluster.create(tmp_path / "cluster", path, 1, ["a"], rounds=rounds, cpu_count=2) as c:
+        options = {"local_tensors": ["2.*"], "keep_best_of": 1, "round_count": 1}
+        adapter.run_member(c.member_kits["a"], model, train, evaluate, **options)
+        adapter.load_best_model(c.member_kits["a"], deployed := create_model())
+    torch.testing.assert_close(deployed.state_dict(), model.state_dict())

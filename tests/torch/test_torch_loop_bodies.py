@@ -52,3 +52,15 @@ def test_a_consumer_of_batches_may_break_after_each_round(create_rounds, uploads
             if index == 3:
                 break
     assert len(uploads) == 3
+
+
+def test_an_iterator_that_has_raised_does_not_end_as_if_it_were_complete(tmp_path):
+    def evaluate_module(module):
+        raise ConnectionError
+
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        rounds = adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate_module)
+        with pytest.raises(ConnectionError):
+            list(rounds)
+        with pytest.raises(RuntimeError, match=r"ConnectionError.*call iterate_rounds again"):
+            list(rounds)

@@ -21,7 +21,7 @@ from support.torch_models import (
     train,
 )
 
-from layerfair.errors import InvalidModelError
+from layerfair.errors import ConfigurationError, InvalidModelError, InvalidUpdateError
 
 EXACT = {"upload_dtype": "float32", "show_progress": False}
 
@@ -107,6 +107,88 @@ def test_a_module_that_overrides_train_is_scored_as_the_version(
                 model.train(is_training)(FEATURES)
 
 
+class FlagKeyedLinear(MergingLinear):
+    """Has no record of the merge but its `training` flag."""
+
+    def train(self, mode=True):
+        if mode != self.training:
+            self.weight.data += -self.adapter.data if mode else self.adapter.data
+        return nn.Linear.train(self, mode)
+
+    @property
+    def is_merged(self):
+        return not self.training
+
+
+class EagerCachingLinear(nn.Linear):
+    def train(self, mode=True):
+        self.cache = None if mode else self.weight.detach().clone()
+        return super().train(mode)
+
+    def forward(self, features):
+        return nn.functional.linear(
+            features, self.weight if self.training else self.cache, self.bias
+        )
+
+
+@pytest.mark.parametrize("local_tensors", [[], ["0.*"]], ids=["shared", "local"])
+@pytest.mark.parametrize("module_class", [FlagKeyedLinear, MergingLinear, EagerCachingLinear])
+def test_a_body_may_end_in_evaluation_mode(tmp_path, module_class, local_tensors):
+    def create_module():
+        torch.manual_seed(0)
+        return nn.Sequential(module_class(8, 8), nn.Linear(8, 2)).requires_grad_()
+
+    def check_outputs(expected):
+        torch.testing.assert_close(model(FEATURES), expected(FEATURES), rtol=0, atol=1e-4)
+
+    model, fresh, options = create_module(), create_module(), {"local_tensors": local_tensors}
+    with create_cluster(tmp_path, model) as cluster:
+        kit_directory = cluster.member_kits["a"]
+        for version in adapter.iterate_rounds(
+            kit_directory, model, evaluate, round_count=3, **options
+        ):
+            if version:
+                adapter.load_latest_model(kit_directory, fresh, **options)
+            torch.testing.assert_close(model.train().state_dict(), fresh.state_dict())
+            train(model)
+            model.eval()
+        adapter.load_latest_model(kit_directory, fresh, **options)
+        check_outputs(fresh)
+        for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **options):
+            train(model.train())
+            fresh.load_state_dict(model.state_dict())
+            model.eval()
+    assert not any(module.training for module in model.modules())
+    check_outputs(fresh)
+
+
+def test_only_rounding_errors_of_a_merge_may_change_a_frozen_weight(tmp_path, monkeypatch):
+    torch.manual_seed(0)
+    model, uploads = MergingLinear(8, 2), capture_uploads(monkeypatch)
+    with create_cluster(tmp_path, model) as cluster:
+        for _ in adapter.iterate_rounds(
+            cluster.member_kits["a"], model, evaluate, once=True, **EXACT
+        ):
+            weight = model.weight.clone()
+            train(model)
+            evaluate(model)
+            assert not torch.equal(model.weight, weight)
+        assert (uploads[0].direction, uploads[0]["adapter"].any()) == ("gradient", True)
+        with pytest.raises(InvalidUpdateError, match="'weight' is declared frozen"):  # noqa: PT012
+            for _ in adapter.iterate_rounds(cluster.member_kits["b"], model, evaluate, once=True):
+                model.weight.data += 1e-4
+
+
+def test_a_failed_load_leaves_an_adapter_merged(tmp_path):
+    model = FlagKeyedLinear(8, 2)
+    with create_cluster(tmp_path, model) as cluster:
+        expected = model.eval()(FEATURES)
+        with pytest.raises(ConfigurationError, match="is not saved"):
+            adapter.load_latest_model(cluster.member_kits["a"], model, local_tensors=["bias"])
+    assert not model.training
+    torch.testing.assert_close(model(FEATURES), expected)
+
+
 class OverridingSequential(nn.Sequential):
     def train(self, mode=True):
         return super().train(mode)
@@ -141,6 +223,45 @@ def test_an_exported_module_is_evaluated_unless_its_graph_trains(layer, is_decom
         assert evaluate(exported).loss == pytest.approx(evaluate(model).loss)
     with pytest.raises(NotImplementedError):
         module.eval()
+
+
+class FunctionalDropout(nn.Dropout):
+    def forward(self, features):
+        return nn.functional.dropout(features, self.p, self.training)
+
+
+def reload_trace(module):
+    torch.jit.save(torch.jit.trace(module, FEATURES, check_trace=False), file := io.BytesIO())
+    return torch.jit.load(io.BytesIO(file.getvalue()))
+
+
+GRAPH_CONVERTERS = {
+    "copy": lambda module: copy.deepcopy(torch.export.export(module, (FEATURES,)).module()),
+    "unflatten": lambda module: torch.export.unflatten(torch.export.export(module, (FEATURES,))),
+    "trace": lambda module: torch.jit.trace(module, FEATURES, check_trace=False),
+    "saved-trace": reload_trace,
+    "fx": torch.fx.symbolic_trace,
+}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("name", GRAPH_CONVERTERS)
+def test_a_graph_that_was_captured_in_training_mode_is_refused(name):
+    convert = GRAPH_CONVERTERS[name]
+    for layer in [FunctionalDropout()] + [nn.BatchNorm1d(8)] * (name != "fx"):
+        model = nn.Sequential(layer, create_model())
+        with pytest.raises(InvalidModelError, match=r"call eval\(\) before"):
+            evaluate(convert(model))
+        assert evaluate(convert(model.eval())).loss == pytest.approx(evaluate(model).loss)
+    model = nn.Sequential(FunctionalDropout(0), create_model())
+    assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("convert", [torch.jit.script, torch.fx.symbolic_trace])
+def test_a_graph_that_reads_its_mode_is_evaluated(convert):
+    model = nn.Sequential(nn.Dropout(), nn.BatchNorm1d(8), create_model())
+    assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
 
 
 def test_an_exported_module_joins_the_loop(tmp_path):

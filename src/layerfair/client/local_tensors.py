@@ -16,13 +16,13 @@ from layerfair.client.api import Client
 from layerfair.client.releases import Candidate, Release
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.state import lock_state
+from layerfair.client.state_import import CANDIDATE_LOCK_NAME
 from layerfair.client.version_tensors import find_version_tensors
 from layerfair.tensors import Weights
 
 logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "1"
-_LOCK_NAME = "local-candidate.lock"
 _RECENT_CANDIDATE_COUNT = 2
 # At the default settings, the count covers over a month of releases.
 _MAX_WINNER_COUNT, _MAX_WINNER_BYTES = 500, 1 << 30
@@ -33,7 +33,7 @@ def save_candidate_tensors(
 ) -> None:
     if local_weights:
         directory = client.transport.state_directory
-        with lock_state(directory / _LOCK_NAME):
+        with lock_state(directory / CANDIDATE_LOCK_NAME):
             path = directory / f"local-candidate-{candidate.number}-{candidate.digest}.safetensors"
             save_weights(path, local_weights, _FORMAT_VERSION, {})
 
@@ -43,7 +43,7 @@ def delete_unused_tensors(client: Client) -> None:
     directory = client.transport.state_directory
     for path in _list_paths(directory, "candidate")[:-_RECENT_CANDIDATE_COUNT]:
         report = client.get_candidate_report(_get_candidate_number(path))
-        with lock_state(directory / _LOCK_NAME):
+        with lock_state(directory / CANDIDATE_LOCK_NAME):
             if report is None or report["outcome"] == "won":  # Old reports expire.
                 path.replace(path.with_name(path.name.replace("candidate", "winner")))
             else:
@@ -58,7 +58,7 @@ def delete_unused_tensors(client: Client) -> None:
     # In this order, an approval between the two requests leaves the candidate in one of them.
     recommended_number = client.get_status()["releases"]["recommended_candidate"]
     release = client.get_release_report() or {}
-    with lock_state(directory / _LOCK_NAME):
+    with lock_state(directory / CANDIDATE_LOCK_NAME):
         for path in excess_paths:
             is_recommended = _get_candidate_number(path) == recommended_number
             if not (is_recommended or (release and _is_source_of(path, release))):
@@ -76,7 +76,7 @@ def find_release_tensors(
         evaluated = find_version_tensors(directory, release.version, release.digest, lock_timeout)
         if evaluated and evaluated.keys() == set(names):
             return evaluated
-    with lock_state(directory / _LOCK_NAME, lock_timeout):
+    with lock_state(directory / CANDIDATE_LOCK_NAME, lock_timeout):
         if paths := [path for path in _list_paths(directory, "*") if _is_source_of(path, report)]:
             saved = read_saved_weights(paths[-1], _FORMAT_VERSION)[0]
             if saved.keys() == set(names):

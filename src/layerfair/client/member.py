@@ -243,7 +243,9 @@ class _MemberLoop:
         if self.keep_best_of:
             delete_discarded_versions(directory, self.client.get_status())
         if self.keep_best_of and evaluation.loss is not None and evaluation.sample_count:
-            weights = {**model.published_weights, **self.local_model.get_local_weights()}
+            local_names = set(self.local_model.list_local_names())  # They may have a prefix.
+            weights = {n: a for n, a in model.published_weights.items() if n not in local_names}
+            weights |= self.local_model.get_local_weights()
             keep_version(directory, model.version, evaluation.loss, weights, self.keep_best_of)
         return evaluation
 

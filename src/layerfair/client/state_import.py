@@ -26,6 +26,17 @@ from layerfair.protocol.kit import Kit
 logger = logging.getLogger("layerfair.client")
 
 BEST_LOCK_NAME = "best.lock"
+CANDIDATE_LOCK_NAME = "local-candidate.lock"
+VERSION_LOCK_NAME = "evaluated.lock"
+# The files that a member loop deletes, by the prefix of their names.
+_LOCK_NAME_BY_PREFIX = {
+    "best-": BEST_LOCK_NAME,
+    "evaluated-": VERSION_LOCK_NAME,
+    "discarded-": VERSION_LOCK_NAME,
+    "local-candidate-": CANDIDATE_LOCK_NAME,
+    "local-winner-": CANDIDATE_LOCK_NAME,
+    "update.safetensors": VERSION_LOCK_NAME,  # It has no lock of its own.
+}
 # Holds the modification time and digest of each file of the other directory, at its last import.
 _RECORD_FILE_NAME = "imported.json"
 _MARK_KEY_BY_FILE_NAME = {"client.json": "version", "release.json": "release"}
@@ -55,7 +66,8 @@ def _import_changed_files(source: Path, destination: Path) -> None:
     # The source's own record prevents a file that was deleted here from returning.
     records = [record_file.read(), StateFile(source, _RECORD_FILE_NAME).load()]
     version_difference = _get_loop_version(source) - _get_loop_version(destination)
-    for path in sorted(source.iterdir()):  # Staged tensors precede the update that commits them.
+    paths = sorted(source.iterdir())  # Staged tensors precede the update that commits them.
+    for path in paths:
         is_temporary = path.name.startswith((".", "held-")) or path.suffix in (".lock", ".staged")
         if is_temporary or path.name == _RECORD_FILE_NAME or not path.is_file():
             continue
@@ -72,11 +84,34 @@ def _import_changed_files(source: Path, destination: Path) -> None:
                     record[key] = digest
                 record[path.name] = modified_at
     if version_difference >= 0:
+        _delete_expired_copies(record_file, records[0].keys() - {path.name for path in paths})
         first_kept_version = min(_list_versions(source, "best"), default=0)
         for version in _list_versions(destination, "best"):
             if version < first_kept_version:
                 with lock_state(destination / BEST_LOCK_NAME, _LOCK_TIMEOUT_SECONDS):
                     delete_file(destination / f"best-{version}.safetensors")
+
+
+def _delete_expired_copies(record_file: StateFile, absent_names: set[str]) -> None:
+    """Delete the unchanged copies of files that the source's loop has since deleted."""
+    lock_names = {
+        name: lock_name
+        for name in absent_names
+        for prefix, lock_name in _LOCK_NAME_BY_PREFIX.items()
+        if name.startswith(prefix) and name.endswith(".safetensors")
+    }
+    if not lock_names:
+        return
+    with record_file.edit(_LOCK_TIMEOUT_SECONDS) as record:
+        for name, lock_name in lock_names.items():
+            path, digest = record_file.path.with_name(name), record.pop(f"{name}:sha256", None)
+            record.pop(name, None)
+            with (
+                lock_state(path.with_name(lock_name), _LOCK_TIMEOUT_SECONDS),
+                suppress(FileNotFoundError),
+            ):
+                if _compute_digest(path) == digest:
+                    delete_file(path)
 
 
 def _compute_digest(path: Path) -> str:

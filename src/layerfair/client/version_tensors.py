@@ -19,6 +19,7 @@ from layerfair.client.local_model import LocalModel
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.staged_tensors import commit_staged_tensors
 from layerfair.client.state import lock_state
+from layerfair.client.state_import import VERSION_LOCK_NAME
 from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError
 from layerfair.tensors import Weights
@@ -26,7 +27,6 @@ from layerfair.tensors import Weights
 logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "1"
-_LOCK_NAME = "evaluated.lock"
 _MIN_FILE_COUNT, _MAX_FILE_COUNT, _MAX_TOTAL_BYTES = 3, 500, 1 << 30
 
 
@@ -51,7 +51,7 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
 
 
 def _save_discarded_tensors(directory: Path, local_weights: Arrays) -> Path:
-    with lock_state(directory / _LOCK_NAME):
+    with lock_state(directory / VERSION_LOCK_NAME):
         path = directory / f"discarded-{_get_version(_list_paths(directory)[-1])}.safetensors"
         if not path.exists():  # After an interrupted revert, `local_weights` are the earlier ones.
             save_weights(path, local_weights, _FORMAT_VERSION, {})
@@ -64,7 +64,7 @@ def _save_version_tensors(
 ) -> None:
     """Save those of the first evaluation, which is the one that counts, and delete the oldest."""
     release = (status.get("releases") or {}).get("current") or {}
-    with lock_state(directory / _LOCK_NAME):
+    with lock_state(directory / VERSION_LOCK_NAME):
         path = directory / f"evaluated-{model.version}-{model.digest}.safetensors"
         if not path.exists():
             save_weights(path, local_weights, _FORMAT_VERSION, {})
@@ -84,7 +84,7 @@ def find_version_tensors(
     directory: Path, version: int, digest: str, timeout: float = math.inf
 ) -> Weights | None:
     """Return those of `version`. A restored version has the digest of an earlier one."""
-    with lock_state(directory / _LOCK_NAME, timeout):
+    with lock_state(directory / VERSION_LOCK_NAME, timeout):
         paths = [path for path in _list_paths(directory) if path.stem.endswith(digest)]
         return _read_first(sorted(paths, key=lambda path: abs(_get_version(path) - version)))
 
@@ -93,7 +93,7 @@ def find_undiscarded_tensors(
     directory: Path, version: int, status: Mapping[str, Any], timeout: float = math.inf
 ) -> Weights | None:
     """Return the tensors that `version`'s ancestors trained, or None if those are the latest."""
-    with lock_state(directory / _LOCK_NAME, timeout):
+    with lock_state(directory / VERSION_LOCK_NAME, timeout):
         evaluated = {_get_version(path): path for path in _list_paths(directory)}
         if (last_version := max(evaluated, default=version)) >= version:
             return None

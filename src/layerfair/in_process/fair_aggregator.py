@@ -21,6 +21,7 @@ from layerfair.aggregation import (
     UpdateSummary,
 )
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.policies.failures import is_discarded
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
@@ -329,8 +330,8 @@ class FairAggregator:
             or version in (self.state.last_good_version, *self._pinned_versions)
         }
         self._versions[self.version] = weights
-        if inputs.restore_version is not None:
-            self.releases.apply_rollback(inputs.restore_version, weights)
+        if (version := inputs.restore_version) is not None:
+            self.releases.apply_rollback(version, weights, is_discarded(self.state, version))
         self.releases.add_version(plan, self.state, self._versions, self.encodings)
         rejections = {
             member_id: reason

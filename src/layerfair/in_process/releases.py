@@ -73,6 +73,8 @@ class ReleaseRecord:
     evaluations: dict[str, PairedEvaluation] = field(default_factory=dict)
     state: ReleaseState = field(default_factory=ReleaseState)
     last_decision: ReleaseDecision | None = None
+    # The latest release that a rollback made.
+    rollback_release_number: int | None = None
     should_restore: bool = False
 
 
@@ -149,13 +151,20 @@ class ReleaseTracker:
         self._decide_candidate()
         return release_rejections | candidate_rejections
 
-    def apply_rollback(self, version: int, weights: Weights) -> None:
-        """Release the restored `weights` of `version` if the current release is of a later one."""
-        record = self.record
+    def apply_rollback(self, version: int, weights: Weights, is_discarded: bool) -> None:
+        """Release the restored `weights` of `version` if the current release is of a later one.
+
+        So does a `version` that `is_discarded`, if a rollback made the current release.
+        """
+        record, release = self.record, self.record.release
         record.state = reset_comparisons(record.state)
         self._models.pop("candidate", None)
-        if record.release and record.release.version > version:
-            record.release = ReleaseReference(record.release.number + 1, version)
+        if release and (
+            release.version > version
+            or (is_discarded and release.number == record.rollback_release_number)
+        ):
+            record.release = ReleaseReference(release.number + 1, version)
+            record.rollback_release_number = record.release.number
             self._models["release"] = weights
 
     def add_version(

@@ -61,18 +61,26 @@ def get_small_group_size(name: str) -> int:
 
 
 def _omit_small_groups(
-    scores: dict[str, Any], own_names: Collection[str], public_names: Collection[str] = ()
+    scores: dict[str, Any], exclusive_names: Collection[str], public_names: Collection[str] = ()
 ) -> dict[str, Any]:
-    """Omit the groups whose statistics, or their difference, would disclose a member's score."""
+    """Omit the groups whose statistics, or their difference, would disclose a member's score.
+
+    Absent members' scores cancel in the difference of two reports, so `all_members` needs a large
+    `evaluated`. With both, a reader could subtract one from the other, and compare the remainders.
+    """
     for name in scores.keys() - public_names:
-        min_count, max_count = 2 if name in own_names else 1, get_small_group_size(name)
         known, evaluated = scores[name]["all_members"], scores[name]["evaluated"]
-        if evaluated and 0 < known["member_count"] - evaluated["member_count"] <= max_count:
+        count = evaluated["member_count"] if evaluated else 0
+        if count <= get_small_group_size(name) and name not in exclusive_names:
+            del scores[name]
+        elif count != known["member_count"]:
             scores[name]["evaluated"] = None
-        for group, statistics in scores[name].items():
-            if statistics and min_count <= statistics["member_count"] <= max_count:
-                scores[name][group] = None
-    return {name: score for name, score in scores.items() if score["all_members"]}
+    return scores
+
+
+def _list_exclusive_names(scores: Mapping[Any, Any], own_names: Collection[str]) -> list[str]:
+    """Return the scores that only the reader has. Delayed statistics may lack the reader."""
+    return [n for n in own_names if n in scores and scores[n]["all_members"]["member_count"] == 1]
 
 
 def _set_fairness(summary: Summary, score: float, angle: float) -> None:
@@ -103,8 +111,12 @@ def _anonymize_groups(
     metrics = {name: _round_groups(metric, None) for name, metric in source["metrics"].items()}
     fields: dict[str, Any] = {
         "loss_summary": None,
-        "scores": _omit_small_groups(scores, own_scores, PUBLIC_SCORE_NAMES),
-        "metrics": _omit_small_groups(metrics, own_metric_names),
+        "scores": _omit_small_groups(
+            scores, _list_exclusive_names(summary["scores"], own_scores), PUBLIC_SCORE_NAMES
+        ),
+        "metrics": _omit_small_groups(
+            metrics, _list_exclusive_names(summary["metrics"], own_metric_names)
+        ),
     }
     if headline := summary["headline"]:
         fields["headline"] = _round_groups(headline, headline["metric"], exact_count)
@@ -151,6 +163,8 @@ def anonymize_summary(
         name: value for name, value in summary.items() if name in Summary.__annotations__
     }
     delayed, fields["delayed_statistics"] = summary["delayed_statistics"], None
+    if not summary["update_count"]:  # An earlier report has the same weights.
+        delayed = {"scores": {}, "metrics": {}}
     fields |= _anonymize_groups(summary, own_scores, own_metric_names, delayed, exact_count)
     for name in SCORE_NAMES:
         evaluated = fields["scores"].get(name, {}).get("evaluated") or {}

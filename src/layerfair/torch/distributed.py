@@ -49,7 +49,12 @@ class DistributedModel(TorchModel):
                 raise
             self._send_command("stop")
         else:
-            yield from self._receive_commands()
+            default_settings = dict(self._settings)
+            try:
+                yield from self._receive_commands()
+            finally:
+                self._settings.clear()
+                self._settings.update(default_settings)
 
     def evaluate_weights(self) -> Evaluation:
         self._send_command("evaluate", self.state.copy_tensors(), self._settings)

@@ -1,4 +1,8 @@
-"""Modules from `torch.export`, whose mode is part of their graph, and whose `train` raises."""
+"""Exported and traced modules, whose mode is part of their graph."""
+
+import inspect
+from collections.abc import Iterator, Mapping
+from typing import Any
 
 import torch
 from torch import fx, nn
@@ -6,30 +10,65 @@ from torch import fx, nn
 from layerfair.errors import InvalidModelError
 
 _MODE_ARGUMENT_NAMES = ("train", "training", "dropout_p")
+_PROBABILITY_ARGUMENT_NAMES = ("p", "dropout")
 
 
 def is_exported(module: nn.Module) -> bool:
+    """Return whether `module` is from `torch.export`, and has a `train` that raises."""
     return str(getattr(module.train, "__module__", None)).startswith("torch.export.")
 
 
-def _is_training_operation(node: fx.Node) -> bool:
-    if (schema := getattr(node.target, "_schema", None)) is None:
-        return False
-    values = {argument.name: argument.default_value for argument in schema.arguments}
-    values |= dict(zip(values, node.args, strict=False)) | dict(node.kwargs)
-    if "norm" in schema.name and values.get("running_mean") is None:
+def _is_training_operation(name: str, arguments: Mapping[str, Any], is_random: bool) -> bool:
+    if "norm" in name and arguments.get("running_mean") is None:
         return False  # Without running statistics, both modes use the batch's.
-    if flags := [values[name] for name in _MODE_ARGUMENT_NAMES if name in values]:
-        return any(flags)
-    return torch.Tag.nondeterministic_seeded in getattr(node.target, "tags", ())
+    if flags := [arguments[key] for key in _MODE_ARGUMENT_NAMES if key in arguments]:
+        is_enabled = any(isinstance(flag, int | float) and flag for flag in flags)
+        return is_enabled and 0 not in map(arguments.get, _PROBABILITY_ARGUMENT_NAMES)
+    return is_random
 
 
-def check_evaluation_graph(module: nn.Module) -> None:
-    """Raise InvalidModelError if `module` applies dropout or updates running statistics."""
-    graphs = [child.graph for child in module.modules() if isinstance(child, fx.GraphModule)]
-    for node in (node for graph in graphs for node in graph.nodes):
-        if _is_training_operation(node):
-            raise InvalidModelError(
-                f"the exported module runs {node.target} as in training, and cannot change its "
-                "mode; pass the original module, or call eval() before torch.export"
-            )
+def _iterate_fx_operations(graph: fx.Graph) -> Iterator[tuple[str, dict[str, Any], bool]]:
+    for node in graph.nodes:
+        if schema := getattr(node.target, "_schema", None):
+            name = str(node.target)
+            arguments = {argument.name: argument.default_value for argument in schema.arguments}
+        elif inspect.isfunction(node.target):  # `symbolic_trace` keeps torch.nn.functional.
+            name = node.target.__name__
+            arguments = dict.fromkeys(inspect.signature(node.target).parameters)
+        else:
+            continue
+        arguments |= dict(zip(arguments, node.args, strict=False)) | dict(node.kwargs)
+        yield name, arguments, torch.Tag.nondeterministic_seeded in getattr(node.target, "tags", ())
+
+
+def _iterate_script_operations(graph: Any) -> Iterator[tuple[str, dict[str, Any], bool]]:
+    """Omit the operations in branches, which may depend on the mode."""
+    for node in graph.nodes():
+        if node.kind().startswith("aten::") and node.schema().startswith("aten::"):
+            names = (argument.name for argument in torch._C.parse_schema(node.schema()).arguments)
+            arguments = {
+                name: value.toIValue() if value.node().kind() == "prim::Constant" else value
+                for name, value in zip(names, node.inputs(), strict=False)
+            }
+            yield node.kind(), arguments, "bernoulli" in node.kind()
+
+
+def _iterate_operations(module: nn.Module) -> Iterator[tuple[str, dict[str, Any], bool]]:
+    """Yield the name, arguments and randomness of each operation of the module's own graphs."""
+    if isinstance(module, torch.jit.ScriptModule):
+        for name in module._c._method_names():
+            if name.startswith("forward"):  # A trace numbers the further calls of a submodule.
+                yield from _iterate_script_operations(module._c._get_method(name).graph)
+    elif isinstance(graph := getattr(module, "graph", None), fx.Graph):
+        yield from _iterate_fx_operations(graph)
+
+
+def check_evaluation_graphs(module: nn.Module) -> None:
+    """Raise InvalidModelError if a graph in `module` applies dropout or updates statistics."""
+    for submodule in module.modules():
+        for name, arguments, is_random in _iterate_operations(submodule):
+            if _is_training_operation(name, arguments, is_random):
+                raise InvalidModelError(
+                    f"the module's graph runs {name} as in training, and cannot change its mode; "
+                    "pass the original module, or call eval() before torch.export or the trace"
+                )

@@ -28,7 +28,13 @@ from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.model_file import view_weights, write_model
-from layerfair.torch.modes import revert_evaluation_state, use_evaluation_mode, use_training_mode
+from layerfair.torch.modes import (
+    has_evaluating_override,
+    iterate_mergeable_parameters,
+    set_overrides_to_training,
+    use_evaluation_mode,
+    use_training_mode,
+)
 from layerfair.torch.optimizer_reset import reset_optimizers
 from layerfair.torch.recorder import (
     OVERWRITE_TEMPLATE,
@@ -54,6 +60,18 @@ _SEPARATED_TEMPLATE = (
     "scores are not those of that file. Ask the operator to replace it with one from "
     "layerfair.torch.save_initial_model, which declares the tie"
 )
+# Each merge and unmerge of an adapter adds an error of about one epsilon of the largest weight.
+_MAX_MERGE_EPSILONS = 32
+
+
+def _has_only_rounding_errors(parameter: torch.Tensor, base: NDArray[Any]) -> bool:
+    expected = view_as_tensor(base)
+    if not parameter.is_floating_point() or parameter.shape != expected.shape:
+        return False
+    if has_values(parameter, base):
+        return True
+    tolerance = _MAX_MERGE_EPSILONS * torch.finfo(parameter.dtype).eps * expected.abs().max()
+    return bool((parameter.cpu() - expected).abs().max() <= tolerance)
 
 
 class ModuleState:
@@ -132,7 +150,7 @@ class ModuleState:
         tensors = get_tensors(self.module)
         if not find_changed_arrays():
             return
-        with revert_evaluation_state(self.module):
+        with use_training_mode(self.module):
             tensors = get_tensors(self.module)
             changed = find_changed_arrays()
             resized_names = {
@@ -142,6 +160,17 @@ class ModuleState:
             if resized_names:
                 with suppress(RuntimeError):  # Observers load any shape. A grown cache does not.
                     load_arrays(self.module, {name: changed[name] for name in resized_names})
+
+    def prepare_training(self, arrays: Arrays) -> None:
+        """If evaluation mode changes `arrays`, as by merging an adapter, end it and load them.
+
+        The body's own `train()` would revert that change with rounding errors.
+        """
+        if has_evaluating_override(self.module):
+            tensors = get_tensors(self.module)
+            if not all(has_values(tensors[n], a) for n, a in arrays.items() if n in tensors):
+                set_overrides_to_training(self.module)
+                self.restore_tensors(arrays)
 
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
         """Return the module's values of `published`. A local tensor keeps its published value."""
@@ -156,8 +185,9 @@ class ModuleState:
         }
 
     def get_local_weights(self) -> Weights:
-        tensors = get_tensors(self.module)
-        return {name: convert_to_array(name, tensors[name]).copy() for name in self.local_names}
+        with use_training_mode(self.module) if self.local_names else nullcontext():
+            tensors = get_tensors(self.module)
+            return {name: convert_to_array(name, tensors[name]).copy() for name in self.local_names}
 
     def stage_local_weights(self) -> None:
         if self.local_names:
@@ -249,16 +279,23 @@ class TorchModel:
         if self._is_cancelled:
             self._is_cancelled = False
             raise TrainingCancelledError
-        with revert_evaluation_state(self.state.module):
-            return self._build_update()
+        should_copy = has_evaluating_override(self.state.module)
+        with use_training_mode(self.state.module):
+            return self._build_update(should_copy)
 
-    def _build_update(self) -> Arrays:
+    def _build_update(self, should_copy: bool) -> Arrays:
         recorder, self._recorder = self._recorder, None
         for name, array in self.state.get_local_weights().items():
             if not np.isfinite(array).all() and np.isfinite(self._local_weights[name]).all():
                 raise DivergedUpdateError(f"local tensor {name!r} has become NaN or infinite")
         base = self._published_weights
         trained, names = self.state.get_shared_weights(base), self._get_shared_parameters()
+        mergeable_ids = set(map(id, iterate_mergeable_parameters(self.state.module)))
+        for name, parameter in names.items():
+            if id(parameter) in mergeable_ids and _has_only_rounding_errors(parameter, base[name]):
+                trained[name] = base[name]
+        if should_copy:  # They are views of tensors that the return to evaluation mode may change.
+            trained = copy_weights(trained)
         compute = partial(recorder.compute_gradients, base, trained, names) if recorder else None
         return self._builder.build_update(base, trained, compute)
 
@@ -307,6 +344,7 @@ class TorchModel:
     @contextmanager
     def observe_training(self, should_record: bool) -> Iterator[None]:
         """Track the module's optimizers inside the block, and record gradients if requested."""
+        self.state.prepare_training(self.get_base_arrays())
         shared = self._get_shared_parameters()
         parameter_ids = set(map(id, self.state.module.parameters()))
         self._recorder = GradientRecorder(shared) if should_record and self.is_sender else None

@@ -79,13 +79,25 @@ class _Rounds(Generator[int, None, None]):
     def __init__(self, create_versions: Callable[[Event], Generator[int, None, None]]) -> None:
         self._has_new_iteration = Event()
         self._versions = create_versions(self._has_new_iteration)
+        self._failure: str | None = None
 
     def __iter__(self) -> Self:
         self._has_new_iteration.set()
         return self
 
     def send(self, value: None) -> int:
-        return self._versions.send(value)
+        if self._failure:  # A retry would take the end of a failed generator for success.
+            raise RuntimeError(
+                f"this member loop has ended with {self._failure}; call iterate_rounds again, "
+                "with the remaining round_count"
+            )
+        try:
+            return self._versions.send(value)
+        except StopIteration:
+            raise
+        except BaseException as error:
+            self._failure = f"{error!r:.200}"
+            raise
 
     def throw(self, *arguments: Any) -> int:
         return self._versions.throw(*arguments)

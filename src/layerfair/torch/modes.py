@@ -11,7 +11,7 @@ from functools import partial
 import torch
 from torch import nn
 
-from layerfair.torch.exported import check_evaluation_graph, is_exported
+from layerfair.torch.exported import check_evaluation_graphs, is_exported
 
 
 def _has_builtin_train(module: nn.Module) -> bool:
@@ -56,9 +56,8 @@ def _use_mode(module: nn.Module, is_training: bool) -> Iterator[None]:
 @contextmanager
 def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
     """Disable training mode and gradients inside the block."""
-    for submodule in filter(is_exported, module.modules()):
-        check_evaluation_graph(submodule)
     with _keep_flags(module, is_exported), _use_mode(module, False), torch.no_grad():
+        check_evaluation_graphs(module)
         yield
 
 
@@ -84,15 +83,22 @@ def use_training_mode(module: nn.Module) -> Iterator[None]:
         yield
 
 
-@contextmanager
-def revert_evaluation_state(module: nn.Module) -> Iterator[None]:
-    """Like `use_training_mode`, but restore only the flags, so that the tensors stay as loaded."""
-    modes = [(submodule, submodule.training) for submodule in module.modules()]
+def has_evaluating_override(module: nn.Module) -> bool:
+    """Return whether `use_training_mode` may give the module's tensors other values."""
+    return any(not (part.training or _has_builtin_train(part)) for part in module.modules())
+
+
+def iterate_mergeable_parameters(module: nn.Module) -> Iterator[nn.Parameter]:
+    """Yield the untrained parameters that an override of `train` may change and revert."""
+    if _has_builtin_train(module):
+        for child in module.children():
+            yield from iterate_mergeable_parameters(child)
+    else:
+        yield from (parameter for parameter in module.parameters() if not parameter.requires_grad)
+
+
+def set_overrides_to_training(module: nn.Module) -> None:
+    """Leave the module in the state that it has inside `use_training_mode`."""
     for submodule in _iterate_modules_to_switch(module):
         with _keep_flags(submodule, _has_builtin_train):
             submodule.train(True)
-    try:
-        yield
-    finally:
-        for submodule, mode in modes:
-            submodule.training = mode
