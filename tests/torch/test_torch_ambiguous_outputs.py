@@ -146,6 +146,57 @@ def test_a_ratio_of_activations_is_not_taken_for_logits():
         adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
 
 
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda x, parameter: x.relu().tanh(),
+        lambda x, parameter: nn.functional.softplus(x).tanh(),
+        lambda x, parameter: x.tanh() * x.tanh(),
+        lambda x, parameter: x.relu().clamp(max=1),
+        lambda x, parameter: x.sigmoid() ** parameter,
+        lambda x, parameter: (-x.exp()).exp() ** parameter,
+        lambda x, parameter: parameter ** x.abs(),
+        lambda x, parameter: x.sigmoid().clamp(max=parameter),
+        lambda x, parameter: nn.functional.prelu(x.sigmoid(), parameter),
+    ],
+)
+@pytest.mark.parametrize("context", [torch.no_grad, torch.inference_mode])
+def test_an_output_that_may_never_leave_0_to_1_is_not_taken_for_logits(convert, context):
+    model = Classifier(1, lambda x: convert(x, model.parameter))
+    model.parameter = nn.Parameter(torch.tensor([0.9]))
+    with context(), pytest.raises(ValueError, match="logits or probabilities; pass predict"):
+        adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
+
+
+def test_a_tanh_with_a_negative_output_in_any_batch_stays_logits():
+    logits = (model := Classifier(1, torch.tanh))(FEATURES).detach()
+    is_positive = logits[:, 0] > 0
+    batches = [(FEATURES[mask], LABELS[mask]) for mask in (is_positive, ~is_positive)]
+    check_scores(model, batches, logits)
+
+
+@pytest.mark.parametrize(
+    ("create_layer", "apply_layer"),
+    [
+        (lambda: nn.BatchNorm1d(1), lambda layer, x: layer(x.sigmoid())),
+        (lambda: nn.GroupNorm(1, 1), lambda layer, x: layer(FEATURES[:, None])[..., 0]),
+        (lambda: nn.LayerNorm(8), lambda layer, x: layer(FEATURES)[:, :1]),
+        (lambda: nn.Bilinear(8, 8, 1), lambda layer, x: layer(FEATURES, FEATURES)),
+        (lambda: nn.ConvTranspose1d(8, 1, 1), lambda layer, x: layer(FEATURES[..., None])[..., 0]),
+        (lambda: nn.Embedding(2, 1), lambda layer, x: layer(LABELS)),
+        (lambda: nn.EmbeddingBag(2, 1), lambda layer, x: layer(LABELS[:, None])),
+        (lambda: nn.Linear(8, 1), lambda layer, x: torch.einsum("ni,ci", FEATURES, layer.weight).T),
+        (nn.PReLU, lambda layer, x: layer(x)),
+    ],
+)
+@pytest.mark.parametrize("context", [torch.no_grad, torch.inference_mode])
+def test_small_outputs_of_a_trained_layer_stay_logits(create_layer, apply_layer, context):
+    model = Classifier(1, lambda x: 0.5 + apply_layer(model.layer, x) / 100)
+    model.layer = create_layer().eval()
+    with context():
+        check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
 def test_a_fully_compiled_model_is_evaluated():
     (compiled := Classifier(1, torch.sigmoid)).compile(fullgraph=True, backend="eager")
     check_scores(compiled, [(FEATURES, LABELS)], Classifier(1)(FEATURES).detach())

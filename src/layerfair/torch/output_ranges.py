@@ -55,6 +55,11 @@ _UNBOUNDED_FUNCTIONS = {
 }  # fmt: skip
 _ARITHMETIC = {"add", "div", "mul", "rsub", "sub"}
 _PRODUCTS = {"addmm", "bmm", "conv1d", "conv2d", "convolution", "linear", "matmul", "mm", "mv"}
+# Parts of the names of other operations that are linear in their parameters, whatever their input.
+_LINEAR_NAME_PARTS = (
+    "batch_norm", "bmm", "conv", "dot", "einsum", "embedding", "group_norm", "instance_norm",
+    "layer_norm", "linear", "mv", "rms_norm",
+)  # fmt: skip
 # How far a guard such as `clamp(0.01, 0.99)` may narrow [0, 1].
 _MAX_MARGIN = 0.1
 ROUNDING_TOLERANCE = 1e-2
@@ -191,8 +196,15 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
                 low = first.low if low is None else max(first.low, low)
                 high = first.high if high is None else min(first.high, high)
                 return _Range(low, high, first.is_distribution)
-        tensors = filter(_has_storage, tree_leaves(args))
-        return None if self._parameter_keys.isdisjoint(map(_get_key, tensors)) else _UNBOUNDED
+        return self._infer_layer_range(name, list(filter(_has_storage, tree_leaves(args))))
+
+    def _infer_layer_range(self, name: str, tensors: list[torch.Tensor]) -> _Range | None:
+        """A parameter alone does not make a result unbounded, as in `probability ** parameter`."""
+        if self._parameter_keys.isdisjoint(map(_get_key, tensors)):
+            return None
+        is_linear = any(part in name for part in _LINEAR_NAME_PARTS)
+        ranges = {self.get_range(tensor) for tensor in tensors if tensor.is_floating_point()}
+        return _UNBOUNDED if is_linear or ranges == {_UNBOUNDED} else None
 
     def _infer_product_range(self, args: Any) -> _Range | None:
         ranges = map(self.get_range, filter(_has_storage, args))
@@ -214,4 +226,5 @@ def classify_output(
         return "softmax" if bounds.is_distribution else "sigmoid"
     if bounds is _SCALED or high <= 0 or (low >= 0 and high < math.inf):
         return "transformed"
-    return "logits" if low < -_MAX_MARGIN else "unknown"
+    # A lower bound may be too low, as for `tanh(relu(x))`, so logits must also be able to exceed 1.
+    return "logits" if low < -_MAX_MARGIN and high > 1 + ROUNDING_TOLERANCE else "unknown"
