@@ -80,6 +80,25 @@ def test_frequent_restores_do_not_prevent_releases(period):
     assert damage == 0
 
 
+def test_a_declined_restore_is_not_applied_once_the_losses_fall_again():
+    aggregator = FairAggregator({"w": np.zeros(1)}, strategy="average")
+
+    def evaluate(_, weights):
+        """The loss rises from a weight of 6 to one of 21, and falls elsewhere."""
+        rise_count = np.clip(weights[0] - 6, 0, 15)
+        return Evaluation(0.9 ** (weights[0] - rise_count) * 1.1**rise_count, None, 100)
+
+    has_requested_restore = False
+    for _ in range(60):
+        previous_weight = aggregator.weights["w"][0]
+        result = run_paired_round(aggregator, range(5), lambda *_: np.ones(1), evaluate)
+        decision = aggregator.releases.last_decision
+        has_requested_restore |= bool(decision and decision.should_restore)
+        assert previous_weight <= 22 or result.restore_reason is None
+    assert has_requested_restore
+    assert aggregator.weights["w"][0] > 30
+
+
 def run_quadratic_round(aggregator):
     """Run a round in which half of eight members move noisily toward weights of 1."""
     generator = np.random.default_rng(aggregator.version)

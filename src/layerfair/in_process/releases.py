@@ -182,8 +182,9 @@ class ReleaseTracker:
             loss.version >= plan.state.version - record.interval
             for loss in plan.state.losses.values()
         )
+        record.should_restore = False  # A request is for one round, whose plan may decline it.
         if plan.restore_reason:
-            record.averaged_count, record.should_restore = 0, False
+            record.averaged_count = 0
             if is_discarded(state, record.candidate_version):
                 record.state = replace(record.state, decline_count=0)
                 self._models.pop("candidate", None)
