@@ -15,7 +15,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.disk import DiskRecord
-from layerfair.supervisor.stores import open_metadata_store
+from layerfair.supervisor.stores import open_local_etcd, open_metadata_store
 
 TIMEOUT_SECONDS = 120
 
@@ -23,6 +23,16 @@ TIMEOUT_SECONDS = 120
 @asynccontextmanager
 async def connect(server):
     store = open_metadata_store(server.config)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+@asynccontextmanager
+async def connect_to_member(server):
+    """Use the server's etcd member alone, with no confirmation by other servers."""
+    store = open_local_etcd(server.config)
     try:
         yield store
     finally:

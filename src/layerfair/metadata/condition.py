@@ -4,10 +4,11 @@ import ctypes
 
 
 class MetadataCondition(ctypes.Structure):
-    """Lives in shared memory. Only the control process writes it, and reads `problem`."""
+    """Lives in shared memory. Workers write only `is_comparison_due`, and have no `problem`."""
 
     _fields_ = (
         ("is_blocked", ctypes.c_bool),  # No request may use the local etcd member.
+        ("is_comparison_due", ctypes.c_bool),  # A peer's member has returned other entries.
         ("discard_count", ctypes.c_int64),  # Damaged databases that requests may have used.
     )
     problem = ""

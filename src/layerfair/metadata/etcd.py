@@ -1,4 +1,4 @@
-"""The metadata store of a cluster, on one etcd member.
+"""The metadata of a cluster, as one etcd member holds it.
 
 Every read is ordered by an entry in the Raft log. etcd's linearizable reads use ReadIndex, which
 can return an overwritten value before 3.4.42, 3.5.28 and 3.6.9 (journal/linearizable-reads.md).
@@ -17,6 +17,7 @@ from layerfair.metadata.checksums import CorruptValueError, verify_entry
 from layerfair.metadata.gateway import (
     REQUEST_TIMEOUT_SECONDS,
     EtcdGateway,
+    FutureRevisionError,
     Json,
     QuotaExceededError,
     ReplyTooLargeError,
@@ -143,11 +144,7 @@ class EtcdStore:
 
     async def read_committed_revision(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
         """Read a revision that any member has returned, even if this one is still behind it."""
-        await self._read_small([])
-        results = await self._fetch_at_revision(
-            list({*ranges}), revision, LARGE_READ_TIMEOUT_SECONDS
-        )
-        return Snapshot(revision, results)
+        return await self._read_with_probes(list(ranges), revision)
 
     async def commit(self, transaction: Transaction) -> int | None:
         transaction.validate()
@@ -210,9 +207,10 @@ class EtcdStore:
             await self._read_small([])
             return await self._read_with_probes(ranges)
 
-    async def _read_with_probes(self, ranges: list[Range]) -> Snapshot:
+    async def _read_with_probes(self, ranges: list[Range], revision: int = 0) -> Snapshot:
         # Inside a log entry, a large read would delay every later entry on this member.
-        revision = (await self._read_small([])).revision
+        latest_revision = (await self._read_small([])).revision
+        revision = revision or latest_revision
         task = asyncio.create_task(
             self._fetch_at_revision(list(set(ranges)), revision, LARGE_READ_TIMEOUT_SECONDS)
         )
@@ -224,7 +222,7 @@ class EtcdStore:
                 task.exception()  # Marks a failure as retrieved if the probe failed too.
         try:
             return Snapshot(revision, task.result())
-        except CorruptValueError:
+        except (CorruptValueError, FutureRevisionError):
             raise
         except UnavailableError as error:
             raise _ReadFailedError(str(error)) from error

@@ -31,7 +31,15 @@ class QuotaExceededError(UnavailableError):
     """The database has reached `quota-backend-bytes`, or the NOSPACE alarm is still active."""
 
 
-_ERROR_TYPES = {b"larger than max": ReplyTooLargeError, b"space exceeded": QuotaExceededError}
+class FutureRevisionError(UnavailableError):
+    """The member's database has not reached the requested revision."""
+
+
+_ERROR_TYPES = {
+    b"larger than max": ReplyTooLargeError,
+    b"space exceeded": QuotaExceededError,
+    b"future revision": FutureRevisionError,
+}
 
 
 def _describe_refusal(url: str, path: str, content: bytes) -> UnavailableError:

@@ -55,14 +55,13 @@ async def read_cluster_state(store: EtcdStore, revision: int | None = None) -> C
 
 async def publish_position(
     store: EtcdStore, state: ClusterState, record: DiskRecord, is_checksummed: bool
-) -> None:
-    """Write the disk's position to etcd. A delayed request cannot move it backward."""
+) -> bool:
+    """Return whether the position was written to etcd. A delayed request cannot lower it."""
     key = POSITIONS_PREFIX + record.server_name
     revisions = {key: state.key_revisions.get(key, 0)}
     puts = {key: _POSITION_ADAPTER.dump_json(record.position)}
-    await store.commit(
-        Transaction(revisions, puts, checksummed_keys=puts if is_checksummed else ())
-    )
+    transaction = Transaction(revisions, puts, checksummed_keys=puts if is_checksummed else ())
+    return await store.commit(transaction) is not None
 
 
 async def publish_address(

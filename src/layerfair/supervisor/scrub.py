@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
+from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import UnavailableError
@@ -22,6 +23,7 @@ from layerfair.tls.revocation import extend_revocation_list
 
 SCRUB_INTERVAL_SECONDS = 60.0
 RECHECK_SECONDS = 2.0
+POLL_INTERVAL_SECONDS = 1.0
 MAX_UNCOMPARED_SECONDS = 5 * SCRUB_INTERVAL_SECONDS
 MAX_FIRST_FILE_SCRUB_SECONDS = 600.0
 MIN_MISMATCH_COUNT = 2
@@ -58,6 +60,7 @@ class Scrubber:
         """Return once other servers have shown that the local database is damaged."""
         mismatch_count, agreed_at = 0, time.monotonic()
         while True:
+            self._condition.is_comparison_due = False
             comparison = await self._compare_databases()
             outcome, is_new = comparison.outcome, not self.first_verified.is_set()
             is_mismatch = outcome in (Outcome.DISPUTED, Outcome.OUTVOTED)
@@ -80,7 +83,7 @@ class Scrubber:
                 self._set_problem("database", "the etcd database cannot be compared with a peer's")
             if outcome is Outcome.AGREED:
                 agreed_at = time.monotonic()
-                await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+                await self._wait_until_comparison_due()
             else:
                 is_urgent = (is_new or is_mismatch) and not is_confirmed
                 await asyncio.sleep(RETRY_DELAY_SECONDS if is_urgent else RECHECK_SECONDS)
@@ -118,6 +121,15 @@ class Scrubber:
         while True:
             await self._yield_leadership(successor_name or await self._find_successor())
             await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _wait_until_comparison_due(self) -> None:
+        """Return after the scrub interval, or earlier after a mismatch or for a new file."""
+        deadline = time.monotonic() + SCRUB_INTERVAL_SECONDS
+        while True:
+            await sleep_until_tick(POLL_INTERVAL_SECONDS)
+            is_new_file = self.file_check.is_malformed() is None
+            if is_new_file or self._condition.is_comparison_due or time.monotonic() >= deadline:
+                return
 
     async def _find_successor(self) -> str | None:
         with suppress(OSError):

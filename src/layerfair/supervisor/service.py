@@ -43,7 +43,7 @@ from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.replacement import announce_machine
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.standalone import prepare_database, watch_database
-from layerfair.supervisor.stores import open_local_etcd
+from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
 from layerfair.supervisor.value_digests import store_value_digests
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 from layerfair.tls.certificates import warn_before_expiry
@@ -271,7 +271,11 @@ class _Supervisor:
             record = record.model_copy(update={"is_voter": True})
             self._disk.record = record
         record = await self._record_unverified_positions(store, record, scrubber.first_verified)
-        await self._record_positions(store, record)
+        confirmed_store = open_confirmed_store(self._config, self._condition)
+        try:
+            await self._record_positions(store, confirmed_store, record)
+        finally:
+            await confirmed_store.close()
 
     async def _record_unverified_positions(
         self, store: EtcdStore, record: DiskRecord, verified: asyncio.Event
@@ -298,8 +302,16 @@ class _Supervisor:
                 await self._disk.save_record(record := record.model_copy(update=fields))
                 recorded_state, log_index = state, int(status["raftIndex"])
 
-    async def _record_positions(self, store: EtcdStore, record: DiskRecord) -> NoReturn:
-        """Store the peers' positions, and advance this server's after each write or election."""
+    async def _record_positions(
+        self, store: EtcdStore, confirmed_store: EtcdStore, record: DiskRecord
+    ) -> NoReturn:
+        """Store the peers' positions, and advance this server's after each write or election.
+
+        Its own position counts as committed only once a peer has confirmed that. A position that
+        only a damaged local database holds would later suggest that the peers have lost writes.
+        """
+        name = record.server_name
+        committed_position = record.observed_positions.get(name, Position())
         wait_log = WaitLog("reach a majority of servers")
         state: etcd_cluster.ClusterState | None = None
         raft_term, advanced_at, log_index = None, 0.0, record.log_index
@@ -320,12 +332,15 @@ class _Supervisor:
                 )
                 if is_due or state is not previous:
                     record = await self._update_record(store, state, record, int(is_due), log_index)
+                    positions = record.observed_positions | {name: committed_position}
+                    record = record.model_copy(update={"observed_positions": positions})
                     await self._disk.save_record(record)
                 if is_due:
                     raft_term, advanced_at = status.get("raftTerm"), time.monotonic()
-                    await etcd_cluster.publish_position(
-                        store, state, record, self._peers.is_migrated()
-                    )
+                    if await etcd_cluster.publish_position(
+                        confirmed_store, state, record, self._peers.is_migrated()
+                    ):
+                        committed_position = record.position
                     # etcd has synced the entries that were committed before that request.
                     log_index = int(status["raftIndex"])
                 if previous is None:  # A disk that was moved to a new machine needs no rejoin.

@@ -1,12 +1,14 @@
 """Connects a server's processes to its metadata backend."""
 
 import ssl
+from functools import cache
 from pathlib import Path
 
 from layerfair.config import ServerConfig, format_url
 from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore
 from layerfair.metadata.condition import MetadataCondition
+from layerfair.metadata.confirmed import ConfirmedStore
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
 from layerfair.metadata.sqlite import SqliteStore
@@ -41,11 +43,34 @@ def get_local_host(config: ServerConfig) -> str:
     return _LOOPBACK_BY_WILDCARD.get(config.listen_host, config.listen_host)
 
 
-def open_local_etcd(config: ServerConfig, condition: MetadataCondition | None = None) -> EtcdStore:
+def _open_local_gateway(config: ServerConfig, condition: MetadataCondition) -> EtcdGateway:
     context = create_peer_client_context(config)
     context.check_hostname = False  # The certificate need not name listen_host.
     url = format_url(get_local_host(config), config.address.etcd_client_port)
-    return EtcdStore(_GuardedGateway(url, context, condition or MetadataCondition()))
+    return _GuardedGateway(url, context, condition)
+
+
+def open_local_etcd(config: ServerConfig) -> EtcdStore:
+    """Return the local member's own data, which no other server has confirmed."""
+    return EtcdStore(_open_local_gateway(config, MetadataCondition()))
+
+
+def open_confirmed_store(config: ServerConfig, condition: MetadataCondition) -> ConfirmedStore:
+    context = create_peer_client_context(config)
+
+    @cache
+    def open_peer_store(url: str) -> EtcdStore:
+        return EtcdStore(EtcdGateway(url, context))
+
+    def get_peer_store(server_index: int) -> EtcdStore:
+        server = config.servers[server_index]  # A replacement changes its address.
+        return open_peer_store(format_url(server.host, server.etcd_client_port))
+
+    # Each server prefers its successors, which spreads the load.
+    server_count = len(config.servers)
+    peer_indexes = [(config.server_index + i) % server_count for i in range(1, server_count)]
+    gateway = _open_local_gateway(config, condition)
+    return ConfirmedStore(gateway, condition, peer_indexes, get_peer_store)
 
 
 def open_metadata_store(
@@ -58,4 +83,4 @@ def open_metadata_store(
     """
     if len(config.servers) == 1:
         return SqliteStore(get_sqlite_path(config))
-    return open_local_etcd(config, condition)
+    return open_confirmed_store(config, condition or MetadataCondition())

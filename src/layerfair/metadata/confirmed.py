@@ -1,0 +1,124 @@
+"""The store of a cluster's server, which returns only what other etcd members confirm.
+
+Raft replicates requests, not results. Each member reads and compares keys in its own database,
+where no checksum covers a revision or the absence of a key. With one damaged page, a transaction
+can therefore succeed or fail on that member alone.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from layerfair._support.quorum import get_minority_count
+from layerfair.errors import UnavailableError
+from layerfair.metadata.condition import MetadataCondition
+from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.gateway import EtcdGateway, FutureRevisionError
+from layerfair.metadata.hedging import HedgedRequests, discard_task
+from layerfair.metadata.store import Entry, Range, Snapshot, Transaction, normalize_ranges
+
+MIN_HEDGE_DELAY_SECONDS = 0.05
+
+
+class ConfirmedStore(EtcdStore):
+    """Each result of `read` and `commit` is equal on f + 1 members, and on at least two.
+
+    `get_peer_store` returns the store of another server's member by that server's index.
+    """
+
+    def __init__(
+        self,
+        gateway: EtcdGateway,
+        condition: MetadataCondition,
+        peer_indexes: list[int],
+        get_peer_store: Callable[[int], EtcdStore],
+    ) -> None:
+        super().__init__(gateway)
+        self._condition = condition
+        self._get_peer_store = get_peer_store
+        self._peer_stores: set[EtcdStore] = set()
+        required_count = max(1, get_minority_count(1 + len(peer_indexes)))
+        self._peer_requests = HedgedRequests(peer_indexes, required_count)
+
+    async def read(self, *ranges: Range | str) -> Snapshot:
+        requested = normalize_ranges(ranges)
+        return await self._confirm_snapshot(requested, super().read(*requested), time.monotonic())
+
+    async def commit(self, transaction: Transaction) -> int | None:
+        """A transaction is atomic, so members that agree on its puts had the same outcome.
+
+        Without a put, the compared keys show the outcome.
+        """
+        start_time = time.monotonic()
+        revision = await super().commit(transaction)
+        ranges = normalize_ranges(transaction.puts or transaction.expected_revisions)
+        await self._confirm_snapshot(
+            ranges, self._read_outcome(transaction, ranges, revision), start_time
+        )
+        return revision
+
+    async def close(self) -> None:
+        await asyncio.gather(super().close(), *(store.close() for store in self._peer_stores))
+
+    async def _read_outcome(
+        self, transaction: Transaction, ranges: list[Range], revision: int | None
+    ) -> Snapshot:
+        if revision is None or not transaction.puts:
+            return await super().read(*ranges)
+        entries = (Entry(key, value, revision) for key, value in transaction.puts.items())
+        return Snapshot(revision, {Range(entry.key): [entry] for entry in entries})
+
+    async def _confirm_snapshot(
+        self, ranges: list[Range], read_local: Awaitable[Snapshot], start_time: float
+    ) -> Snapshot:
+        """Return the result of `read_local` once enough peers have confirmed it."""
+        local_task, has_mismatch = asyncio.ensure_future(read_local), False
+
+        async def confirm_on_peer(server_index: int) -> None:
+            nonlocal has_mismatch
+            self._peer_stores.add(peer := self._get_peer_store(server_index))
+            remote = await peer.read(*ranges)
+            local = await asyncio.shield(local_task)
+            if remote.results != local.results and not await self._is_same_history(
+                ranges, local, peer, remote
+            ):
+                has_mismatch = True
+                raise UnavailableError(f"etcd at {peer.gateway.url} has other entries")
+
+        async def wait_for_hedge_delay() -> None:
+            await asyncio.shield(local_task)
+            await asyncio.sleep(max(MIN_HEDGE_DELAY_SECONDS, time.monotonic() - start_time))
+
+        try:
+            await self._peer_requests.wait_for_replies(confirm_on_peer, wait_for_hedge_delay())
+        except UnavailableError as error:
+            self._condition.is_comparison_due |= has_mismatch
+            await local_task  # Its own error is more specific.
+            raise UnavailableError(
+                f"no other server has confirmed this server's metadata: {error}"
+            ) from error
+        finally:
+            discard_task(local_task)
+        return local_task.result()
+
+    async def _is_same_history(
+        self, ranges: list[Range], local: Snapshot, peer: EtcdStore, remote: Snapshot
+    ) -> bool:
+        """Return whether a write between the two reads explains their difference.
+
+        Both revisions are compared, since a member that has missed a write agrees on the earlier.
+        """
+        if local.revision == remote.revision:
+            return False
+        peer_task = asyncio.create_task(peer.read_committed_revision(local.revision, ranges))
+        try:
+            at_remote_revision = await self.read_committed_revision(remote.revision, ranges)
+            at_local_revision = await peer_task
+        except FutureRevisionError:
+            return False
+        finally:
+            discard_task(peer_task)
+        return (at_local_revision.results, at_remote_revision.results) == (
+            local.results,
+            remote.results,
+        )
