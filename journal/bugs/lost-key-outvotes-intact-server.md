@@ -8,6 +8,5 @@
   A malformed database answers no request, confirms and outvotes nobody, and gives up the leadership. Its server starts etcd
   on it only if all servers are present and the others have no quorum, so that one intact copy can repair the rest.
 - **Cost:** Two passes over the file at each start. With a malformed database and an absent server, rounds can wait.
-- **Risk (from reading):** A running etcd reuses pages, so damage counts only after three equal results. A large, busy database
-  could give those by chance, and cause a needless rejoin.
+- **Follow-up:** The first version [reported false damage](live-walk-reports-false-damage.md) in a busy database.
 - **Test:** `tests/supervisor/test_malformed_databases.py`.

@@ -18,7 +18,7 @@ from layerfair.supervisor import scrub
 scrub.SCRUB_INTERVAL_SECONDS = 1.0
 sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
 """
-FILLER_BYTE = b"\xfe"
+FILLER_BYTE = b"~"
 FILLER_BYTES = 2**20
 
 
@@ -48,7 +48,7 @@ async def free_last_pages(server):
 def truncate_free_pages(path):
     os.truncate(path, path.read_bytes().rindex(FILLER_BYTE * 1000))
     with path.open("rb") as file:
-        _check_buckets(_BoltFile(file.fileno()))  # Raises if a page in use was lost.
+        _check_buckets(_BoltFile(file.fileno()), {})  # Raises if a page in use was lost.
 
 
 async def transfer_leadership(servers, server_index):

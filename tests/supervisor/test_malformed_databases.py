@@ -2,12 +2,15 @@
 
 import asyncio
 import os
+import signal
 import struct
+from contextlib import suppress
 
 import pytest
 from support.etcd_versions import parametrize_etcd
 from support.metadata_cluster import (
     connect,
+    connect_to_member,
     read_value,
     retry_until,
     start_servers,
@@ -16,10 +19,12 @@ from support.metadata_cluster import (
 )
 
 from layerfair.cluster.local import stop_servers
+from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor.bolt_file import _BoltFile, _list_elements, find_structural_damage
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.leadership import EtcdLeadership
+from layerfair.supervisor.peers import Peers
 
 KEY_COUNT = 200
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
@@ -208,3 +213,56 @@ async def test_database_on_which_a_read_crashes_etcd_is_replaced(
     await wait_for_log(damaged, "promoted to voter")
     await wait_for_all_receipts(servers)
     assert list(filter(has_discarded, servers)) == [damaged]
+
+
+async def test_walks_of_a_busy_database_find_only_real_damage(start_metadata_cluster):
+    """Each walk lasts longer than several of etcd's commits, which reuse pages."""
+
+    async def write_keys():
+        while True:
+            with suppress(UnavailableError):
+                await store.commit(Transaction(puts={"busy": bytes(2000)}))
+
+    async def walk_during_writes():
+        writer = asyncio.create_task(write_keys())
+        try:
+            return [await asyncio.to_thread(find_structural_damage, path) for _ in range(10)]
+        finally:
+            writer.cancel()
+
+    server, _ = servers = (await start_metadata_cluster(2)).servers
+    path = get_database_path(server.config)
+    async with connect_to_member(server) as store:
+        for batch_index in range(40):
+            puts = {f"earlier/{batch_index}/{index}": b"" for index in range(2000)}
+            await retry_until(lambda puts=puts: store.commit(Transaction(puts=puts)))
+        await write_receipts(servers)
+        for item in servers:  # A comparison would stop the damaged member.
+            os.kill(item.pid, signal.SIGSTOP)
+        assert await walk_during_writes() == [None] * 10
+        hide_receipts(server)
+        assert all(await walk_during_writes())
+
+
+async def test_file_that_a_defragmentation_replaced_is_checked_at_once(start_metadata_cluster):
+    """Until then, a peer that starts cannot compare its database with this one."""
+    server, peer = servers = (await start_metadata_cluster(2)).servers
+    stop_servers(servers)
+    server.command[1:2] = ["-c", POSTPONE_COMPARISONS]
+    await start_servers(servers)
+    peers = Peers(peer.config)
+
+    async def is_verified_and_checked():
+        report = (await peers.fetch_reports()).get(server.config.address.name)
+        return report and (report.database_state, report.is_database_malformed) == (
+            "verified",
+            False,
+        )
+
+    try:
+        await retry_until(is_verified_and_checked)
+        async with connect(server) as store:
+            await store.gateway.call("maintenance/defragment", {}, 120)
+        await retry_until(is_verified_and_checked)
+    finally:
+        await peers.close()

@@ -166,8 +166,11 @@ class EtcdStore:
         return parse_alarms(await self.gateway.read_status())
 
     async def close(self) -> None:
-        for resource in (self._notifier, self._small_reads, self.gateway):
-            await resource.close()
+        try:
+            await self._notifier.close()
+            await self._small_reads.close()
+        finally:
+            await self.gateway.close()
 
     async def _commit_group(self, transactions: Sequence[Transaction]) -> list[int | None]:
         timeout = REQUEST_TIMEOUT_SECONDS + sum(

@@ -84,13 +84,20 @@ class _BoltFile:
     def __init__(self, descriptor: int) -> None:
         self._descriptor = descriptor
         self._page_size = self._read_meta(0)[1]
-        _, _, root_id, page_count = max(map(self._read_meta, (0, self._page_size)))
+        self._transaction_id, _, root_id, page_count = self._read_latest_meta()
         self.root_id = root_id
         """0 if the file has no valid header, as before etcd has written one."""
         self.is_truncated = os.fstat(descriptor).st_size < page_count * self._page_size
         """bbolt writes its pages before the header that counts them."""
         self.page_id = 0
         """Of the page that was read last."""
+
+    def is_outdated(self) -> bool:
+        """Return whether etcd has committed since, after which it may reuse this tree's pages."""
+        return self._read_latest_meta()[0] != self._transaction_id
+
+    def _read_latest_meta(self) -> tuple[int, int, int, int]:
+        return max(map(self._read_meta, (0, self._page_size)))
 
     def _read_meta(self, offset: int) -> tuple[int, int, int, int]:
         """Return the transaction ID (-1 if the page is torn), page size, root and page count."""
@@ -111,7 +118,12 @@ class _BoltFile:
         return os.pread(self._descriptor, size, offset)
 
     def _walk_tree(
-        self, page: bytes, min_key: bytes = b"", key_limit: bytes | None = None, depth: int = 0
+        self,
+        page: bytes,
+        start_key: bytes = b"",
+        min_key: bytes = b"",
+        key_limit: bytes | None = None,
+        depth: int = 0,
     ) -> Iterator[tuple[bytes, bytes, bool]]:
         elements = _list_elements(page)
         if depth > _MAX_TREE_DEPTH or (depth and not elements):
@@ -120,8 +132,11 @@ class _BoltFile:
         for (key, value, is_bucket), next_key in zip(elements, next_keys, strict=False):
             if key < min_key or (next_key is not None and key >= next_key):
                 raise _MalformedError("the keys are out of order")
+            if next_key is not None and next_key <= start_key:
+                continue
             if isinstance(value, int):
-                yield from self._walk_tree(self._read_page(value), key, next_key, depth + 1)
+                child = self._read_page(value)
+                yield from self._walk_tree(child, start_key, key, next_key, depth + 1)
             else:
                 yield key, value, is_bucket
 
@@ -129,10 +144,12 @@ class _BoltFile:
         entries = self._walk_tree(self._read_page(self.root_id)) if self.root_id else ()
         return {name: bucket for name, bucket, is_bucket in entries if is_bucket}
 
-    def walk_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes, bool]]:
+    def walk_bucket(
+        self, bucket: bytes, start_key: bytes = b""
+    ) -> Iterator[tuple[bytes, bytes, bool]]:
         (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
         return self._walk_tree(
-            self._read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]
+            self._read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :], start_key
         )
 
 
@@ -147,14 +164,16 @@ def read_applied_index(path: Path) -> int:
         return 0
 
 
-def _check_buckets(database: _BoltFile) -> None:
+def _check_buckets(database: _BoltFile, checked_keys: dict[bytes, bytes]) -> None:
+    """Resume each bucket at its entry in `checked_keys`, and advance that entry."""
     buckets = database.list_buckets()
     if (b"key" in buckets) != (b"meta" in buckets):  # etcd creates them in one transaction.
         raise _MalformedError("a bucket is missing")
     for name, bucket in buckets.items():
-        for key, value, is_bucket in database.walk_bucket(bucket):
+        for key, value, is_bucket in database.walk_bucket(bucket, checked_keys.get(name, b"")):
             if name == b"key" and (is_bucket or not _is_revision_valid(key, value)):
                 raise _MalformedError(f"the entry {key.hex()} is invalid")
+            checked_keys[name] = key
 
 
 def is_database_truncated(path: Path) -> bool:
@@ -166,17 +185,22 @@ def is_database_truncated(path: Path) -> bool:
 def find_structural_damage(path: Path) -> str | None:
     """Describe damage that hides or changes keys, or prevents snapshots, and fails no checksum.
 
-    While etcd runs, a single result can also come from a page that it has reused.
+    A running etcd reuses pages, so an error counts only if it has committed nothing since the
+    root was read. Otherwise the walk resumes from the new root, which takes only a few pages.
     """
+    checked_keys: dict[bytes, bytes] = {}
     try:
         with path.open("rb") as file:
-            database = _BoltFile(file.fileno())
-            try:
-                _check_buckets(database)
-            except (IndexError, struct.error, _MalformedError) as error:
-                return f"the etcd database is malformed at page {database.page_id}: {error}"
-            if database.is_truncated:  # A leader sends the free pages too, and fails at the end.
-                return "the etcd database is malformed: the file is shorter than its page count"
+            while True:
+                database = _BoltFile(file.fileno())
+                try:
+                    _check_buckets(database, checked_keys)
+                    break
+                except (IndexError, struct.error, _MalformedError) as error:
+                    if not database.is_outdated():
+                        return f"the etcd database is malformed at page {database.page_id}: {error}"
     except FileNotFoundError:  # etcd builds it from its log, or reports that it cannot.
-        pass
+        return None
+    if database.is_truncated:  # A leader sends the free pages too, and fails at the end.
+        return "the etcd database is malformed: the file is shorter than its page count"
     return None

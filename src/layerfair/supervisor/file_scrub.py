@@ -65,12 +65,9 @@ class DatabaseCheck:
         return await asyncio.to_thread(is_database_truncated, self._path)
 
     async def check_file(self) -> bool:
-        """Return whether the file is malformed. etcd reuses pages, so that must be repeatable."""
+        """Return whether the file is malformed."""
         inode = self._read_inode()
         damage = await asyncio.to_thread(find_structural_damage, self._path)
-        for _ in range(_MIN_MISMATCH_COUNT - 1):
-            if damage and damage != await asyncio.to_thread(find_structural_damage, self._path):
-                damage = None
         if not self._path.exists():  # etcd opens it by name for each snapshot that it sends.
             damage = _DELETED_DATABASE
         if damage:
