@@ -258,3 +258,53 @@ def test_a_backup_restore_after_a_rollback_keeps_the_tensors_of_the_backup(tmp_p
         assert train_rounds(kit_directory, [0.125]) == [0.375]
     with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
         assert train_rounds(kit_directory, [0.75]) == [0.625]
+
+
+def train_late(kit_directory, accuracy, publish_versions):
+    """Call `publish_versions` during the training."""
+    model = create_model()
+    for _ in adapter.iterate_rounds(kit_directory, model, evaluate, once=True, **LOCAL):
+        publish_versions()
+        model.accuracy.fill_(accuracy)
+
+
+@pytest.mark.parametrize("is_target_evaluated", [False, True])
+def test_a_rollback_reverts_a_late_training_in_a_discarded_round(tmp_path, is_target_evaluated):
+    def publish_and_pause():
+        publish_without_loop(client)
+        run_command(cluster.admin_kit, "cluster", "set", "paused=true")
+
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.5])
+        train_late(kit_directory, 0.125, publish_and_pause)  # From version 1, in round 3.
+        if is_target_evaluated:
+            for _ in adapter.iterate_rounds(kit_directory, create_model(), evaluate, **LOCAL):
+                break
+        client.submit_evaluation(client.fetch_model(), evaluate(create_model()))
+        run_command(cluster.admin_kit, "cluster", "set", "paused=false")
+        client.fetch_model(after_version=2, timeout=60)
+        roll_back(cluster, client, 2)
+        assert train_rounds(kit_directory, [0.75]) == [0.5]
+        roll_back(cluster, client, 3)
+        assert train_rounds(kit_directory, [0.875]) == [0.125]
+
+
+def test_a_late_training_that_is_applied_after_a_rollback_to_its_base_is_kept(tmp_path):
+    def publish_and_roll_back():
+        publish_without_loop(client)
+        client.submit_evaluation(client.fetch_model(), evaluate(create_model()))
+        roll_back(cluster, client, 1)
+        client.submit_evaluation(client.fetch_model(), evaluate(create_model()))
+
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.5])
+        train_late(kit_directory, 0.625, publish_and_roll_back)
+        client.fetch_model(after_version=3, timeout=60)
+        assert train_rounds(kit_directory, [0.75]) == [0.625]
+        assert wait_until(lambda: client.get_report(4))["update_count"] == 1

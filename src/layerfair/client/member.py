@@ -25,6 +25,7 @@ from layerfair.client.errors import (
     UpdateIdConflictError,
     UpdateRefusedError,
 )
+from layerfair.client.lineage import record_update_round
 from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
@@ -300,6 +301,7 @@ class _MemberLoop:
             # The content passed local validation, so the cause is specific to this version.
             logger.warning("the update of version %d was refused: %s", base.version, error)
         else:
+            record_update_round(self._outbox_path.parent, base.version, receipt.round_number)
             outcome = f"acknowledged for round {receipt.round_number}"
             if receipt.state == "rejected":
                 outcome = f"rejected in round {receipt.round_number}: {receipt.reason}"

@@ -7,7 +7,7 @@ in `discarded-N`, from which a later rollback can recover it.
 
 import logging
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +15,7 @@ import numpy as np
 
 from layerfair.client.api import Client
 from layerfair.client.download import Model
+from layerfair.client.lineage import read_lineage
 from layerfair.client.local_model import LocalModel
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.staged_tensors import commit_staged_tensors
@@ -99,29 +100,16 @@ def find_undiscarded_tensors(
             return None
         trained = dict(zip(evaluated, list(evaluated.values())[1:], strict=False))
         trained |= {_get_version(path): path for path in _list_paths(directory, "discarded")}
-        paths: list[Path | None] = []
-        for first, last in _iterate_ancestor_ranges(version, status):
-            if first <= last_version < last and last_version not in trained:
-                return None
-            for ancestor in sorted(evaluated.keys() | trained.keys(), reverse=True):
-                if first <= ancestor < last:  # A restore discards the training on `last`.
+        lineage, paths = read_lineage(directory, version, status), list[Path | None]()
+        for ancestor in sorted(evaluated.keys() | trained.keys(), reverse=True):
+            if lineage.includes_evaluated_state(ancestor):
+                if lineage.includes_training(ancestor):
+                    if ancestor == last_version and ancestor not in trained:
+                        return None
                     paths.append(trained.get(ancestor))
-                if first <= ancestor <= last:
-                    paths.append(evaluated.get(ancestor))
+                paths.append(evaluated.get(ancestor))
         # Without a file of an ancestor, the oldest one has the least discarded training.
         return _read_first(dict.fromkeys(filter(None, [*paths, *evaluated.values()])))
-
-
-def _iterate_ancestor_ranges(version: int, status: Mapping[str, Any]) -> Iterator[tuple[int, int]]:
-    """Yield the inclusive ranges of `version` and the versions it descends from, latest first."""
-    # Joined ranges hide a rollback to a discarded version, but `restores` has only recent ones.
-    restores = {last + 1: first - 1 for first, last in status.get("discarded_versions", ())}
-    restores.update(status.get("restores", ()))
-    for first_version, restored_version in sorted(restores.items(), reverse=True):
-        if first_version <= version:
-            yield first_version, version
-            version = restored_version
-    yield 0, version
 
 
 def has_same_layout(first: Arrays, second: Arrays) -> bool:

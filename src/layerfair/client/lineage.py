@@ -1,0 +1,63 @@
+"""Which of a member's trainings a version descends from, after restores and rollbacks."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from layerfair.client.state import StateFile
+
+_FILE_NAME = "late-updates.json"
+_MAX_LATE_UPDATE_COUNT = 500
+
+
+@dataclass(frozen=True)
+class Lineage:
+    version: int
+    ranges: list[range]
+    """`version` and its ancestors. The first of a range is version 0, or a restored version."""
+    round_by_base_version: dict[int, int]
+    """The rounds of late updates. Any other update is in the round after its base version."""
+
+    def includes_training(self, base_version: int) -> bool:
+        """Return whether the round of the training on `base_version` is an ancestor, or pending."""
+        number = self.round_by_base_version.get(base_version, base_version + 1)
+        return number > self.version or any(number in versions[1:] for versions in self.ranges)
+
+    def includes_evaluated_state(self, version: int) -> bool:
+        """Return whether `version` is an ancestor, and was loaded with no discarded training."""
+        is_affected = any(version in versions for versions in self._affected_ranges)
+        return self._is_ancestor(version) and not is_affected
+
+    def _is_ancestor(self, version: int) -> bool:
+        return any(version in versions for versions in self.ranges)
+
+    @cached_property
+    def _affected_ranges(self) -> list[range]:
+        """The versions that were published while an update awaited a round that is discarded."""
+        return [
+            range(base_version + 1, number)
+            for base_version, number in self.round_by_base_version.items()
+            if self._is_ancestor(base_version) and not self.includes_training(base_version)
+        ]
+
+
+def record_update_round(directory: Path, base_version: int, round_number: int) -> None:
+    if round_number > base_version + 1:
+        with StateFile(directory, _FILE_NAME).edit() as state:
+            entries = [*state.get("rounds", ()), [base_version, round_number]]
+            state["rounds"] = entries[-_MAX_LATE_UPDATE_COUNT:]
+
+
+def read_lineage(directory: Path, version: int, status: Mapping[str, Any]) -> Lineage:
+    # Joined ranges hide a rollback to a discarded version, but `restores` has only recent ones.
+    restores = {last + 1: first - 1 for first, last in status.get("discarded_versions", ())}
+    restores.update(status.get("restores", ()))
+    ranges, last_version = [], version
+    for first_version, restored_version in sorted(restores.items(), reverse=True):
+        if first_version <= last_version:
+            ranges.append(range(first_version, last_version + 1))
+            last_version = restored_version
+    late_rounds = dict(StateFile(directory, _FILE_NAME).read().get("rounds", ()))
+    return Lineage(version, [*ranges, range(last_version + 1)], late_rounds)
