@@ -3,9 +3,11 @@
 import errno
 import os
 import shutil
+import uuid
 
 import pytest
-from support.cluster import start_cluster, wait_until
+from support.cluster import create_small_weights, start_cluster, wait_until
+from support.commands import run_command
 from support.members import create_large_weights
 from support.raw_api import RawApi, connect_members
 from support.volumes import mount_volume
@@ -14,6 +16,7 @@ from layerfair.config import Limits
 from layerfair.errors import UnavailableError
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.model_cache import ModelCache
+from layerfair.tensors.model_file import write_model
 
 FAST_ROUNDS = {"round_seconds": 0.05, "evaluation_timeout": 0}
 RESERVED_BYTES = 8 << 20
@@ -92,3 +95,34 @@ def test_rounds_and_releases_continue_on_a_disk_of_the_documented_size(tmp_path)
         model = members[0].fetch_model()
         while model.version < 10:
             model = complete_round(model)
+
+
+def test_replacement_is_checked_against_the_reserve_of_the_new_model(tmp_path):
+    def replace_model(weights):
+        write_model(weights, path := tmp_path / "new.safetensors")
+        target = f"/v1/admin/model?request_id={uuid.uuid4().hex}"
+        return RawApi(cluster.admin_kit).request("PUT", target, path.read_bytes())
+
+    def leave_free(byte_count):
+        (path := volume.get_directory() / "filler").unlink(missing_ok=True)
+        with path.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - byte_count)
+
+    limits = Limits(reserved_disk_bytes=RESERVED_BYTES)
+    cluster = start_cluster(tmp_path / "cluster", limits=limits, **FAST_ROUNDS)
+    volume = mount_volume(cluster.servers[0], tmp_path / "image", size="512M")
+    large = create_large_weights(2_000_000)
+    size = sum(array.nbytes for array in large.values())
+    with cluster:
+        member = connect_members(cluster)[0]
+        leave_free(RESERVED_BYTES + 6 * size)
+        assert replace_model(large).problem == (507, "insufficient_storage")
+        arguments = (cluster.admin_kit, "model", "replace", tmp_path / "new.safetensors")
+        assert "Free disk space" in run_command(*arguments, "--timeout=10", expected_code=1)
+        member.complete_round()
+        leave_free(RESERVED_BYTES + 20 * size)
+        run_command(*arguments)
+        leave_free(RESERVED_BYTES + 6 * size)
+        write_model(create_small_weights(), tmp_path / "small.safetensors")
+        run_command(cluster.admin_kit, "model", "replace", tmp_path / "small.safetensors")
+        assert len(member.complete_round().content) < size / 100

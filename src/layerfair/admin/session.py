@@ -39,6 +39,8 @@ class AdminSession:
 
 def describe_outage(error: RequestTimeoutError) -> str:
     causes = str(error).replace("; https://", "\n  https://")
+    if "disk space" in causes:
+        return f"{causes}\nFree disk space on these servers, and run the command again."
     return (
         f"{causes}\nNo server that reaches a majority answered. Rounds are delayed until a "
         "majority runs, and nothing is lost. Start the servers that are down with "

@@ -26,7 +26,9 @@ class MovedError(UnavailableError):
 
 def _needs_fence(transaction: Transaction) -> bool:
     written_keys = [*transaction.puts, *transaction.deletes, *transaction.delete_prefixes]
-    if keys.MOVE in written_keys:
+    # Only upgraded servers can end the seal, and they need the migration, which changes no training
+    # state. A model replacement also writes the identity, but none is pending during a seal.
+    if keys.MOVE in written_keys or keys.DEPLOYMENT in written_keys:
         return False
     # Refusing an intent fails an upload before its shards are written.
     return any(key.startswith(INTENT_PREFIX) for key in transaction.puts) or not all(

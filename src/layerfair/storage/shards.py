@@ -95,7 +95,9 @@ class ShardStore:
 
     def _append_records(self, write: ShardWrite, records: Buffer) -> None:
         if write.reserved_bytes and self.get_free_bytes() < write.reserved_bytes + len(records):
-            raise OSError(errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk are free")
+            raise OSError(
+                errno.ENOSPC, f"less than {write.reserved_bytes} bytes of disk space are free"
+            )
         layout = write.reference.get_layout(self._server_count)
         shard_index = write.shard_index
         path = self._get_partial_path(write)

@@ -19,6 +19,7 @@ from layerfair.admin_actions.model_replacement import (
 )
 from layerfair.archive.last_known_lookup import read_last_known
 from layerfair.backup.manifest import compute_file_digest
+from layerfair.compute.disk_reserve import estimate_reserved_bytes, get_reserved_bytes
 from layerfair.errors import RequestError
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
@@ -57,12 +58,14 @@ async def _receive_file(request: web.Request, descriptor: int) -> Spool:
     node, size = request.app[NODE], request.content_length
     if size is None:
         raise RequestError("length_required", "an upload needs a Content-Length header")
+    # A smaller model may be the way out of a disk that is too small for the current one.
+    reserved_bytes = min(node.reserved_bytes, estimate_reserved_bytes(node.config, size))
     # The upload, its copy in the published layout, and this server's shard.
-    if node.network.local.get_free_bytes() < node.reserved_bytes + 3 * size:
+    if node.network.local.get_free_bytes() < reserved_bytes + 3 * size:
         raise RequestError(
             "insufficient_storage", f"{node.config.address.name} lacks disk space for the model"
         )
-    spool = Spool(descriptor, request.content, 0, size, node.reserved_bytes)
+    spool = Spool(descriptor, request.content, 0, size, reserved_bytes)
     await spool.receive_until(size)
     return spool
 
@@ -83,8 +86,11 @@ async def _store_model(
     content = np.memmap(path, np.uint8, mode="r").data
     model = StoredModel(create_reference("model", len(content)), digest)
     async with declare_intent(node.metadata, model.reference) as intent:
-        source = create_memory_source(content)
-        await write_object(node.network, model.reference, source, node.reserved_bytes)
+        source, reserved_bytes = (
+            create_memory_source(content),
+            get_reserved_bytes(node.config, schema),
+        )
+        await write_object(node.network, model.reference, source, reserved_bytes)
         arguments = [upload_digest, asdict(options)]
         while True:
             best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
