@@ -28,9 +28,9 @@ from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 from layerfair.tensors import Weights, check_delta_layout
 from layerfair.tensors.deltas import DivergedUpdateError
 from layerfair.tensors.model_file import view_weights, write_model
+from layerfair.torch.merged_tensors import find_rounded_names
 from layerfair.torch.modes import (
     has_evaluating_override,
-    iterate_mergeable_parameters,
     set_overrides_to_training,
     use_evaluation_mode,
     use_training_mode,
@@ -60,18 +60,6 @@ _SEPARATED_TEMPLATE = (
     "scores are not those of that file. Ask the operator to replace it with one from "
     "layerfair.torch.save_initial_model, which declares the tie"
 )
-# Each merge and unmerge of an adapter adds an error of about one epsilon of the largest weight.
-_MAX_MERGE_EPSILONS = 32
-
-
-def _has_only_rounding_errors(parameter: torch.Tensor, base: NDArray[Any]) -> bool:
-    expected = view_as_tensor(base)
-    if not parameter.is_floating_point() or parameter.shape != expected.shape:
-        return False
-    if has_values(parameter, base):
-        return True
-    tolerance = _MAX_MERGE_EPSILONS * torch.finfo(parameter.dtype).eps * expected.abs().max()
-    return bool((parameter.cpu() - expected).abs().max() <= tolerance)
 
 
 class ModuleState:
@@ -288,12 +276,9 @@ class TorchModel:
         for name, array in self.state.get_local_weights().items():
             if not np.isfinite(array).all() and np.isfinite(self._local_weights[name]).all():
                 raise DivergedUpdateError(f"local tensor {name!r} has become NaN or infinite")
-        base = self._published_weights
-        trained, names = self.state.get_shared_weights(base), self._get_shared_parameters()
-        mergeable_ids = set(map(id, iterate_mergeable_parameters(self.state.module)))
-        for name, parameter in names.items():
-            if id(parameter) in mergeable_ids and _has_only_rounding_errors(parameter, base[name]):
-                trained[name] = base[name]
+        base, names = self._published_weights, self._get_shared_parameters()
+        unchanged = {n: base[n] for n in find_rounded_names(self.state.module, names, base)}
+        trained = self.state.get_shared_weights(base) | unchanged
         if should_copy:  # They are views of tensors that the return to evaluation mode may change.
             trained = copy_weights(trained)
         compute = partial(recorder.compute_gradients, base, trained, names) if recorder else None

@@ -83,6 +83,13 @@ def use_training_mode(module: nn.Module) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def use_evaluating_overrides(module: nn.Module) -> Iterator[None]:
+    """Inside the block, the submodules that override `train` are in evaluation mode."""
+    with _keep_flags(module, _has_builtin_train), _use_mode(module, False):
+        yield
+
+
 def has_evaluating_override(module: nn.Module) -> bool:
     """Return whether `use_training_mode` may give the module's tensors other values."""
     return any(not (part.training or _has_builtin_train(part)) for part in module.modules())

@@ -18,6 +18,8 @@ from layerfair.protocol.update_direction import UpdateDirection, parse_update_di
 from layerfair.tensors import Weights
 from layerfair.tensors.gradients import Delta
 from layerfair.torch.checksums import compute_checksum
+from layerfair.torch.merged_tensors import find_merged_names
+from layerfair.torch.modes import has_evaluating_override
 from layerfair.torch.recorder import GradientRecorder
 from layerfair.torch.state_dict import (
     convert_to_array,
@@ -111,7 +113,8 @@ class _BaseWeights(Mapping[str, NDArray[Any]]):
         elif not self._is_intact(name, tensor):
             raise InvalidUpdateError(
                 f"parameter {name!r} had requires_grad=False when record_update began, but was "
-                "changed outside an optimizer step; register it as a buffer, or unfreeze it first"
+                "changed outside an optimizer step; register it as a buffer, or unfreeze it first. "
+                "If eval() merges an adapter into it, stay in training mode throughout the block"
             )
         return change
 
@@ -135,6 +138,7 @@ def record_update(
     parameters = find_parameters(model, tensors)
     recorder, update = GradientRecorder(parameters), RecordedUpdate()
     builder = _builders.setdefault(model, UpdateBuilder())
+    may_begin_merged = has_evaluating_override(model)
     with tempfile.TemporaryFile(prefix="layerfair-base-") as file:
         base = _BaseWeights(tensors, parameters, file)
         with (
@@ -154,6 +158,13 @@ def record_update(
                 builder.report_fallback(error)
         del recorder  # After a fallback, the changes replace its sums.
         changes = {n: base.compute_change(n, t) for n, t in tensors.items() if n not in gradients}
+    if may_begin_merged or has_evaluating_override(model):
+        changed_names = [name for name, change in changes.items() if change.any()]
+        if merged_names := find_merged_names(model, changed_names):
+            raise InvalidUpdateError(
+                f"eval() changes tensor {min(merged_names)!r}, as by merging an adapter, so its "
+                "change is not that of the training; begin and end record_update in training mode"
+            )
     arrays = {name: gradients[name] if name in gradients else changes[name] for name in tensors}
     update._delta = Delta(arrays, "gradient" if gradients else "weights", local_names)
     if not gradients and not any(array.any() for array in arrays.values()):
