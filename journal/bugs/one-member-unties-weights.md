@@ -10,4 +10,6 @@
   and digests are unchanged.
 - **Cost:** Admission reads tied tensors once more, unless the upload aliases them. A model that an earlier release
   imported has no list, until it is replaced by a file from `save_initial_model`.
-- **Test:** `tests/tensors/test_tied_tensors.py`.
+- **Still open:** That case. Earlier releases stored the same schema and the same version 0 for a declared tie and for equal copies, so
+  enforcing ties there would refuse every honest update of a model whose copies begin to differ, such as blocks that are unfrozen later.
+- **Test:** `tests/tensors/test_tied_tensors.py`, and the expected failure `tests/upgrade/test_released_schemas.py::test_one_member_cannot_untie_weights`.

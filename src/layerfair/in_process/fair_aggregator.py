@@ -52,6 +52,7 @@ from layerfair.protocol.policy import (
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.deltas import check_delta_values, check_tied_changes
 from layerfair.tensors.dither import compute_dither
+from layerfair.tensors.schema_migration import split_buffer_layers
 
 _RETAINED_BYTES = 2**29
 # Below this model size, contention for the GIL costs more than threads gain.
@@ -278,10 +279,10 @@ class FairAggregator:
             pinned_versions=header.pinned_versions,
             thread_count=thread_count,
         )
-        aggregator.schema, aggregator.state = header.schema, header.state
+        aggregator.schema, aggregator.state = split_buffer_layers(header.schema), header.state
         aggregator._versions = versions
         record = header.releases or aggregator.releases.record
-        aggregator.releases = ReleaseTracker(header.schema, record, arrays, names)
+        aggregator.releases = ReleaseTracker(aggregator.schema, record, arrays, names)
         keys = [*header.state.stored_member_ids, *[None] * header.state.has_direction]
         aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
         return aggregator

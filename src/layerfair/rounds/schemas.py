@@ -4,6 +4,7 @@ from layerfair.metadata import MetadataStore
 from layerfair.rounds import keys
 from layerfair.rounds.records import get_record
 from layerfair.tensors import ModelSchema
+from layerfair.tensors.schema_migration import split_buffer_layers
 
 
 async def find_schema_version(metadata: MetadataStore, version: int) -> int:
@@ -15,7 +16,7 @@ async def find_schema_version(metadata: MetadataStore, version: int) -> int:
 
 async def read_schema(metadata: MetadataStore, schema_version: int) -> ModelSchema:
     key = keys.build_key(keys.SCHEMAS, schema_version)
-    return get_record(await metadata.read(key), key, ModelSchema)
+    return split_buffer_layers(get_record(await metadata.read(key), key, ModelSchema))
 
 
 def describe_replacement(schema_version: int) -> str:

@@ -35,6 +35,7 @@ from layerfair.storage.scratch import Scratch
 from layerfair.storage.shards import ShardStore
 from layerfair.supervisor.service import supervise_metadata
 from layerfair.tensors import ModelSchema
+from layerfair.tensors.schema_migration import split_buffer_layers
 from layerfair.tls.contexts import reload_certificates
 
 logger = logging.getLogger(__name__)
@@ -110,7 +111,8 @@ async def _serve_until_moved(config: ServerConfig, table: PeerTable) -> None:
 
 async def _serve_each_schema(config: ServerConfig, table: PeerTable) -> NoReturn:
     """Start with the provisioned schema, and start again whenever the metadata has another."""
-    schema, schema_version = decode_json(ModelSchema, config.schema_path.read_bytes()), 0
+    schema = split_buffer_layers(decode_json(ModelSchema, config.schema_path.read_bytes()))
+    schema_version = 0
     while True:
         try:
             await _serve_schema(config, schema, schema_version, table)

@@ -60,11 +60,9 @@ def build_schema(
         if name in frozen_names:
             buffer_names.add(name)
             layer_by_tensor[name] = FROZEN_LAYER
-        elif name in statistic_names:
-            layer_by_tensor[name] = f"(statistics of {_get_module_name(name)})"
         elif name in buffer_names or CODE_BY_DTYPE[weights[name].dtype] not in FLOAT_CODES:
             buffer_names.add(name)
-            layer_by_tensor[name] = f"(buffer {name})"
+            layer_by_tensor[name] = get_buffer_layer_name(name, name in statistic_names)
 
     trainable = {name: weights[name] for name in names if name not in buffer_names}
     tied_groups = tied_names
@@ -119,6 +117,12 @@ def list_tied_groups(schema: ModelSchema, tied_names: Sequence[Sequence[str]]) -
     names = {tensor.name for tensor in schema.tensors if not tensor.is_frozen}
     groups = (sorted(names.intersection(group)) for group in tied_names)
     return sorted(group for group in groups if len(group) > 1)
+
+
+def get_buffer_layer_name(tensor_name: str, is_statistic: bool) -> str:
+    if is_statistic:
+        return f"(statistics of {_get_module_name(tensor_name)})"
+    return f"(buffer {tensor_name})"
 
 
 def _get_module_name(tensor_name: str) -> str:

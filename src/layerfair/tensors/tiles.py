@@ -68,6 +68,13 @@ class Tiling:
         return sizes
 
 
+def find_aligned_names(schema: ModelSchema) -> set[str]:
+    """Large tensors that may be tied are cut alike, so that a step holds their pieces once."""
+    tensors = [t for t in schema.tensors if t.size >= _MIN_ALIGNED_SIZE and not t.is_frozen]
+    shape_counts = Counter((tensor.layer_index, tensor.shape) for tensor in tensors)
+    return {t.name for t in tensors if shape_counts[t.layer_index, t.shape] > 1}
+
+
 @lru_cache(maxsize=4)
 def get_tiling(schema: ModelSchema) -> Tiling:
     """Fill the tiles in coordinate order, up to one size in the int4 encoding."""
@@ -76,12 +83,11 @@ def get_tiling(schema: ModelSchema) -> Tiling:
     total_bytes = sum(map(get_encoded_size, (tensor.size for tensor in tensors), encodings))
     block_count = -(-total_bytes // (_MIN_TILE_COUNT * _INT4_BLOCK_BYTES))
     capacity = _INT4_BLOCK_BYTES * min(_MAX_TILE_BLOCKS, max(_MIN_TILE_BLOCKS, block_count))
-    shape_counts = Counter((tensor.layer_index, tensor.shape) for tensor in tensors)
+    aligned_names = find_aligned_names(schema)
     tiles: list[list[Piece]] = []
     free_bytes = piece_count = 0
     for tensor, encoding in zip(tensors, encodings, strict=True):
-        # Large tensors that may be tied are cut alike, so that a step holds their pieces once.
-        if tensor.size >= _MIN_ALIGNED_SIZE and shape_counts[tensor.layer_index, tensor.shape] > 1:
+        if tensor.name in aligned_names:
             free_bytes = 0
         start, block_bytes = 0, get_encoded_size(BLOCK_SIZE, encoding)
         while start < tensor.size:
