@@ -39,10 +39,11 @@ def test_iterating_again_over_a_wrapper_discards_the_training(tmp_path, monkeypa
         rounds = enumerate(
             adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
         )
-        for _ in rounds:
-            train(model)
-            break
-        list(rounds)
+        for is_first_attempt in (True, False):
+            for _ in rounds:
+                if is_first_attempt:
+                    train(model)
+                    break
     check_promise(not uploads[0]["0.weight"].any(), "the interrupted training was uploaded")
 
 

@@ -1,11 +1,14 @@
 """Through any wrapper, only a request for the next version uploads a training."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
-from itertools import count, islice
+from itertools import chain, count, islice
 
 import pytest
 from support.gradients import capture_uploads, create_model
 from support.torch_models import adapter, create_cluster, evaluate
+from tqdm import tqdm
 
 
 @pytest.fixture
@@ -35,9 +38,52 @@ def test_finalizing_an_unfinished_generator_uploads_nothing(create_rounds, uploa
         yield from create_rounds()
 
     for create_generator in (pass_versions, delegate_versions):
-        for _ in islice(create_generator(), 1):
-            pass
+        assert list(islice(create_generator(), 1)) == [0]
     assert not uploads
+
+
+WRAPPERS = {
+    "none": lambda rounds: rounds,
+    "enumerate": enumerate,
+    "zip": lambda rounds: zip(range(100), rounds, strict=False),
+    "chain": lambda rounds: chain([], rounds),
+    "generator": lambda rounds: (version for version in rounds),
+    "tqdm": lambda rounds: enumerate(tqdm(rounds)),
+}
+
+
+@pytest.mark.parametrize("wrap", WRAPPERS.values(), ids=WRAPPERS)
+def test_a_retry_with_a_new_wrapper_uploads_only_completed_trainings(tmp_path, uploads, wrap):
+    model, changes = create_model(), [1, None, 2, None, 3]
+    with create_cluster(tmp_path, model) as cluster:
+        rounds = adapter.iterate_rounds(
+            cluster.member_kits["a"], model, evaluate, round_count=3, upload_dtype="float32"
+        )
+        attempt_changes = iter(changes)
+        for _ in range(changes.count(None) + 1):
+            with suppress(OSError):
+                for _ in wrap(rounds):
+                    change = next(attempt_changes)
+                    model[0].bias.data += (change or 9) / 100
+                    if change is None:
+                        raise OSError
+    assert [100 * upload["0.bias"][0] for upload in uploads] == pytest.approx([1, 2, 3], rel=1e-3)
+
+
+def test_an_interrupted_slice_uploads_nothing(create_rounds, uploads):
+    with pytest.raises(OSError, match="version 0"):  # noqa: PT012
+        for version in islice(create_rounds(), 1):
+            raise OSError(f"version {version}")
+    assert next(create_rounds()) == 0
+    assert not uploads
+
+
+def test_each_round_may_run_in_another_thread(create_rounds, uploads):
+    rounds, versions = create_rounds(round_count=2), []
+    for _ in range(3):
+        with ThreadPoolExecutor(1) as executor:
+            versions.append(executor.submit(next, rounds, None).result())
+    assert (versions, len(uploads)) == ([0, 1, None], 2)
 
 
 def test_a_filter_may_skip_a_version(create_rounds):
