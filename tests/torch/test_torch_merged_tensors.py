@@ -77,3 +77,29 @@ def test_record_update_accepts_an_override_that_changes_no_tensor():
     assert update.direction == "gradient"
     assert update.delta["0.running_mean"].any()
     assert not any(module.training for module in model.modules())
+
+
+def test_the_rounding_errors_of_many_merges_are_not_a_change(tmp_path, monkeypatch):
+    model, uploads = AdaptedLinear(), capture_uploads(monkeypatch)
+    model.weight.requires_grad_(False)
+    with create_cluster(tmp_path, model) as cluster:
+        for _ in adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True):
+            weight, optimizer = model.weight.clone(), torch.optim.SGD([model.adapter], 0.01)
+            for _ in range(1000):
+                model.adapter.grad = model.adapter.detach().sign().neg()
+                optimizer.step()
+                model.eval().train()
+            error = (model.weight - weight).abs().max() / weight.abs().max()
+            assert error > 32 * torch.finfo(torch.float32).eps
+    assert uploads[0].direction == "gradient"
+
+
+def test_a_larger_change_of_a_merged_weight_is_explained(tmp_path, caplog):
+    (model := AdaptedLinear()).weight.requires_grad_(False)
+
+    def change_weight(module):
+        module.weight.data += 0.01
+
+    with create_cluster(tmp_path, model) as cluster, pytest.raises(InvalidUpdateError):
+        adapter.run_member(cluster.member_kits["a"], model, change_weight, evaluate, once=True)
+    assert "eval() merges into 'weight'" in caplog.text

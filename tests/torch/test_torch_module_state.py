@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from safetensors import safe_open
 from support.gradients import Reference, capture_uploads, create_model
+from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION
 from support.torch_models import (
     FEATURES,
@@ -255,6 +256,39 @@ def test_a_graph_that_was_captured_in_training_mode_is_refused(name):
         assert evaluate(convert(model.eval())).loss == pytest.approx(evaluate(model).loss)
     model = nn.Sequential(FunctionalDropout(0), create_model())
     assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
+
+
+class NoisyLayer(nn.Module):
+    def __init__(self, add_noise):
+        super().__init__()
+        self.add_noise = add_noise
+
+    def forward(self, features):
+        return self.add_noise(features) if self.training else features
+
+
+NOISE_FUNCTIONS = {
+    "uniform-mask": lambda x: x * (torch.rand_like(x) + 0.5).floor(),
+    "bernoulli-mask": lambda x: x * x.new_empty(x.shape).bernoulli_(0.5),
+    "attention": lambda x: nn.functional.scaled_dot_product_attention(x, x, x, dropout_p=0.5),
+    "gaussian": lambda x: x + torch.randn_like(x),
+}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("noise_name", NOISE_FUNCTIONS)
+@pytest.mark.parametrize("name", ["trace", "saved-trace", "fx"])
+def test_a_trace_of_other_training_noise_is_refused(request, name, noise_name):
+    if (name, noise_name) == ("saved-trace", "gaussian"):
+        request.applymarker(mark_known_issue("it looks like a script that samples in both modes"))
+    convert, message = GRAPH_CONVERTERS[name], ""
+    model = nn.Sequential(NoisyLayer(NOISE_FUNCTIONS[noise_name]), create_model()).eval()
+    assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
+    try:
+        evaluate(convert(model.train()))
+    except InvalidModelError as error:
+        message = str(error)
+    check_promise("call eval() before" in message, "the trace was evaluated with noise")
 
 
 @pytest.mark.filterwarnings("ignore")

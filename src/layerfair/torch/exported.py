@@ -6,11 +6,14 @@ from typing import Any
 
 import torch
 from torch import fx, nn
+from torch.jit._trace import TracedModule
 
 from layerfair.errors import InvalidModelError
 
 _MODE_ARGUMENT_NAMES = ("train", "training", "dropout_p")
 _PROBABILITY_ARGUMENT_NAMES = ("p", "dropout")
+_MASK_NAMES = {"bernoulli", "rand", "rand_like"}
+_RANDOM_NAMES = _MASK_NAMES | {"normal", "randn", "randn_like", "uniform"}
 
 
 def is_exported(module: nn.Module) -> bool:
@@ -36,12 +39,17 @@ def _iterate_fx_operations(graph: fx.Graph) -> Iterator[tuple[str, dict[str, Any
             name = node.target.__name__
             arguments = dict.fromkeys(inspect.signature(node.target).parameters)
         else:
+            if node.op in ("call_function", "call_method"):  # A built-in has no signature.
+                name = getattr(node.target, "__name__", str(node.target))
+                yield name, dict(node.kwargs), name.rstrip("_") in _RANDOM_NAMES
             continue
         arguments |= dict(zip(arguments, node.args, strict=False)) | dict(node.kwargs)
         yield name, arguments, torch.Tag.nondeterministic_seeded in getattr(node.target, "tags", ())
 
 
-def _iterate_script_operations(graph: Any) -> Iterator[tuple[str, dict[str, Any], bool]]:
+def _iterate_script_operations(
+    graph: Any, random_names: set[str]
+) -> Iterator[tuple[str, dict[str, Any], bool]]:
     """Omit the operations in branches, which may depend on the mode."""
     for node in graph.nodes():
         if node.kind().startswith("aten::") and node.schema().startswith("aten::"):
@@ -50,15 +58,20 @@ def _iterate_script_operations(graph: Any) -> Iterator[tuple[str, dict[str, Any]
                 name: value.toIValue() if value.node().kind() == "prim::Constant" else value
                 for name, value in zip(names, node.inputs(), strict=False)
             }
-            yield node.kind(), arguments, "bernoulli" in node.kind()
+            name = node.kind().removeprefix("aten::")
+            yield name, arguments, name.rstrip("_") in random_names
 
 
 def _iterate_operations(module: nn.Module) -> Iterator[tuple[str, dict[str, Any], bool]]:
     """Yield the name, arguments and randomness of each operation of the module's own graphs."""
     if isinstance(module, torch.jit.ScriptModule):
+        # A script may sample in both modes, as a VAE does, and a loaded trace looks like a script.
+        random_names = _RANDOM_NAMES if isinstance(module, TracedModule) else _MASK_NAMES
         for name in module._c._method_names():
             if name.startswith("forward"):  # A trace numbers the further calls of a submodule.
-                yield from _iterate_script_operations(module._c._get_method(name).graph)
+                yield from _iterate_script_operations(
+                    module._c._get_method(name).graph, random_names
+                )
     elif isinstance(graph := getattr(module, "graph", None), fx.Graph):
         yield from _iterate_fx_operations(graph)
 

@@ -277,8 +277,8 @@ class TorchModel:
             if not np.isfinite(array).all() and np.isfinite(self._local_weights[name]).all():
                 raise DivergedUpdateError(f"local tensor {name!r} has become NaN or infinite")
         base, names = self._published_weights, self._get_shared_parameters()
-        unchanged = {n: base[n] for n in find_rounded_names(self.state.module, names, base)}
-        trained = self.state.get_shared_weights(base) | unchanged
+        rounded_names = find_rounded_names(self.state.module, names, base, self._builder)
+        trained = self.state.get_shared_weights(base) | {n: base[n] for n in rounded_names}
         if should_copy:  # They are views of tensors that the return to evaluation mode may change.
             trained = copy_weights(trained)
         compute = partial(recorder.compute_gradients, base, trained, names) if recorder else None
