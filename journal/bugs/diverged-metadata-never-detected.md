@@ -12,6 +12,6 @@
   requests and garbage collection read.
 - **Cost:** A start hashes the database here and on one peer. Two running servers that differ answer 503 until a third
   decides. If both have just started and only a missing key differs, the leader's database can still be copied to a
-  third server that needs a snapshot.
+  third server that needs a snapshot, but [that copy has no vote](snapshot-of-disputed-leader-outvotes-intact-server.md).
 - **Test:** `tests/supervisor/test_metadata_scrubs.py`, `test_server_that_skipped_entries_never_answers`, and
   `tests/supervisor/test_disk_evidence.py`, `test_database_ahead_of_its_log_does_not_vote`.

@@ -1,11 +1,20 @@
-# A damaged leader's snapshot outvotes the intact server (open)
+# A damaged leader's snapshot outvoted the intact server
 
 - **Found by:** a model tester of the core.
 - **Symptom:** One of three servers was stopped for 11,000 Raft entries, and a bit flipped in a key's revision on the leader. The returning
   server received that leader's snapshot. The two outvoted the intact server, and an update that it had acknowledged was 404.
-- **Cause:** No checksum covers revisions, so the disputed leader keeps sending snapshots, and a copy counts as an independent vote.
-- **Partial fix:** The [structural check](lost-key-outvotes-intact-server.md) compares each entry's revision with its position in the file.
-- **Still open:** A file that is well-formed again, because etcd has rewritten the damaged page or compacted the entry, outvotes the
-  intact one together with its copy. No fix was tried. One candidate: a database that lacks a key of a verified peer is corrupt.
-- **Test:** An expected failure in `tests/supervisor/test_open_disk_bugs.py`, `test_copy_of_a_diverged_database_outvotes_nobody`.
-  It edits two files instead of sending a snapshot.
+- **Cause:** A copy counted as an independent vote. The [structural check](lost-key-outvotes-intact-server.md) exposes the damage only
+  until etcd rewrites the page or compacts the entry.
+- **Fix:** `supervisor/provenance.py` records the inode of a database that is known to be independent. A file that replaced it is a copy
+  until it has equalled those of all peers, or of an independent majority. Copies do not count toward a majority, so all three servers
+  answer 503 and keep their files. That dispute is stored, and neither a restart nor the absence of the dissenter ends it.
+  An operator ends it with `--discard-database` on the damaged servers, which then count as malformed.
+- **Rejected:**
+  - Taking the leadership from a disputed server. Both sides are disputed, and the snapshot can precede the dispute.
+  - Preferring the database with more keys. A transaction that succeeded on one member adds keys, and a lost deletion revives one.
+- **Cost:** If a well-formed database with valid checksums diverges while another server holds an unchecked copy, rounds wait for an
+  operator, whichever server is damaged. A copy is usually checked within seconds, but not while a server of three is absent.
+- **Limit:** If the intact server is absent from before the damage is noticed, the damaged database and its copy serve until it returns.
+  Every reachable byte then equals that of an intact majority.
+- **Test:** `tests/supervisor/test_database_copies.py`, with a real snapshot. It replaces an expected failure that made the same edit
+  in two files, which is two independent faults among three servers.

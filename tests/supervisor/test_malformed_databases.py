@@ -9,8 +9,10 @@ from contextlib import suppress
 import pytest
 from support.etcd_versions import parametrize_etcd
 from support.metadata_cluster import (
+    POSTPONE_COMPARISONS,
     connect,
     connect_to_member,
+    prepare_snapshot,
     read_value,
     retry_until,
     start_servers,
@@ -23,17 +25,10 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor.bolt_file import _BoltFile, _list_elements, find_structural_damage
 from layerfair.supervisor.etcd_process import get_database_path
-from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import Peers
 
 KEY_COUNT = 200
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
-POSTPONE_COMPARISONS = """
-import runpy, sys
-from layerfair.supervisor import scrub
-scrub.SCRUB_INTERVAL_SECONDS = 3600
-sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
-"""
 
 
 async def write_receipts(servers):
@@ -137,22 +132,7 @@ async def test_snapshot_of_a_running_malformed_leader_outvotes_nobody(start_meta
     for server in (damaged, intact):
         server.command[1:2] = ["-c", POSTPONE_COMPARISONS]
     await start_servers([damaged, intact])
-    directory = get_database_path(damaged.config).parent
-    async with connect(damaged) as store:
-        leadership = EtcdLeadership(store.gateway, [s.config.address.name for s in servers])
-
-        async def take_leadership():
-            async with connect(intact) as other:
-                if (await leadership.read_status()).leader_index == 1:
-                    other_leadership = EtcdLeadership(other.gateway, leadership.server_names)
-                    await other_leadership.transfer_leadership(0)
-            return (await leadership.read_status()).leader_index == 0
-
-        while len(list(directory.glob("*.snap"))) < 2:  # etcd keeps the last 5,000 entries.
-            body = {"key": "/w=="}
-            requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
-            await asyncio.gather(*requests, return_exceptions=True)
-        await retry_until(take_leadership)
+    await prepare_snapshot(damaged, intact)
     hide_receipts(damaged)
     lagging.start()
     await wait_for_log(lagging, "the etcd database is malformed")

@@ -15,9 +15,17 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor import etcd_cluster
 from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.stores import open_local_etcd, open_metadata_store
 
 TIMEOUT_SECONDS = 120
+POSTPONE_COMPARISONS = """
+import runpy, sys
+from layerfair.supervisor import scrub
+scrub.SCRUB_INTERVAL_SECONDS = 3600
+sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
 
 
 @asynccontextmanager
@@ -104,6 +112,27 @@ async def wait_for_log(server, pattern):
     await asyncio.to_thread(
         wait_until, lambda: re.search(pattern, server.log_path.read_text()), TIMEOUT_SECONDS
     )
+
+
+async def prepare_snapshot(leader, follower):
+    """Make `leader` lead, and send its database to a server that was stopped before this call."""
+    directory = get_database_path(leader.config).parent
+    names = [server.name for server in leader.config.servers]
+    leader_index = leader.config.server_index
+
+    async def take_leadership():
+        if (await leadership.read_status()).leader_index != leader_index:
+            async with connect_to_member(follower) as other:
+                await EtcdLeadership(other.gateway, names).transfer_leadership(leader_index)
+        return (await leadership.read_status()).leader_index == leader_index
+
+    async with connect_to_member(leader) as store:
+        leadership = EtcdLeadership(store.gateway, names)
+        while len(list(directory.glob("*.snap"))) < 2:  # etcd keeps the last 5,000 entries.
+            body = {"key": "/w=="}
+            requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
+            await asyncio.gather(*requests, return_exceptions=True)
+        await retry_until(take_leadership)
 
 
 def copy_disk(server):

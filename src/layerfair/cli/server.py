@@ -27,6 +27,14 @@ def start_server(
             "writes of this stopped server, and exit. Their version numbers are used again.",
         ),
     ] = False,
+    discard_database: Annotated[
+        bool,
+        typer.Option(
+            "--discard-database",
+            help="When the servers' databases differ and no majority decides: state that this "
+            "server's is the damaged one, and exit. The server replaces it with a peer's.",
+        ),
+    ] = False,
     give_up_shards: Annotated[
         bool,
         typer.Option(
@@ -58,6 +66,15 @@ def start_server(
                 f"Nothing shows that the disk of {config.address.name} is old. It is unchanged."
             )
         typer.echo("Do the same on the other servers, and then start all of them.")
+        return
+    if discard_database:
+        from layerfair.supervisor.file_scrub import mark_database_damaged
+
+        path = mark_database_damaged(config)
+        typer.echo(
+            f"{config.address.name} discards its database once a peer can replace it. "
+            f"To cancel before then, delete {path} and restart the server."
+        )
         return
     if give_up_shards:
         from layerfair.supervisor.replacement import give_up_previous_shards

@@ -4,7 +4,6 @@ etcd's own check raises an alarm that stops the whole cluster; this one costs a 
 """
 
 import random
-from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -16,6 +15,7 @@ from layerfair.metadata import CorruptValueError, Range
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.peers import PeerReport, Peers
+from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.value_digests import list_corrupt_keys
 
 _POSITIONS = Range(POSITIONS_PREFIX, is_prefix=True)
@@ -48,6 +48,8 @@ class Comparison:
     differing_names: tuple[str, ...] = ()
     better_name: str | None = None
     """A peer whose database is more likely intact. A leader copies its own to lagging members."""
+    is_independent: bool = False
+    """The database equals those of all peers, or those of a majority that are no copies."""
 
 
 async def _compare_members(
@@ -113,10 +115,19 @@ async def _judge_peer(
     return relation
 
 
+def _has_database(report: PeerReport | None) -> bool:
+    """Return False only if the server says that its database is gone or about to be discarded."""
+    return report is None or (report.has_usable_disk and not report.is_database_malformed)
+
+
 async def compare_with_peers(
-    address: ServerAddress, store: EtcdStore, peers: Peers, reports: Mapping[str, PeerReport]
+    address: ServerAddress, store: EtcdStore, peers: Peers, provenance: Provenance, is_trusted: bool
 ) -> Comparison:
-    """Ask only as many voters as a majority needs, since each hash reads a whole database."""
+    """Ask only as many voters as a majority needs, since each hash reads a whole database.
+
+    `is_trusted` says that the database agreed in its previous comparison, in this run of etcd.
+    """
+    reports = await peers.fetch_reports()
     voters = [
         voter
         for voter in peers.list_voters(reports)
@@ -124,12 +135,19 @@ async def compare_with_peers(
     ]
     random.shuffle(voters)
     relations: dict[ServerAddress, _Relation] = {}
+    copy_names = {name for name, report in reports.items() if report.is_database_copy}
+    majority_count = get_majority_count(len(peers.servers))
 
     def list_peers(*selected: _Relation) -> list[ServerAddress]:
         return [voter for voter, relation in relations.items() if relation in selected]
 
-    needed_count = get_majority_count(len(peers.servers)) - 1
-    while batch := voters[len(relations) :][: needed_count - len(list_peers(_Relation.EQUAL))]:
+    def omit_copies(servers: list[ServerAddress]) -> list[ServerAddress]:
+        return [server for server in servers if server.name not in copy_names]
+
+    def count_missing_votes(servers: list[ServerAddress]) -> int:
+        return max(0, majority_count - len(omit_copies(servers)) - (not provenance.is_copy()))
+
+    while batch := voters[len(relations) :][: count_missing_votes(list_peers(_Relation.EQUAL))]:
         results = await gather_or_cancel(
             _judge_peer(address, store, peers, voter, reports[voter.name]) for voter in batch
         )
@@ -139,19 +157,45 @@ async def compare_with_peers(
     differing = list_peers(
         _Relation.OTHER_HASH, _Relation.LOWER_REVISIONS, _Relation.OTHER_REVISIONS
     )
+    if differing or provenance.dissenter_names or provenance.is_copy():
+        later_reports = await peers.fetch_reports()  # A peer may just have received a snapshot.
+        copy_names.update(
+            name
+            for name in reports
+            if name not in later_reports or later_reports[name].is_database_copy
+        )
     better_name = None
     for voter in differing:
         is_verified = reports[voter.name].database_state == "verified"
         if is_verified or relations[voter] is _Relation.LOWER_REVISIONS:
             better_name = voter.name
+    equal = list_peers(_Relation.EQUAL)
     similar = list_peers(_Relation.EQUAL, _Relation.SAME_REVISIONS)
-    if await _do_peers_agree(peers, differing):
+    settled_names = {s.name for s in list_peers(_Relation.EQUAL, _Relation.CORRUPT_THERE)}
+    dissenter_names = {server.name for server in differing}.union(
+        name
+        for name in provenance.dissenter_names
+        if name not in settled_names and _has_database(reports.get(name))
+    )
+    # A database that has just been started is the suspect, not one that agreed while running.
+    # But with a copy on its side, this one could continue without the only intact database.
+    is_dismissed = (
+        is_trusted
+        and not (similar and (provenance.is_copy() or omit_copies(similar) != similar))
+        and all(reports[server.name].database_state == "unverified" for server in differing)
+    )
+    if await _do_peers_agree(peers, omit_copies(differing)):
         outcome = Outcome.OUTVOTED
-    elif differing and len(similar) < needed_count:
-        outcome = Outcome.DISPUTED
-    elif list_peers(_Relation.EQUAL, _Relation.CORRUPT_THERE):
+    elif dissenter_names and count_missing_votes(similar):
+        outcome = Outcome.AGREED if is_dismissed else Outcome.DISPUTED
+    elif settled_names:
         outcome = Outcome.AGREED
     else:
         outcome = Outcome.PARTLY_AGREED if similar else Outcome.UNKNOWN
-    suspects = differing + list_peers(_Relation.CORRUPT_THERE, _Relation.SAME_AS_MALFORMED)
-    return Comparison(outcome, tuple(sorted(server.name for server in suspects)), better_name)
+    suspects = list_peers(_Relation.CORRUPT_THERE, _Relation.SAME_AS_MALFORMED)
+    return Comparison(
+        outcome,
+        tuple(sorted(dissenter_names.union(server.name for server in suspects))),
+        better_name,
+        len(equal) == len(peers.servers) - 1 or len(omit_copies(equal)) >= majority_count,
+    )

@@ -16,10 +16,11 @@ from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.supervisor import etcd_cluster
-from layerfair.supervisor.bolt_file import find_structural_damage, read_applied_index
+from layerfair.supervisor.bolt_file import read_applied_index
 from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_proof import describe_recovery
 from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory, has_raft_log
+from layerfair.supervisor.file_scrub import find_database_damage
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
 from layerfair.supervisor.raft_log import read_log_end
@@ -52,7 +53,7 @@ async def _check_files(
     try:
         applied_index = await asyncio.to_thread(read_applied_index, database_path)
         if not disk.database_damage:
-            disk.database_damage = await asyncio.to_thread(find_structural_damage, database_path)
+            disk.database_damage = await asyncio.to_thread(find_database_damage, config)
         log_end = await read_log_end(directory, lambda path: path.read_bytes())
     except OSError as error:
         if error.errno not in DAMAGE_ERRORS:

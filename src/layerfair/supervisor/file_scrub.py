@@ -6,7 +6,9 @@ import os
 from pathlib import Path
 
 from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
+from layerfair._support.files import replace_file
 from layerfair.config import ServerConfig
+from layerfair.errors import ConfigurationError
 from layerfair.supervisor.bolt_file import find_structural_damage, is_database_truncated
 from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory
 from layerfair.supervisor.raft_log import is_snapshot_intact, read_log_end
@@ -40,10 +42,31 @@ def _matches_page_cache(path: Path) -> bool:
         return is_equal or not os.path.samestat(status, path.stat())
 
 
+def _get_discard_marker_path(config: ServerConfig) -> Path:
+    return config.metadata_directory / "discard-database.marker"
+
+
+def mark_database_damaged(config: ServerConfig) -> Path:
+    """Record the operator's verdict, and return its file. The server then rejoins when it can."""
+    if len(config.servers) == 1:
+        raise ConfigurationError("a single server has the only database; restore a backup instead")
+    if not get_database_path(config).exists():
+        raise ConfigurationError(f"{config.metadata_directory} holds no etcd database to discard")
+    replace_file(path := _get_discard_marker_path(config), b"")
+    return path
+
+
+def find_database_damage(config: ServerConfig) -> str | None:
+    if _get_discard_marker_path(config).exists():
+        return "an operator has marked the etcd database as damaged"
+    return find_structural_damage(get_database_path(config))
+
+
 class DatabaseCheck:
     """Whether the running member's database file is well-formed. A Raft snapshot replaces it."""
 
     def __init__(self, config: ServerConfig, is_malformed: bool) -> None:
+        self._config = config
         self._path = get_database_path(config)
         self._checked_inode: int | None = None
         self._is_malformed = is_malformed
@@ -59,15 +82,15 @@ class DatabaseCheck:
         return self._is_malformed if self._read_inode() == self._checked_inode else None
 
     async def is_check_due(self) -> bool:
-        """Return whether the file is unchecked, or has been truncated since its check."""
-        if self.is_malformed() is None:
+        """Return whether the file is unchecked, or was truncated or marked since its check."""
+        if self.is_malformed() is None or _get_discard_marker_path(self._config).exists():
             return True
         return await asyncio.to_thread(is_database_truncated, self._path)
 
     async def check_file(self) -> bool:
         """Return whether the file is malformed."""
         inode = self._read_inode()
-        damage = await asyncio.to_thread(find_structural_damage, self._path)
+        damage = await asyncio.to_thread(find_database_damage, self._config)
         if not self._path.exists():  # etcd opens it by name for each snapshot that it sends.
             damage = _DELETED_DATABASE
         if damage:

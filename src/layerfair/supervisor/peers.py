@@ -77,6 +77,10 @@ class PeerReport(_PeerMessage):
     database_state: DatabaseState = "verified"
     is_database_malformed: bool | None = False
     """None until the running member's current file has been checked."""
+    is_database_copy: bool = False
+    """It may have come in a snapshot, and is no independent vote in a comparison."""
+    dissenter_names: tuple[str, ...] = ()
+    """The servers whose databases differ from this one, while no majority has decided."""
     running_machines: dict[str, Machine] | None = None
     """None if the server does not report on shards."""
 

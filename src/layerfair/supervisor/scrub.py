@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import shlex
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,12 +13,14 @@ from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.quorum import get_majority_count
 from layerfair.config import ServerConfig, list_revoked_serials
 from layerfair.errors import UnavailableError
+from layerfair.metadata import Range
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.comparison import Comparison, Outcome, compare_with_peers
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import DatabaseState, Peers
+from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS
 from layerfair.tls.revocation import extend_revocation_list
 
@@ -44,6 +47,7 @@ class Scrubber:
         store: EtcdStore,
         condition: MetadataCondition,
         file_check: DatabaseCheck,
+        provenance: Provenance,
     ) -> None:
         self._config = config
         self._peers = peers
@@ -53,6 +57,7 @@ class Scrubber:
         self._problems: dict[str, str] = {}
         self.database_state: DatabaseState = "unverified"
         self.file_check = file_check
+        self.provenance = provenance
         self.first_verified = asyncio.Event()
         condition.is_blocked, condition.problem = True, ""
 
@@ -70,17 +75,17 @@ class Scrubber:
                 self._set_state("disputed", CORRUPTION if outcome is Outcome.CORRUPT else OUTVOTED)
                 return comparison
             if outcome is Outcome.AGREED or (outcome is Outcome.PARTLY_AGREED and is_new):
+                self.provenance.set_dissenters(())
                 self._set_state("verified", None)
             elif is_confirmed:
-                names = ", ".join(comparison.differing_names)
-                problem = (
-                    f"the etcd database differs from that of {names}; start the other servers, "
-                    "which show which one is damaged"
-                )
+                self._condition.is_blocked = True
+                self.provenance.set_dissenters(comparison.differing_names)
+                problem = await self._describe_dispute(comparison.differing_names)
                 self._set_state("unverified" if is_new else "disputed", problem)
                 await self._yield_leadership(comparison.better_name if is_new else None)
             elif not is_new and time.monotonic() - agreed_at > MAX_UNCOMPARED_SECONDS:
                 self._set_problem("database", "the etcd database cannot be compared with a peer's")
+            await asyncio.to_thread(self.provenance.save_changes)
             if outcome is Outcome.AGREED:
                 agreed_at = time.monotonic()
                 await self._wait_until_comparison_due()
@@ -145,9 +150,9 @@ class Scrubber:
             await self._store.read()
             if await check.is_check_due() and await check.check_file():
                 return Comparison(Outcome.CORRUPT)
-            reports = await self._peers.fetch_reports()
+            inode, is_trusted = self.provenance.read_inode(), self.database_state == "verified"
             result = await compare_with_peers(
-                self._config.address, self._store, self._peers, reports
+                self._config.address, self._store, self._peers, self.provenance, is_trusted
             )
             # A snapshot may have arrived meanwhile, or a peer may have this file's damage.
             is_suspect = result.differing_names or check.is_malformed() is None
@@ -155,12 +160,20 @@ class Scrubber:
                 return Comparison(Outcome.CORRUPT)
         except (UnavailableError, OSError):
             return Comparison(Outcome.UNKNOWN)
-        # A database that has just been started is the suspect, not one that agreed while running.
-        is_trusted = self.database_state == "verified" and all(
-            reports[name].database_state == "unverified" for name in result.differing_names
+        if result.is_independent:
+            self.provenance.set_independent_inode(inode)
+        return result
+
+    async def _describe_dispute(self, names: tuple[str, ...]) -> str:
+        key_count: object = "an unknown number of"
+        with suppress(UnavailableError):
+            key_count = (await self._store.read(Range("", True, count_only=True))).count("")
+        return (
+            f"the etcd database differs from that of {', '.join(names)}; start the other servers, "
+            "which show which one is damaged. If all are running, no independent majority exists: "
+            f"this database has {key_count} keys, and only if it is damaged, run on this machine: "
+            f"layerfair server {shlex.quote(str(self._config.directory))} --discard-database"
         )
-        is_dismissed = result.outcome is Outcome.DISPUTED and is_trusted
-        return Comparison(Outcome.AGREED) if is_dismissed else result
 
     async def _yield_leadership(self, successor_name: str | None) -> None:
         with suppress(UnavailableError):

@@ -38,6 +38,7 @@ from layerfair.supervisor.etcd_versions import (
 from layerfair.supervisor.file_scrub import DatabaseCheck
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
+from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.replacement import announce_machine
@@ -85,6 +86,9 @@ class _Supervisor:
         self._promotion_timeout = FIRST_PROMOTION_TIMEOUT_SECONDS
 
     def get_report(self) -> PeerReport:
+        is_malformed = True if self._damage == CORRUPTION or self._disk.database_damage else None
+        if scrubber := self._scrubber:
+            is_malformed = scrubber.file_check.is_malformed()
         return PeerReport(
             deployment_id=self._peers.deployment_id,
             server_name=self._config.address.name,
@@ -93,9 +97,9 @@ class _Supervisor:
             is_migrated=self._peers.is_migrated(),
             is_disk_proven=self._disk.is_proven,
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
-            is_database_malformed=self._scrubber.file_check.is_malformed()
-            if self._scrubber
-            else None,
+            is_database_malformed=is_malformed,
+            is_database_copy=scrubber.provenance.is_copy() if scrubber else False,
+            dissenter_names=scrubber.provenance.dissenter_names if scrubber else (),
             replaced_addresses=self._peers.list_replaced_addresses(),
             running_machines=self._list_machines() if self._list_machines else None,
         )
@@ -154,8 +158,10 @@ class _Supervisor:
         await asyncio.to_thread(self._disk.copies.save_position, record.position)
         self._disk.is_proven = self._condition.is_blocked = True
         await asyncio.to_thread(save_disk_version, config, version)
+        provenance = Provenance(config)
+        await asyncio.to_thread(provenance.save_changes)
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
-            await self._monitor_process(etcd.child, record)
+            await self._monitor_process(etcd.child, record, provenance)
         is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
         if is_disk_full and self._disk.record and self._disk.record.fault is None:
             # etcd truncates its log when it starts, and may have failed to preallocate it again.
@@ -168,10 +174,14 @@ class _Supervisor:
             "damaged files" if etcd.has_reported_damage else "no damage to its files",
         )
 
-    async def _monitor_process(self, process: subprocess.Popen[bytes], record: DiskRecord) -> None:
+    async def _monitor_process(
+        self, process: subprocess.Popen[bytes], record: DiskRecord, provenance: Provenance
+    ) -> None:
         store = open_local_etcd(self._config)
         file_check = DatabaseCheck(self._config, bool(self._disk.database_damage))
-        scrubber = Scrubber(self._config, self._peers, store, self._condition, file_check)
+        scrubber = Scrubber(
+            self._config, self._peers, store, self._condition, file_check, provenance
+        )
         self._scrubber = scrubber
         tasks = [
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
@@ -206,7 +216,9 @@ class _Supervisor:
         while True:
             await sleep_until_tick(PEER_POLL_INTERVAL_SECONDS)
             with suppress(OSError):  # A full disk cannot store a new address.
-                await self._peers.fetch_reports()
+                for report in (await self._peers.fetch_reports()).values():
+                    if self._config.address.name in report.dissenter_names:
+                        self._condition.is_comparison_due = True
 
     async def _disconnect_revoked_machines(self, process: subprocess.Popen[bytes]) -> None:
         """etcd checks revocations only in a handshake. Returns if it must be restarted."""

@@ -1,0 +1,144 @@
+"""A database that came in a snapshot is no independent vote until a comparison has checked it."""
+
+import os
+import re
+
+import pytest
+from support.commands import run_command
+from support.metadata_cluster import (
+    POSTPONE_COMPARISONS,
+    connect_to_member,
+    prepare_snapshot,
+    retry_until,
+    start_servers,
+    wait_for_log,
+    write_value,
+)
+
+from layerfair.cluster.local import stop_servers
+from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.peers import Peers
+
+ORIGINAL_VALUE, MODIFIED_VALUE = b"original value", b"modified value"
+
+
+async def start_without_third_server(start_metadata_cluster):
+    """The third server will receive the first one's database."""
+    leader, follower, _ = servers = (await start_metadata_cluster(3)).servers
+    await write_value(leader, ORIGINAL_VALUE, "receipt")  # Without a checksum.
+    for index in range(8):  # The key's page is then no longer rewritten.
+        await write_value(leader, bytes(4096), f"padding-{index}")
+    stop_servers(servers)
+    for server in servers:
+        server.command[1:2] = ["-c", POSTPONE_COMPARISONS]
+    await start_servers([leader, follower])
+    await wait_for_reports([leader, follower], database_state="verified")
+    await prepare_snapshot(leader, follower)
+    return servers
+
+
+def modify_value(server):
+    """The file stays well-formed, as after etcd has rewritten a damaged page."""
+    with get_database_path(server.config).open("r+b") as file:
+        for match in re.finditer(ORIGINAL_VALUE, file.read()):
+            os.pwrite(file.fileno(), MODIFIED_VALUE, match.start())
+
+
+async def fetch_report(server):
+    peers = Peers(server.config)
+    try:
+        return await retry_until(lambda: peers._fetch_report(server.config.address))
+    finally:
+        await peers.close()
+
+
+async def wait_for_reports(servers, **expected_fields):
+    async def have_expected_fields():
+        reports = [await fetch_report(server) for server in servers]
+        return all(r.model_dump(include=set(expected_fields)) == expected_fields for r in reports)
+
+    await retry_until(have_expected_fields)
+
+
+async def wait_for_value(servers, expected_value):
+    async def read_member_value(server):
+        async with connect_to_member(server) as member:
+            return (await member.read("receipt")).get("receipt").value
+
+    async def have_expected_value():
+        return {await read_member_value(server) for server in servers} == {expected_value}
+
+    await retry_until(have_expected_value)
+
+
+def list_discarded(servers):
+    return [s for s in servers if "rejoining as a new etcd member" in s.log_path.read_text()]
+
+
+async def create_dispute(start_metadata_cluster):
+    damaged, intact, lagging = servers = await start_without_third_server(start_metadata_cluster)
+    modify_value(damaged)
+    lagging.start()
+    await wait_for_value([lagging], MODIFIED_VALUE)
+    intact.kill(), intact.start()  # This starts its next comparison.
+    await wait_for_log(intact, "--discard-database|must not vote")
+    assert "must not vote" not in intact.log_path.read_text()
+    for server in (damaged, lagging):
+        await wait_for_log(server, "--discard-database")
+    return servers
+
+
+async def test_snapshot_of_a_diverged_leader_outvotes_nobody(start_metadata_cluster):
+    damaged, intact, lagging = servers = await create_dispute(start_metadata_cluster)
+    await wait_for_reports([damaged, lagging], dissenter_names=("server-2",))
+    stop_servers(servers)
+    for server in (damaged, lagging):  # Neither a restart nor an absence ends the dispute.
+        server.log_path.unlink()
+        server.start()
+    for server in (damaged, lagging):
+        await wait_for_log(server, "differs from that of server-2")
+        assert (await fetch_report(server)).database_state == "unverified"
+
+    intact.start()
+    await wait_for_reports([intact], is_etcd_running=True)
+    for server in (damaged, lagging):
+        run_command(None, "server", server.config.directory, "--discard-database")
+    for server in (damaged, lagging):
+        await wait_for_log(server, "promoted to voter")
+    await wait_for_value(servers, ORIGINAL_VALUE)
+    await wait_for_reports(servers, database_state="verified")
+    assert list_discarded(servers) == [damaged, lagging]
+
+
+async def test_operator_can_decide_for_the_copied_database(start_metadata_cluster):
+    _, single, _ = servers = await create_dispute(start_metadata_cluster)
+    run_command(None, "server", single.config.directory, "--discard-database")
+    await wait_for_log(single, "promoted to voter")
+    await wait_for_value(servers, MODIFIED_VALUE)
+    await wait_for_reports(servers, database_state="verified")
+    assert list_discarded(servers) == [single]
+
+
+async def test_checked_copy_outvotes_a_damaged_database(start_metadata_cluster):
+    _, damaged, lagging = servers = await start_without_third_server(start_metadata_cluster)
+    old_inode = get_database_path(lagging.config).stat().st_ino
+    await start_servers([lagging])
+    assert get_database_path(lagging.config).stat().st_ino != old_inode
+    await wait_for_reports([lagging], database_state="verified", is_database_copy=False)
+    stop_servers(servers)
+    modify_value(damaged)
+    for server in servers:
+        server.start()
+    await wait_for_log(damaged, "promoted to voter")
+    await wait_for_value(servers, ORIGINAL_VALUE)
+    assert list_discarded(servers) == [damaged]
+
+
+@pytest.mark.parametrize(("server_count", "expected_text"), [(1, "only database"), (2, "no etcd")])
+async def test_discarding_needs_a_replicated_database(
+    start_metadata_cluster, server_count, expected_text
+):
+    server = (await start_metadata_cluster(server_count)).servers[0]
+    server.wipe()
+    arguments = ("server", server.config.directory, "--discard-database")
+    assert expected_text in run_command(None, *arguments, expected_code=1)
