@@ -141,7 +141,7 @@ def test_server_starts_on_a_full_disk_and_keeps_its_index(tmp_path):
         administrator = RawApi(cluster.admin_kit, 1)
 
         def has_full_disk():
-            assert server.is_running, server.log_path.read_text()
+            assert server.is_running(), server.log_path.read_text()
             status = administrator.request("GET", "/v1/status").json
             return "disk_full" in str(status.get("servers", [None])[0])
 

@@ -126,3 +126,22 @@ def test_replacement_is_checked_against_the_reserve_of_the_new_model(tmp_path):
         write_model(create_small_weights(), tmp_path / "small.safetensors")
         run_command(cluster.admin_kit, "model", "replace", tmp_path / "small.safetensors")
         assert len(member.complete_round().content) < size / 100
+
+
+def test_single_server_that_starts_on_a_full_disk_waits_for_space(tmp_path):
+    limits = Limits(reserved_disk_bytes=RESERVED_BYTES)
+    cluster = start_cluster(tmp_path / "cluster", limits=limits, **FAST_ROUNDS)
+    volume = mount_volume(server := cluster.servers[0], tmp_path / "image")
+    with cluster:
+        member = connect_members(cluster)[0]
+        version = member.complete_round().version
+        server.stop()
+        volume.run_script(
+            "rm -rf scratch metadata/*-shm; head -c 200000000 /dev/zero > filler 2> /dev/null; true"
+        )
+        server.start()
+        wait_until(lambda: "disk may be full" in server.log_path.read_text())
+        assert server.is_running()
+        (volume.get_directory() / "filler").unlink()
+        cluster.wait_until_ready()
+        assert member.complete_round().version == version + 1

@@ -43,7 +43,7 @@ from layerfair.supervisor.quota import QuotaMaintainer
 from layerfair.supervisor.rejoin import add_learner, promote_learner
 from layerfair.supervisor.replacement import announce_machine
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
-from layerfair.supervisor.standalone import prepare_database, watch_database
+from layerfair.supervisor.standalone import wait_for_database, watch_database
 from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
 from layerfair.supervisor.value_digests import store_value_digests
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
@@ -406,7 +406,7 @@ async def supervise_metadata(
     Raises ConfigurationError when only an operator can make this server run.
     """
     if len(config.servers) == 1:
-        prepare_database(config)
+        await wait_for_database(config)
         # Neither returns. SQLite needs no process.
         await get_first_result([watch_database(config), warn_before_expiry(config.identity_path)])
     _check_etcd_ports(config)

@@ -9,9 +9,10 @@ from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.files import create_directory, delete_file, stage_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.deployment_identity import mark_data_directory
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.sqlite import create_database, upgrade_database
 from layerfair.supervisor.stores import get_sqlite_path
+from layerfair.supervisor.waiting import WaitLog
 
 _CHECK_INTERVAL_SECONDS = 0.5
 _LOCK_TIMEOUT_SECONDS = 10.0
@@ -36,6 +37,19 @@ def prepare_database(config: ServerConfig) -> None:
         sync_path(path.parent)
     upgrade_database(path)
     delete_file(config.bootstrap_marker_path)
+
+
+async def wait_for_database(config: ServerConfig) -> None:
+    """Run `prepare_database` until the disk accepts its writes. A damaged file is an error."""
+    wait_log = WaitLog("open the metadata database")
+    while True:
+        try:
+            return prepare_database(config)
+        except (UnavailableError, OSError, sqlite3.OperationalError) as error:
+            if not isinstance(error.__cause__ or error, OSError | sqlite3.OperationalError):
+                raise
+            wait_log.report(f"{error}; the disk may be full")
+        await sleep_until_tick(_CHECK_INTERVAL_SECONDS)
 
 
 def _list_inodes(*paths: Path) -> list[int] | None:
