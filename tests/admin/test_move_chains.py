@@ -301,3 +301,22 @@ def test_move_does_not_rely_on_a_visibility_that_a_late_server_would_change(
     target.wait_until_ready()
     settings = RawApi(target.admin_kit).get_json("/v1/status")["settings"]
     assert settings["report_visibility"] == "anonymous"
+
+
+def test_object_that_changed_on_a_disk_is_not_loaded(cluster, tmp_path, stack, monkeypatch):
+    def download_and_damage(source, reference, path):
+        digest = download_object(source, reference, path)
+        content = path.read_bytes()
+        path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+        return digest
+
+    model = connect_members(cluster)[0].complete_round()
+    target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+    wait_until(lambda: "now the coordinator" in target.servers[0].log_path.read_text())
+    download_object = move.SnapshotSource.download_object
+    with monkeypatch.context() as context:
+        context.setattr(move.SnapshotSource, "download_object", download_and_damage)
+        with pytest.raises(UnavailableError, match="changed on a disk"):
+            move.finish_move(Deployment(target.directory), 10, print, lambda *_: None)
+    finish_move(target)
+    assert RawApi(target.admin_kit).request("GET", "/v1/model").body == model.content

@@ -1,3 +1,4 @@
+import hashlib
 import json
 import os
 import re
@@ -115,6 +116,7 @@ def test_init_writes_relocatable_directories_and_keeps_secrets_apart(tmp_path):
         "format_version": 1,
         "admin_credential_hash": hash_credential(admin_kit.credential),
         "members": {kit.member_id: hash_credential(kit.credential) for kit in kits},
+        "initial_model_digest": hashlib.sha256(config.initial_model_path.read_bytes()).hexdigest(),
     }
     server_bytes = b"".join(path.read_bytes() for path in config.directory.iterdir())
     secrets = [kit.credential for kit in [*kits, admin_kit]]

@@ -124,3 +124,22 @@ def test_record_with_an_unknown_field_is_not_decoded():
         decode_json(
             Member, b'{"member_id":"a","credential_hash":"","enrolled_at":0,"expires_at":1}'
         )
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate"])
+def test_damaged_initial_model_is_refused_at_the_first_start(tmp_path, damage):
+    cluster = start_cluster(tmp_path, server_count=3)
+    path = cluster.servers[0].config.initial_model_path
+    content = path.read_bytes()
+    path.unlink()  # The servers' files are hard links.
+    path.write_bytes(content[:-1] + (bytes([content[-1] ^ 1]) if damage == "flip" else b""))
+    with closing(cluster):
+        output = run_command(None, "server", path.parent, "--check", expected_code=1)
+        assert "is damaged" in output
+        for server in cluster.servers:
+            server.start()
+        wait_until(lambda: not cluster.servers[0].is_running())
+        path.write_bytes(content)
+        cluster.servers[0].start()
+        cluster.wait_until_ready()
+        assert connect_members(cluster)[0].fetch_model().content == content

@@ -220,8 +220,8 @@ class _Copier:
 
         def copy_object(reference: ObjectReference) -> None:
             path = self.spool_directory / Path(get_object_name(reference)).name
-            self.snapshots.download_object(reference, path)
-            self._upload_body(f"/move/objects/{reference.object_id}", path)
+            digest = self.snapshots.download_object(reference, path)
+            self._upload_body(f"/move/objects/{reference.object_id}?digest={digest}", path)
             path.unlink()
             sizes.append(reference.size)
 

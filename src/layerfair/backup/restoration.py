@@ -14,16 +14,18 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import IO
 
+from xxhash import xxh3_64_digest
+
 from layerfair._support.concurrency import gather_or_cancel
 from layerfair._support.text import format_count
-from layerfair.backup.manifest import Backup, Manifest, open_backup
+from layerfair.backup.manifest import Backup, Manifest, get_object_name, open_backup
 from layerfair.config import ServerConfig
 from layerfair.coordinator.bootstrap import wait_for_peers
 from layerfair.errors import ConfigurationError, RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
 from layerfair.rounds import keys
 from layerfair.storage.catalog import OBJECT_PREFIX, encode_object_records, list_objects
-from layerfair.storage.layout import ObjectReference
+from layerfair.storage.layout import Layout, ObjectReference
 from layerfair.storage.network import ShardNetwork
 from layerfair.storage.reader import open_reader
 from layerfair.storage.writer import write_object
@@ -89,17 +91,40 @@ async def _load_objects(backup: Backup, metadata: MetadataStore, network: ShardN
             if len(remaining) % _PROGRESS_OBJECT_COUNT == 0:
                 logger.info("loading the backup: %s left", format_count(len(remaining), "object"))
             path = await asyncio.to_thread(backup.get_verified_path, reference := remaining.pop())
+            digest = backup.digests[get_object_name(reference)]
             with path.open("rb") as file:
-                await load_object(file, reference, metadata, network)
+                await load_object(file, reference, digest, metadata, network)
 
     await gather_or_cancel(load_next() for _ in range(_CONCURRENCY))
 
 
+def _hash_batches(file: IO[bytes], layout: Layout) -> tuple[str, dict[int, bytes]]:
+    """Return the file's SHA-256 digest, and the checksum of each batch by its first byte."""
+    digest, checksums = hashlib.sha256(), {}
+    for start, stop in map(layout.get_byte_range, layout.list_batches()):
+        digest.update(content := os.pread(file.fileno(), stop - start, start))
+        checksums[start] = xxh3_64_digest(content)
+    return digest.hexdigest(), checksums
+
+
 async def load_object(
-    file: IO[bytes], reference: ObjectReference, metadata: MetadataStore, network: ShardNetwork
+    file: IO[bytes],
+    reference: ObjectReference,
+    expected_digest: str,
+    metadata: MetadataStore,
+    network: ShardNetwork,
 ) -> None:
+    """Verify each byte before it is written, since no later attempt replaces a complete shard."""
+    error = UnavailableError(f"the copy of object {reference.object_id} changed on a disk")
+    digest, checksums = await asyncio.to_thread(_hash_batches, file, network.get_layout(reference))
+    if digest != expected_digest:
+        raise error
+
     async def read_range(start: int, stop: int) -> bytes:
-        return await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
+        content = await asyncio.to_thread(os.pread, file.fileno(), stop - start, start)
+        if xxh3_64_digest(content) != checksums[start]:
+            raise error
+        return content
 
     # The object keeps its ID across attempts. The collection of an aborted intent could therefore
     # delete a later attempt's shards, so the object is recorded first and has no intent.

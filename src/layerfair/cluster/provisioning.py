@@ -14,6 +14,7 @@ from typing import Any
 
 from layerfair._support.files import create_directory, delete_file, replace_file, sync_path
 from layerfair._support.serialization import encode_json
+from layerfair.backup.manifest import compute_file_digest
 from layerfair.cluster.config_template import render_config
 from layerfair.config import (
     CONFIG_FILE_NAME,
@@ -223,6 +224,7 @@ def write_deployment(deployment: Deployment, plan: DeploymentPlan) -> None:
             )
             for index, member_id in enumerate(member_ids)
         },
+        "initial_model_digest": compute_file_digest(configs[0].initial_model_path),
     }
     for config in configs:
         config.bootstrap_path.write_text(json.dumps(bootstrap, indent=1) + "\n")

@@ -2,14 +2,14 @@
 
 import asyncio
 import hashlib
-import mmap
 import time
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.coordinator.fenced_term import Term
-from layerfair.errors import UnavailableError
+from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import create_initial_credential, encode_credentials
@@ -36,6 +36,15 @@ class BootstrapFile:
     """Of the credential with which `layerfair move finish` loads the deployment instead."""
     nonce: str | None = None
     """Makes the file of a restore unique, as the credential hashes make the others."""
+    initial_model_digest: str | None = None
+    """SHA-256. Releases before 0.4 did not write it."""
+
+    def check_initial_model(self, path: Path, digest: str) -> None:
+        if self.initial_model_digest not in (None, digest):
+            raise ConfigurationError(
+                f"{path} is damaged: it has SHA-256 {digest}, and `layerfair init` wrote "
+                f"{self.initial_model_digest}. Copy the file again"
+            )
 
 
 async def wait_for_peers(table: PeerTable) -> None:
@@ -54,9 +63,9 @@ async def bootstrap_deployment(term: Term) -> None:
     if bootstrap.move_credential_hash:
         raise UnavailableError("`layerfair move finish` has not opened this deployment yet")
     await wait_for_peers(term.network.table)
-    with term.config.initial_model_path.open("rb") as file:
-        content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+    content = await asyncio.to_thread(term.config.initial_model_path.read_bytes)
     digest = (await asyncio.to_thread(hashlib.sha256, content)).hexdigest()
+    bootstrap.check_initial_model(term.config.initial_model_path, digest)
     reference = create_reference("model", len(content))
     async with declare_intent(term.metadata, reference) as intent:
         await write_object(term.network, reference, create_memory_source(content))

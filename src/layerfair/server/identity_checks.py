@@ -11,6 +11,7 @@ from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json
 from layerfair.admin_actions.moves import list_abandoned_serials
 from layerfair.admin_actions.server_changes import audit_agreed_settings, record_machine
+from layerfair.backup.manifest import compute_file_digest
 from layerfair.config import CONFIG_FILE_NAME, ServerConfig, list_revoked_serials
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_identity import (
@@ -53,7 +54,10 @@ _METADATA_SOURCE = "the metadata"
 def check_local_files(config: ServerConfig) -> None:
     """Check the server directory and the data directory, without changing them."""
     decode_stored_json(ModelSchema, config.schema_path.read_bytes(), config.schema_path)
-    decode_stored_json(BootstrapFile, config.bootstrap_path.read_bytes(), config.bootstrap_path)
+    path, model_path = config.bootstrap_path, config.initial_model_path
+    bootstrap = decode_stored_json(BootstrapFile, path.read_bytes(), path)
+    if config.bootstrap_marker_path.exists():
+        bootstrap.check_initial_model(model_path, compute_file_digest(model_path))
     for path, encoded in read_stored_identities(config).items():
         check_stored_identity(config, encoded, str(path))
     record = read_record(config)

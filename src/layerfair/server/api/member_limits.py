@@ -36,6 +36,7 @@ class MemberLimiter:
     ) -> None:
         self._limits = limits
         self._locked_offsets: set[int] = set()
+        directory.mkdir(0o700, exist_ok=True)  # The disk may have been full at the server's start.
         self._descriptor = os.open(directory / "member-limits", os.O_RDWR | os.O_CREAT, 0o600)
         self._buckets = np.frombuffer(memoryview(memory), _BUCKET)
 

@@ -5,6 +5,7 @@ that `layerfair move prepare` generated. Every write requires that no version is
 """
 
 import asyncio
+import hashlib
 import tempfile
 from dataclasses import replace
 
@@ -70,12 +71,15 @@ async def get_progress(request: web.Request) -> web.Response:
 async def put_object(request: web.Request) -> web.Response:
     node, _ = _authenticate_request(request)
     object_id = parse_token("object_id", request.match_info["object_id"])
+    received_hash = hashlib.sha256()  # The command of 0.3 sends no digest.
     with tempfile.TemporaryFile(dir=node.scratch.root) as file:
         while block := await asyncio.wait_for(request.content.readany(), BODY_TIMEOUT_SECONDS):
+            received_hash.update(block)
             await asyncio.to_thread(file.write, block)
         file.flush()
         reference = ObjectReference(object_id, file.tell())
-        await restoration.load_object(file, reference, node.metadata, node.network)
+        digest = request.query.get("digest") or received_hash.hexdigest()
+        await restoration.load_object(file, reference, digest, node.metadata, node.network)
     return web.Response(status=204)
 
 
