@@ -1,6 +1,7 @@
 """The administrator's route that replaces the model."""
 
 import asyncio
+import os
 import tempfile
 from contextlib import suppress
 from dataclasses import asdict
@@ -48,9 +49,11 @@ async def replace_model(request: web.Request) -> web.Response:
         ) from None
     with tempfile.TemporaryDirectory(dir=node.scratch.root) as directory:
         upload_path = Path(directory, "upload")
-        with upload_path.open("w+b") as file:
+        # The copy in the published layout has no checksum yet, so it is kept off the disk.
+        with upload_path.open("w+b") as file, open(os.memfd_create("model"), "rb") as copy:
             spool = await _receive_file(request, file.fileno())
-            await _store_model(node, upload_path, spool, options, origin)
+            path = Path(f"/proc/self/fd/{copy.fileno()}")
+            await _store_model(node, upload_path, path, spool, options, origin)
     return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
 
 
@@ -60,8 +63,8 @@ async def _receive_file(request: web.Request, descriptor: int) -> Spool:
         raise RequestError("length_required", "an upload needs a Content-Length header")
     # A smaller model may be the way out of a disk that is too small for the current one.
     reserved_bytes = min(node.reserved_bytes, estimate_reserved_bytes(node.config, size))
-    # The upload, its copy in the published layout, and this server's shard.
-    if node.network.local.get_free_bytes() < reserved_bytes + 3 * size:
+    # The upload, and this server's shard.
+    if node.network.local.get_free_bytes() < reserved_bytes + 2 * size:
         raise RequestError(
             "insufficient_storage", f"{node.config.address.name} lacks disk space for the model"
         )
@@ -71,10 +74,10 @@ async def _receive_file(request: web.Request, descriptor: int) -> Spool:
 
 
 async def _store_model(
-    node: Node, upload_path: Path, spool: Spool, options: ModelOptions, origin: Origin
+    node: Node, upload_path: Path, path: Path, spool: Spool, options: ModelOptions, origin: Origin
 ) -> None:
     published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
-    previous, path = await node.read_schema(published.version), upload_path.with_name("model")
+    previous = await node.read_schema(published.version)
     try:
         schema = await asyncio.to_thread(import_replacement, upload_path, path, options, previous)
     except ValueError as error:
