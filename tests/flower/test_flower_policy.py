@@ -118,3 +118,35 @@ def test_strategy_averages_the_noise_on_tied_arrays(run_rounds):
     (arrays,) = run_rounds(TIED_WEIGHTS, [clients], tied_names=[list(TIED_WEIGHTS)])
     np.testing.assert_array_equal(*arrays)
     np.testing.assert_allclose(arrays[0], TIED_WEIGHTS["a.w"] + 1, rtol=1e-5)
+
+
+class FailingClient(flwr.client.NumPyClient):
+    """Takes the step in `config`. It raises for a step of 0, or a weight above `max_weight`."""
+
+    def __init__(self, max_weight=50):
+        self.max_weight = max_weight
+
+    def fit(self, arrays, config):
+        if arrays[0][0] > self.max_weight or not config["step"]:
+            raise ValueError("the training failed")
+        return [arrays[0] + config["step"]], 100, {"step": config["step"]}
+
+    def evaluate(self, arrays, config):
+        return np.nan if arrays[0][0] > 50 else float(0.9 ** arrays[0][0]), 100, {}
+
+
+@pytest.mark.parametrize(("accept_failures", "max_weight"), [(True, 50), (False, np.inf)])
+def test_strategy_restores_a_version_on_which_training_fails(accept_failures, max_weight):
+    steps, weights, manager = [0.1, 0.1, 0, 0.1, 1000, 0.1], [], flwr.server.SimpleClientManager()
+    for node_id, client in enumerate([FailingClient(), FailingClient(), FailingClient(max_weight)]):
+        manager.register(InProcessProxy(node_id, client))
+    strategy = adapter.FairStrategy(
+        accept_failures=accept_failures,
+        aggregator_options={"strategy": "average"},
+        initial_parameters=flwr.common.ndarrays_to_parameters([np.zeros(2)]),
+        on_fit_config_fn=lambda number: {"step": steps[number - 1]},
+        fit_metrics_aggregation_fn=lambda metrics: metrics[0][1],
+        evaluate_fn=lambda number, arrays, config: weights.append(arrays[0][0]),
+    )
+    flwr.server.Server(client_manager=manager, strategy=strategy).fit(len(steps), None)
+    assert weights == pytest.approx([0, 0.1, 0.2, 0.2, 0.3, 1000.3, 0.3])

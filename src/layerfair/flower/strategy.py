@@ -204,15 +204,15 @@ class FairStrategy(FedAvg):
         results: list[tuple[ClientProxy, FitRes]],
         failures: list[tuple[ClientProxy, FitRes] | BaseException],
     ) -> tuple[Parameters | None, dict[str, Scalar]]:
-        if not results or (failures and not self.accept_failures):
-            return None, {}
+        if failures and not self.accept_failures:
+            results = []  # The evaluations may still restore an earlier version.
         weights, counts = self._rounds.aggregate(
             server_round,
             {client.cid: result.parameters for client, result in results},
             lambda trained: name_arrays(decode_parameters(trained), self._rounds.tensor_names),
         )
         metrics: dict[str, Scalar] = dict(counts)
-        if self.fit_metrics_aggregation_fn:
+        if results and self.fit_metrics_aggregation_fn:
             metrics |= self.fit_metrics_aggregation_fn(
                 [(result.num_examples, result.metrics) for _, result in results]
             )
