@@ -11,7 +11,7 @@ import re
 import shutil
 import time
 import traceback
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import psutil
 import pytest
@@ -28,6 +28,7 @@ from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import replace_machine
 from layerfair.config import Limits
 from layerfair.errors import UnavailableError
+from layerfair.storage.catalog import INTENT_PREFIX
 from layerfair.supervisor.disk import read_record
 from layerfair.supervisor.disk_proof import PositionCopies
 
@@ -144,16 +145,36 @@ class Sweep:
         }
 
     def _wait_for_scrub(self, damaged_shards):
-        """A server with silent corruption counts as failed until it has found and repaired that."""
+        """A server with silent corruption counts as failed until it has found and repaired that.
+
+        An object with an intent was never confirmed. If its writer was killed, its shards are not
+        scrubbed, and are deleted only when the intent expires, which exceeds `TIMEOUT_SECONDS`.
+        """
 
         def is_repaired(path):
-            self._restart_exited_servers()
             try:
                 return file_damage.read_used_bytes(path) != damaged_shards[path]
             except FileNotFoundError:
                 return True
 
-        wait_until(lambda: all(map(is_repaired, damaged_shards)), TIMEOUT_SECONDS, interval=0.2)
+        async def has_intent(path):
+            key = INTENT_PREFIX + path.stem
+            async with connect(self._servers[0]) as store:
+                return (await store.read(key)).get(key) is not None
+
+        def are_all_repaired():
+            self._restart_exited_servers()
+            paths = itertools.filterfalse(is_repaired, damaged_shards)
+            with suppress(UnavailableError):
+                return all(asyncio.run(has_intent(path)) for path in paths)
+
+        try:
+            wait_until(are_all_repaired, TIMEOUT_SECONDS, interval=0.2)
+        except TimeoutError as error:
+            error.add_note(f"not repaired: {[*itertools.filterfalse(is_repaired, damaged_shards)]}")
+            raise
+        for path in itertools.filterfalse(is_repaired, damaged_shards):
+            print(f"  {path.name} belongs to an unconfirmed write")
 
     def run_case(self, scenario, kind, damage, generator):
         victim, *others = generator.sample(self._servers, len(self._servers))
