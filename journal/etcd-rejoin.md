@@ -63,7 +63,7 @@ At start-up:
 To rejoin:
 
 1. Move the old state to `metadata.discarded` in the data directory. It is deleted after step 4.
-2. Through another server, announce the removal of the old member, and remove it.
+2. Through another server, announce the removal of the old member, which has this server's name, and remove it.
 3. Add a learner with a new ID, which neither votes nor answers, and let it catch up. If that takes
    over 45 s, start again with twice the limit, provided that the others have a quorum.
 4. Promote it to voter.

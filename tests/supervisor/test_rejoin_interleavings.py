@@ -25,7 +25,10 @@ class SimulatedCluster:
     def __init__(self, server_count):
         self.servers = [ServerAddress(name=f"s{i}", host=f"h{i}") for i in range(server_count)]
         self.unused_ids = itertools.count(1)
-        self.members = [EtcdMember(next(self.unused_ids), s.etcd_peer_url) for s in self.servers]
+        self.members = [
+            EtcdMember(next(self.unused_ids), s.etcd_peer_url, name=s.name) for s in self.servers
+        ]
+        self.retired_hosts = []
         self.own_ids = [member.member_id for member in self.members]
         self.removal, self.removal_revision = None, 0
         self.requests = []
@@ -39,9 +42,12 @@ class SimulatedCluster:
     def send_request(self, index, is_announcer_stalled):
         membership, address = self.get_membership(), self.servers[index]
         if member := self.find_own_member(index):
-            step = member  # A request for promotion.
+            step = member  # A request for promotion, or for the voter's current URL.
         else:
             step = plan_rejoin_step(membership, self.servers, address, is_announcer_stalled)
+        if isinstance(step, AnnounceRemoval):
+            (target,) = (m for m in self.members if m.member_id == step.member_id)
+            assert target.is_learner or target.name in ("", address.name)
         self.requests.append((index, address, membership.removal_revision, step))
 
     def add_member(self, peer_url, is_learner):
@@ -66,18 +72,25 @@ class SimulatedCluster:
                 if member_id and not is_reply_lost and address == self.servers[index]:
                     self.own_ids[index] = member_id
             case EtcdMember():
-                self.members = [
-                    replace(m, is_learner=False) if m == step else m for m in self.members
-                ]
+                member = replace(step, is_learner=False, name=address.name)
+                if not self.get_membership().find_member(address.etcd_peer_url):
+                    member = replace(member, peer_url=address.etcd_peer_url)
+                self.members = [member if m == step else m for m in self.members]
 
-    def replace_machine(self, index):
-        old = self.servers[index]
-        self.servers[index] = ServerAddress(name=old.name, host=f"h{next(self.unused_ids)}-new")
-        self.own_ids[index] = None
+    def replace_machine(self, index, is_disk_kept=False, is_host_reused=False):
+        old, host = self.servers[index], f"h{next(self.unused_ids)}-new"
+        if is_host_reused and self.retired_hosts:
+            host = self.retired_hosts.pop()
+        self.retired_hosts.append(old.host)
+        self.servers[index] = ServerAddress(name=old.name, host=host)
+        member = self.find_own_member(index)
+        if not (is_disk_kept and member and not member.is_learner):
+            self.own_ids[index] = None
 
 
+@pytest.mark.parametrize("change", [None, "is_disk_kept", "is_host_reused"])
 @pytest.mark.parametrize("server_count", [3, 4, 5, 9])
-def test_at_most_one_voter_is_missing_and_everyone_rejoins(server_count):
+def test_at_most_one_voter_is_missing_and_everyone_rejoins(server_count, change):
     min_voter_count = server_count
     for seed in range(150):
         generator, cluster = random.Random(seed), SimulatedCluster(server_count)
@@ -87,6 +100,8 @@ def test_at_most_one_voter_is_missing_and_everyone_rejoins(server_count):
                 cluster.own_ids[index] = None
             elif choice < 0.09:
                 cluster.replace_machine(index)
+            elif choice < 0.13 and change:
+                cluster.replace_machine(index, **{change: True})
             elif choice < 0.55:
                 cluster.send_request(index, is_announcer_stalled=generator.random() < 0.5)
             elif cluster.requests:

@@ -91,7 +91,13 @@ async def read_membership(store: EtcdStore) -> Membership:
     entry = (await store.read(REMOVAL_KEY)).get(REMOVAL_KEY)
     reply = await store.gateway.call("cluster/member/list", {})
     members = tuple(
-        EtcdMember(int(item["ID"]), item["peerURLs"][0], "isLearner" in item, "clientURLs" in item)
+        EtcdMember(
+            member_id=int(item["ID"]),
+            peer_url=item["peerURLs"][0],
+            is_learner="isLearner" in item,
+            has_started="clientURLs" in item,
+            name=item.get("name", ""),
+        )
         for item in reply["members"]
     )
     if entry is None:
@@ -112,6 +118,11 @@ async def remove_member(store: EtcdStore, member_id: int) -> None:
 async def add_member(store: EtcdStore, peer_url: str, is_learner: bool) -> int:
     body = {"peerURLs": [peer_url], "isLearner": is_learner}
     return int((await store.gateway.call("cluster/member/add", body))["member"]["ID"])
+
+
+async def update_member(store: EtcdStore, member_id: int, peer_url: str) -> None:
+    body = {"ID": str(member_id), "peerURLs": [peer_url]}
+    await store.gateway.call("cluster/member/update", body)
 
 
 async def promote_member(store: EtcdStore, member_id: int) -> None:

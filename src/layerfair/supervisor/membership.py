@@ -1,6 +1,7 @@
 """Decides how a server obtains a new etcd member. No I/O and no clock.
 
-Invariant: there are at least N - 1 voters, so every quorum has at least f + 1 servers.
+Invariants: there are at least N - 1 voters, so every quorum has at least f + 1 servers. A voter
+that has started is removed only for the server whose name it has.
 
 etcd cannot make a removal conditional, and a lock with a timeout fails when its holder wakes from
 a pause and sends its removal late. So every removal is first announced by compare-and-swap, which
@@ -23,6 +24,14 @@ class EtcdMember:
     peer_url: str
     is_learner: bool = False
     has_started: bool = False
+    name: str = ""
+    """Its server's name. A member publishes it when it first starts, before any promotion."""
+
+    def find_owner_name(self, servers: Sequence[ServerAddress]) -> str | None:
+        """A URL identifies only a member that never started, since addresses change."""
+        return self.name or next(
+            (server.name for server in servers if server.etcd_peer_url == self.peer_url), None
+        )
 
 
 class Removal(BaseModel):
@@ -74,7 +83,9 @@ class AddLearner:
 
 @dataclass(frozen=True)
 class Wait:
-    """Another server is rejoining."""
+    """Another server must act first."""
+
+    reason: str
 
 
 Step = AnnounceRemoval | RemoveMember | AddPlaceholder | AddLearner | Wait
@@ -94,22 +105,30 @@ def plan_rejoin_step(
     if removal and any(member.member_id == removal.member_id for member in members):
         return RemoveMember(removal.member_id)
 
-    other_urls = [server.etcd_peer_url for server in servers if server.name != own_address.name]
-    # A replaced machine's old member has a URL that belongs to no server.
-    unowned = [member for member in members if member.peer_url not in other_urls]
-    obsolete = membership.find_member(own_address.etcd_peer_url)
-    if obsolete is None and membership.count_voters() >= len(servers):
-        obsolete = next(member for member in unowned if not member.is_learner)
+    owner_names = {member: member.find_owner_name(servers) for member in members}
+    own_url, own_name = own_address.etcd_peer_url, own_address.name
+    candidates = [member for member in members if owner_names[member] == own_name]
+    if not candidates and membership.count_voters() >= len(servers):
+        # These never started, and have the URL of a machine that was replaced since.
+        candidates = [m for m in members if owner_names[m] is None and not m.is_learner]
+    obsolete = min(candidates, key=lambda member: member.peer_url == own_url, default=None)
     if obsolete and membership.count_voters(excluded=obsolete) >= len(servers) - 1:
         return AnnounceRemoval(obsolete.member_id)
 
+    if obsolete is None and (holder := membership.find_member(own_url)):
+        return Wait(f"the etcd member of {holder.name} still has the URL {own_url}")
     learner = next((member for member in members if member.is_learner), None)
     if obsolete is None and learner is None:
         return AddLearner()
 
     # Another server's voter is missing, and must be restored first.
-    if removal and removal.announcer_name != own_address.name and not is_announcer_stalled:
-        return Wait()
+    if removal and removal.announcer_name != own_name and not is_announcer_stalled:
+        return Wait("another server is rejoining")
     if learner is not None:
         return AnnounceRemoval(learner.member_id)
-    return AddPlaceholder(next(url for url in other_urls if not membership.find_member(url)))
+    # The URL of the server without a member may still be that of another server's old member.
+    server = min(
+        (server for server in servers if not membership.find_member(server.etcd_peer_url)),
+        key=lambda server: (server.name in owner_names.values(), server.name != own_name),
+    )
+    return AddPlaceholder(server.etcd_peer_url)

@@ -83,6 +83,8 @@ class PeerReport(_PeerMessage):
     """The servers whose databases differ from this one, while no majority has decided."""
     running_machines: dict[str, Machine] | None = None
     """None if the server does not report on shards."""
+    etcd_peer_url: str | None = None
+    """As the server's own configuration has it."""
 
     @property
     def has_usable_disk(self) -> bool:

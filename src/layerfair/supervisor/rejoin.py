@@ -5,7 +5,7 @@ import logging
 import time
 from dataclasses import dataclass
 
-from layerfair.config import ServerConfig
+from layerfair.config import CONFIG_FILE_NAME, ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
@@ -64,6 +64,17 @@ class _StallDetector:
         )
 
 
+def _check_peer_urls(peers: Peers, reports: dict[str, PeerReport]) -> None:
+    """A new member that has a wrong URL for a peer could not compare its database with it."""
+    for server in peers.list_voters(reports):
+        if (actual_url := reports[server.name].etcd_peer_url) not in (None, server.etcd_peer_url):
+            raise UnavailableError(
+                f"{server.name} has the etcd peer URL {actual_url}, and this server expects "
+                f"{server.etcd_peer_url}. Correct its host and etcd_peer_port in "
+                f"{CONFIG_FILE_NAME}, and restart this server"
+            )
+
+
 async def _advance_rejoin(
     config: ServerConfig,
     peers: Peers,
@@ -73,15 +84,17 @@ async def _advance_rejoin(
 ) -> Learner:
     """Run steps until the learner is added. Raises UnavailableError when one must be retried."""
     address = config.address
+    _check_peer_urls(peers, reports)
     await announce_machine(config, peers, store, has_previous_disk=False)
     while True:
+        membership = await etcd_cluster.read_membership(store)
+        # In this order, a machine learns of its replacement before it sees its successor's member.
         state = await etcd_cluster.read_cluster_state(store)
         peers.learn_addresses(state.addresses)
-        membership = await etcd_cluster.read_membership(store)
         stall_detector.record_observation(membership, reports)
         step = plan_rejoin_step(membership, peers.servers, address, stall_detector.is_stalled())
         if isinstance(step, Wait):
-            raise UnavailableError("another server is rejoining")
+            raise UnavailableError(step.reason)
         logger.info("rejoin: %s", step)
         match step:
             case AnnounceRemoval(member_id):
@@ -137,6 +150,15 @@ async def add_learner(
         except UnavailableError as error:
             wait_log.report(error)
         await asyncio.sleep(2 * RETRY_DELAY_SECONDS)
+
+
+async def correct_peer_url(config: ServerConfig, store: EtcdStore, member_id: int | None) -> None:
+    """Give this server's voter its current URL, which changes when its disk is moved."""
+    peer_url = config.address.etcd_peer_url
+    for member in (await etcd_cluster.read_membership(store)).members:
+        if member.member_id == member_id and member.peer_url != peer_url:
+            await etcd_cluster.update_member(store, member_id, peer_url)
+            logger.info("changed the etcd member's URL from %s to %s", member.peer_url, peer_url)
 
 
 async def promote_learner(peers: Peers, local_store: EtcdStore, member_id: int) -> bool:

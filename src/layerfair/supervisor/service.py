@@ -40,7 +40,7 @@ from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
-from layerfair.supervisor.rejoin import add_learner, promote_learner
+from layerfair.supervisor.rejoin import add_learner, correct_peer_url, promote_learner
 from layerfair.supervisor.replacement import announce_machine
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.standalone import wait_for_database, watch_database
@@ -102,6 +102,7 @@ class _Supervisor:
             dissenter_names=scrubber.provenance.dissenter_names if scrubber else (),
             replaced_addresses=self._peers.list_replaced_addresses(),
             running_machines=self._list_machines() if self._list_machines else None,
+            etcd_peer_url=self._config.address.etcd_peer_url,
         )
 
     async def run(self) -> NoReturn:
@@ -357,6 +358,7 @@ class _Supervisor:
                     log_index = int(status["raftIndex"])
                 if previous is None:  # A disk that was moved to a new machine needs no rejoin.
                     await announce_machine(self._config, self._peers, store, has_previous_disk=True)
+                    await correct_peer_url(self._config, store, record.member_id)
                 wait_log = WaitLog("reach a majority of servers")
             except (UnavailableError, OSError, ValidationError) as error:
                 wait_log.report(error)

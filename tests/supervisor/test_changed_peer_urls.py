@@ -1,0 +1,123 @@
+"""A replacement removes only its predecessor's etcd member, whatever the members' URLs are."""
+
+import shutil
+
+import pytest
+from support.cluster import copy_deployment
+from support.etcd_versions import parametrize_etcd
+from support.metadata_cluster import (
+    create_metadata_cluster,
+    destroy_cluster,
+    read_membership,
+    read_record,
+    read_value,
+    retry_until,
+    start_servers,
+    use_metadata_server,
+    wait_for_log,
+    wait_until_recorded,
+    write_value,
+)
+from tomlkit import dumps, parse
+
+from layerfair.cluster.local import LocalServer
+from layerfair.cluster.maintenance import replace_machine
+from layerfair.cluster.ports import LOOPBACK_HOST, reserve_free_blocks
+from layerfair.config import CONFIG_FILE_NAME, load_server_config
+
+
+@pytest.fixture
+def unused_hosts():
+    reservations = reserve_free_blocks(2)
+    yield [f"{LOOPBACK_HOST}:{base_port}" for base_port in reservations]
+    for reservation in reservations.values():
+        reservation.close()
+
+
+def sort_by_member_id(servers):
+    """etcd lists its members in this order."""
+    return sorted(servers, key=lambda server: read_record(server).member_id)
+
+
+def add_replacement(cluster, deployment, server, host):
+    config = replace_machine(deployment, server.config.address.name, host)
+    cluster.servers.append(replacement := LocalServer(config, deployment.directory / "new.log"))
+    use_metadata_server(replacement)
+    return replacement
+
+
+def customize_peer_ports(server):
+    path = server.config.directory / CONFIG_FILE_NAME
+    document = parse(path.read_text())
+    for entry in document["servers"]:
+        entry["etcd_peer_port"] = entry["base_port"] + 6  # Unused, and inside the reserved block.
+    path.write_text(dumps(document))
+    server.config = load_server_config(server.config.directory)
+
+
+async def read_member_ids(server):
+    return {member.member_id for member in (await read_membership(server)).members}
+
+
+async def check_replacement(replacement, survivors, member_ids):
+    assert await read_value(replacement) == b"1"
+    members = (await read_membership(replacement)).members
+    assert sorted(member.name for member in members) == ["server-1", "server-2", "server-3"]
+    kept_names = {member.name for member in members if member.member_id in member_ids}
+    assert kept_names == {server.config.address.name for server in survivors}
+    survivors[-1].kill()
+    await write_value(replacement, b"2")
+
+
+@parametrize_etcd
+async def test_server_that_changed_its_address_with_its_disk_keeps_its_member(
+    start_metadata_cluster, tmp_path_factory, unused_hosts, etcd_executable
+):
+    cluster = await start_metadata_cluster(3, etcd_executable=etcd_executable)
+    deployment = copy_deployment(cluster, tmp_path_factory.mktemp("operator") / "deployment")
+    moved, intact, lost = sort_by_member_id(cluster.servers)
+    lost.stop(), moved.stop()
+    config = replace_machine(deployment, moved.config.address.name, unused_hosts[0])
+    for path in (config.directory / CONFIG_FILE_NAME, config.identity_path):
+        shutil.copy(path, moved.config.directory)
+    moved.config = load_server_config(moved.config.directory)
+    await start_servers([moved])
+    await start_servers([lost])
+
+    async def has_new_url():
+        return (await read_membership(intact)).find_member(config.address.etcd_peer_url)
+
+    assert (await retry_until(has_new_url)).member_id == read_record(moved).member_id
+    member_ids = await read_member_ids(intact)
+    lost.wipe()
+    replacement = add_replacement(cluster, deployment, lost, unused_hosts[1])
+    replacement.start()
+    await check_replacement(replacement, [moved, intact], member_ids)
+
+
+async def test_replacement_with_wrong_peer_ports_removes_no_member(
+    tmp_path, tmp_path_factory, unused_hosts
+):
+    cluster = create_metadata_cluster(tmp_path, 3)
+    try:
+        deployment = copy_deployment(cluster, tmp_path_factory.mktemp("operator") / "deployment")
+        for server in cluster.servers:
+            customize_peer_ports(server)
+        await start_servers(cluster.servers)
+        await write_value(cluster.servers[0], b"1")
+        for server in cluster.servers:
+            await wait_until_recorded(server, [server])
+        *survivors, lost = sort_by_member_id(cluster.servers)
+        member_ids = await read_member_ids(lost)
+        lost.wipe()
+        replacement = add_replacement(cluster, deployment, lost, unused_hosts[0])
+        replacement.start()
+        await wait_for_log(replacement, "RemoveMember|Correct its host and etcd_peer_port")
+        assert await read_member_ids(survivors[0]) == member_ids
+
+        replacement.kill()
+        customize_peer_ports(replacement)
+        replacement.start()
+        await check_replacement(replacement, survivors, member_ids)
+    finally:
+        destroy_cluster(cluster)
