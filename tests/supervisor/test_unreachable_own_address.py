@@ -6,6 +6,7 @@ from support.metadata_cluster import connect, retry_until
 
 from layerfair.supervisor.comparison import Outcome, compare_with_peers
 from layerfair.supervisor.peers import Peers
+from layerfair.supervisor.provenance import Provenance
 
 
 async def test_database_is_compared_without_the_advertised_address(start_metadata_cluster):
@@ -24,7 +25,9 @@ async def test_database_is_compared_without_the_advertised_address(start_metadat
     )
 
     async def is_agreed():
-        comparison = await compare_with_peers(advertised, store, peers, await peers.fetch_reports())
+        comparison = await compare_with_peers(
+            advertised, store, peers, Provenance(server.config), False
+        )
         return comparison.outcome is Outcome.AGREED
 
     try:
