@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from layerfair._support.files import sync_path
 from layerfair._support.text import format_count
 from layerfair.cli import provisioning_options as options
 from layerfair.cli.output import format_size, print_json
@@ -144,6 +145,7 @@ def export_model(
             if (digest := download_file(session, target, size, partial_path)) != expected_digest:
                 raise LayerfairError(f"received SHA-256 {digest}, expected {expected_digest}")
             partial_path.replace(path)
+            sync_path(path.parent)
         finally:
             partial_path.unlink(missing_ok=True)
     typer.echo(f"Wrote {kind} {number} to {path} ({format_size(size)}, SHA-256 {digest}).")
