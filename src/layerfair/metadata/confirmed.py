@@ -9,10 +9,10 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
-from layerfair._support.quorum import get_minority_count
+from layerfair._support.quorum import get_majority_count
 from layerfair.errors import UnavailableError
 from layerfair.metadata.condition import MetadataCondition
-from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.etcd import AppliedStateReader, EtcdStore
 from layerfair.metadata.gateway import EtcdGateway, FutureRevisionError
 from layerfair.metadata.hedging import HedgedRequests, discard_task
 from layerfair.metadata.store import Entry, Range, Snapshot, Transaction, normalize_ranges
@@ -21,7 +21,10 @@ MIN_HEDGE_DELAY_SECONDS = 0.05
 
 
 class ConfirmedStore(EtcdStore):
-    """Each result of `read` and `commit` is equal on f + 1 members, and on at least two.
+    """Each result of `read` and `commit` is equal on a majority of members.
+
+    The peers are read without a Raft entry. That still exposes a member that has missed a write,
+    since the majority that confirmed the write includes one of them.
 
     `get_peer_store` returns the store of another server's member by that server's index.
     """
@@ -31,13 +34,13 @@ class ConfirmedStore(EtcdStore):
         gateway: EtcdGateway,
         condition: MetadataCondition,
         peer_indexes: list[int],
-        get_peer_store: Callable[[int], EtcdStore],
+        get_peer_store: Callable[[int], AppliedStateReader],
     ) -> None:
         super().__init__(gateway)
         self._condition = condition
         self._get_peer_store = get_peer_store
         self._peer_stores: set[EtcdStore] = set()
-        required_count = max(1, get_minority_count(1 + len(peer_indexes)))
+        required_count = get_majority_count(1 + len(peer_indexes)) - 1
         self._peer_requests = HedgedRequests(peer_indexes, required_count)
 
     async def read(self, *ranges: Range | str) -> Snapshot:
@@ -52,9 +55,10 @@ class ConfirmedStore(EtcdStore):
         start_time = time.monotonic()
         revision = await super().commit(transaction)
         ranges = normalize_ranges(transaction.puts or transaction.expected_revisions)
-        await self._confirm_snapshot(
-            ranges, self._read_outcome(transaction, ranges, revision), start_time
-        )
+        # A peer that has not yet applied the transaction would confirm that it had no effect.
+        needs_barrier = revision is None or not transaction.puts
+        outcome = self._read_outcome(transaction, ranges, revision)
+        await self._confirm_snapshot(ranges, outcome, start_time, needs_barrier)
         return revision
 
     async def close(self) -> None:
@@ -69,7 +73,11 @@ class ConfirmedStore(EtcdStore):
         return Snapshot(revision, {Range(entry.key): [entry] for entry in entries})
 
     async def _confirm_snapshot(
-        self, ranges: list[Range], read_local: Awaitable[Snapshot], start_time: float
+        self,
+        ranges: list[Range],
+        read_local: Awaitable[Snapshot],
+        start_time: float,
+        needs_barrier: bool = False,
     ) -> Snapshot:
         """Return the result of `read_local` once enough peers have confirmed it."""
         local_task, has_mismatch = asyncio.ensure_future(read_local), False
@@ -77,11 +85,11 @@ class ConfirmedStore(EtcdStore):
         async def confirm_on_peer(server_index: int) -> None:
             nonlocal has_mismatch
             self._peer_stores.add(peer := self._get_peer_store(server_index))
+            if needs_barrier:
+                await peer.apply_committed_entries()
             remote = await peer.read(*ranges)
             local = await asyncio.shield(local_task)
-            if remote.results != local.results and not await self._is_same_history(
-                ranges, local, peer, remote
-            ):
+            if not await self._is_same_history(ranges, local, peer, remote):
                 has_mismatch = True
                 raise UnavailableError(f"etcd at {peer.gateway.url} has other entries")
 
@@ -102,23 +110,22 @@ class ConfirmedStore(EtcdStore):
         return local_task.result()
 
     async def _is_same_history(
-        self, ranges: list[Range], local: Snapshot, peer: EtcdStore, remote: Snapshot
+        self, ranges: list[Range], local: Snapshot, peer: AppliedStateReader, remote: Snapshot
     ) -> bool:
-        """Return whether a write between the two reads explains their difference.
+        """Return whether the snapshots are equal, or a write between them explains the difference.
 
         Both revisions are compared, since a member that has missed a write agrees on the earlier.
         """
-        if local.revision == remote.revision:
-            return False
-        peer_task = asyncio.create_task(peer.read_committed_revision(local.revision, ranges))
         try:
+            if remote.results != local.results and remote.revision < local.revision:
+                remote = await peer.read_at_least(local.revision, ranges)
+            if remote.results == local.results or remote.revision == local.revision:
+                return remote.results == local.results
+            at_local_revision = await peer.read_committed_revision(local.revision, ranges)
             at_remote_revision = await self.read_committed_revision(remote.revision, ranges)
-            at_local_revision = await peer_task
         except FutureRevisionError:
             return False
-        finally:
-            discard_task(peer_task)
-        return (at_local_revision.results, at_remote_revision.results) == (
-            local.results,
-            remote.results,
+        return (
+            at_local_revision.results == local.results
+            and at_remote_revision.results == remote.results
         )

@@ -6,9 +6,11 @@ can return an overwritten value before 3.4.42, 3.5.28 and 3.6.9 (journal/lineari
 
 import asyncio
 import re
+import time
 from base64 import b64decode, b64encode
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
+from typing import ClassVar
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata.batching import Batcher
@@ -38,6 +40,7 @@ READ_TIMEOUT_SECONDS = 3.5
 """Covers a leader election. A read that takes longer is reported as unavailable."""
 LARGE_READ_TIMEOUT_SECONDS = 60.0
 RETRY_DELAY_SECONDS = 0.1
+FIRST_POLL_DELAY_SECONDS = 0.002
 MAX_READ_ATTEMPTS = 3
 MAX_BATCHED_RANGES = 32
 MAX_PAGE_SIZE = 4**6
@@ -49,6 +52,7 @@ MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 # no watch event, and needs no quota. The key is the byte 0xff, which no UTF-8 string contains.
 _NO_OP_DELETE: Json = {"key": "/w=="}
 _NO_OP_OPERATION: Json = {"request_delete_range": _NO_OP_DELETE}
+_NO_OP_RANGE: Json = {"key": "/w==", "serializable": True}
 # etcd's quota overlooks nested puts. It counts this one, in a branch that is never taken.
 _QUOTA_PUT: Json = {"request_put": {"key": "/w=="}}
 
@@ -65,9 +69,9 @@ def _encode_bounds(key_range: Range) -> Json:
 
 
 def _encode_range(key_range: Range, revision: int = 0) -> Json:
-    request = _encode_bounds(key_range)
+    request = _encode_bounds(key_range) | {"serializable": True}  # A no-op delete overrides this.
     if revision:
-        request |= {"revision": revision, "serializable": True, "limit": MAX_PAGE_SIZE}
+        request |= {"revision": revision, "limit": MAX_PAGE_SIZE}
     if key_range.keys_only:
         request["keys_only"] = True
     if key_range.count_only:
@@ -120,6 +124,9 @@ def parse_alarms(status: Json) -> list[str]:
 
 class EtcdStore:
     """Implements `MetadataStore`. Concurrent small reads of a process share one request."""
+
+    _ORDERING_OPERATION: ClassVar[Json] = _NO_OP_OPERATION
+    _ORDERING_REQUEST: ClassVar[tuple[str, Json]] = ("kv/deleterange", _NO_OP_DELETE)
 
     def __init__(self, gateway: EtcdGateway) -> None:
         self.gateway = gateway
@@ -232,13 +239,13 @@ class EtcdStore:
 
     async def _read_batch(self, requests: Sequence[list[Range]]) -> list[Snapshot]:
         unique_ranges = list({item for ranges in requests for item in ranges})
-        operations = [*map(_encode_range, unique_ranges), _NO_OP_OPERATION]
+        operations = [*map(_encode_range, unique_ranges), self._ORDERING_OPERATION]
         try:
             reply = await self.gateway.call("kv/txn", {"success": operations})
             revision = int(reply["header"]["revision"])
             results = _decode_ranges(unique_ranges, reply["responses"][:-1])
         except (ReplyTooLargeError, QuotaExceededError):
-            reply = await self.gateway.call("kv/deleterange", _NO_OP_DELETE)
+            reply = await self.gateway.call(*self._ORDERING_REQUEST)
             revision = int(reply["header"]["revision"])
             results = await self._fetch_at_revision(
                 unique_ranges, revision, REQUEST_TIMEOUT_SECONDS
@@ -306,6 +313,28 @@ class EtcdStore:
                         return
         except ReplyTooLargeError:
             yield Change((await self.read()).revision)
+
+
+class AppliedStateReader(EtcdStore):
+    """Reads what the member has applied so far. That needs no Raft entry, and can be outdated."""
+
+    _ORDERING_OPERATION: ClassVar[Json] = {"request_range": _NO_OP_RANGE}
+    _ORDERING_REQUEST = ("kv/range", _NO_OP_RANGE)
+
+    async def apply_committed_entries(self) -> None:
+        await self.gateway.call("kv/deleterange", _NO_OP_DELETE, READ_TIMEOUT_SECONDS)
+
+    async def read_at_least(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
+        """Wait until the member has applied `revision`, and return its latest state."""
+        deadline, delay = time.monotonic() + READ_TIMEOUT_SECONDS, FIRST_POLL_DELAY_SECONDS
+        while (snapshot := await self.read(*ranges)).revision < revision:
+            if time.monotonic() > deadline:
+                raise FutureRevisionError(
+                    f"etcd at {self.gateway.url} has not reached revision {revision}"
+                )
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, RETRY_DELAY_SECONDS)
+        return snapshot
 
 
 class _ReadFailedError(UnavailableError):

@@ -9,7 +9,7 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import MetadataStore
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.confirmed import ConfirmedStore
-from layerfair.metadata.etcd import EtcdStore
+from layerfair.metadata.etcd import AppliedStateReader, EtcdStore
 from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
 from layerfair.metadata.sqlite import SqliteStore
 from layerfair.tls.contexts import create_peer_client_context
@@ -59,10 +59,10 @@ def open_confirmed_store(config: ServerConfig, condition: MetadataCondition) -> 
     context = create_peer_client_context(config)
 
     @cache
-    def open_peer_store(url: str) -> EtcdStore:
-        return EtcdStore(EtcdGateway(url, context))
+    def open_peer_store(url: str) -> AppliedStateReader:
+        return AppliedStateReader(EtcdGateway(url, context))
 
-    def get_peer_store(server_index: int) -> EtcdStore:
+    def get_peer_store(server_index: int) -> AppliedStateReader:
         server = config.servers[server_index]  # A replacement changes its address.
         return open_peer_store(format_url(server.host, server.etcd_client_port))
 
