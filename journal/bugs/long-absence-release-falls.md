@@ -6,7 +6,8 @@
 - **Cause:** Training forgets absent groups, and a comparison cannot measure them. If they could evaluate, the fall would be 1.8.
   The margin that stands in for them expired after 15 candidates, a third of such an absence. It is also too small: about
   1 point for a group that was served well when it left, and that then loses 15.
-- **Fix:** The margin lasts for 80 candidates, as long as history. The fall is now 10.5 points. **Still open:** the margin's size.
+- **Fix:** The margin lasts for 80 candidates, as long as history. That lowered the fall to 10.5 points.
+  A [second fix](#a-margin-that-keeps-growing) lowers it to 7.7.
 - **Failed attempts:** Changes of the fall and of the last release's worst 10%, on seeds 9000-9009 or the first five:
 
   | Rule while worst-off members are absent | `long-absence`: fall | Last release | `wrong-labels`: last release |
@@ -18,11 +19,6 @@
 
   Counting members for 80 candidates, but delaying a release by at most 15, changed the fall by only -0.7 ± 0.4 on 20 seeds.
   The displacement against a member's stored update does not predict its loss: their rank correlation is -0.24.
-- **Promising, not adopted:** After ten missed candidates, the presumed loss grows by up to six distances to the median, and the margin
-  is at most two clear changes. Replayed on seeds 7000-7019, which chose the rule, the fall of 9.4 changes by -2.9 ± 0.9; on 7020-7027,
-  by -3.8 ± 2.1. The last release of `wrong-labels`, `deep`, `multiclass` and `fraud` is unchanged (six seeds), and the present members'
-  mean over a run falls by up to 0.3. It has not run on `wabash`, on real data or with attacks. Starting after six candidates costs
-  `deep` 0.8 ± 0.5, and a margin by member costs `wrong-labels` 1.4 to 9.5.
 - **No rule keeps both bounds:** Until a group returns, its absence for days equals a departure in everything that the servers
   receive. So a rule that protects it for n candidates also waits that long for a group that has left. The earlier 15 candidates are
   25 hours, and members stay away for days. A revocation ends the wait, whereas nothing replaces the protection. No fall at all would
@@ -47,3 +43,36 @@
   Not run: real data sets, attacks, late members and `five-weeks`.
 - **Test:** `test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time`. The open part is
   `test_release_keeps_the_worst_decile_while_groups_are_absent` in `tests/known_issues/test_open_policy_bugs.py`, an expected failure.
+
+## A margin that keeps growing
+
+- **Cause:** Each release pays only the margin's growth since the one before. The margin had nearly stopped growing after a few missed
+  candidates, and was 0 for a group at the median. So a series of releases, each with a tiny gain, took an absent group from 82 to 62.
+- **Fix:** The tenth with the longest absences is also presumed to lose a quarter of a point with each missed candidate after the second.
+  The margin is at most two clear changes. The stored state has no new field: an earlier release counts as made without such absences.
+- **Choice:** Replays of `decide_candidate` on recorded candidates, with 8 to 20 seeds from 7000 unless stated. The fall was 12.1.
+
+  | Presumed loss | `long-absence`: fall | Last release's worst 10%: `wabash-adamw` | `deep` | `wrong-labels` |
+  |---|---|---|---|---|
+  | Up to six distances to the median, after ten candidates | -5.2 ± 1.5 | 0.0 | -0.6 ± 0.4 | 0.0 |
+  | The same after two (four seeds in the last two columns) | -9.0 ± 1.6 | -2.5 ± 1.1 | -2.4 ± 0.8 | -10.3 ± 5.1 |
+  | Up to twice what a member has caught up with the median (likewise) | -7.4 ± 1.7 | -0.2 ± 0.2 | -3.3 ± 1.3 | -1.3 ± 1.4 |
+  | Half a point with each candidate | -7.7 ± 1.5 | -0.3 ± 0.7, but -1.4 ± 0.5 ten rounds earlier | -0.5 ± 0.4 | -0.5 ± 0.5 |
+  | **A quarter of a point** | -6.2 ± 1.4 | -0.3 ± 0.2 | -0.5 ± 0.4 | 0.0 |
+
+  The distance is largest for groups that are not learned yet, which have the least to lose. The chosen rule changes the last release of
+  `wabash` (two seeds), `drift` and `digits` (four) by at most 0.1. Where groups never return, its mean is 0.2 ± 0.1 lower.
+- **Check:** Whole paired runs on seeds from 7100, which chose nothing. The gain is smaller than in the replays, and under two standard errors.
+
+  | Task | Seeds | Fall | Last release: worst 10% | Its mean |
+  |---|---|---|---|---|
+  | `long-absence`, from a fall of 10.5 | 10 | -2.8 ± 1.6 | +2.4 ± 1.4 | +0.2 ± 0.1 |
+  | `deep` | 5 | -0.8 ± 0.8 | -0.4 ± 0.4 | -0.1 ± 0.1 |
+  | `wrong-labels` | 5 | 0.0 ± 0.1 | +0.4 ± 0.4 | 0.0 |
+  | `fraud` | 5 | -0.4 ± 0.3 | 0.0 | 0.0 |
+  | `multiclass` | 5 | +0.3 ± 0.3 | 0.0 | 0.0 |
+  | `drift-repeated`, `wabash-adamw` | 5, 3 | 0.0 | 0.0 | 0.0 |
+
+- **Still open:** On seed 9009, a group loses 16 points by its second missed candidate, when its absence is still an ordinary one.
+  Other falls come with a gain of the present members that exceeds the margin, as when another group returns.
+- **Test:** `test_slow_progress_is_not_released_while_a_well_served_group_is_absent`.

@@ -221,6 +221,35 @@ def test_absence_of_worst_off_members_delays_a_small_gain_for_a_bounded_time(abs
     assert decisions.decide_candidate(release + 0.02, release, range(10)).outcome == "won"
 
 
+@each_report
+@pytest.mark.parametrize("absent_score", [0.88, 0.92])
+def test_slow_progress_is_not_released_while_a_well_served_group_is_absent(absent_score, report):
+    release = np.where(np.arange(100) < 15, absent_score, 0.9)
+    decisions, outcomes = Decisions(release, report), []
+    for candidate in release + 0.0003 * np.arange(1, 61)[:, None]:
+        outcomes.append(decisions.decide_candidate(candidate, release, range(15)).outcome)
+        release = candidate if outcomes[-1] == "won" else release
+    assert "won" not in outcomes[2:]
+    assert decisions.decide_candidate(candidate, release).outcome == "won"
+
+
+@pytest.mark.parametrize(("absent_count", "gain"), [(15, 0.051), (60, 0.051), (5, 0.001)])
+def test_long_absence_delays_no_clear_gain_and_needs_more_than_the_outliers(absent_count, gain):
+    decisions = Decisions(release := np.full(100, 0.9))
+    for _ in range(70):
+        decisions.decide_candidate(release, release, range(absent_count))
+    assert decisions.decide_candidate(release + gain, release, range(absent_count)).outcome == "won"
+
+
+def test_members_that_attend_in_turn_delay_no_release_once_their_absences_are_constant():
+    decisions, outcomes = Decisions(release := np.full(140, 0.8)), []
+    for index in range(30):
+        absent = [i for i in range(70) if i % 14 != index % 14]
+        gain = 0.06 if index < 14 else 0.001
+        outcomes.append(decisions.decide_candidate(release + gain, release, absent).outcome)
+    assert set(outcomes) == {"won"}
+
+
 @pytest.mark.parametrize(("decline", "expected_indices"), [(0.02, []), (0.2, [1])])
 def test_only_a_lasting_clear_decline_restores_training_and_only_once(decline, expected_indices):
     decisions = Decisions(release := np.linspace(0.7, 0.9, 10))

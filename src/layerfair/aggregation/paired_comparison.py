@@ -23,6 +23,8 @@ _WORST_OFF_SHARE = 0.2
 MAX_MISSED_COUNT = 80
 # A member that has missed this many candidates is presumed to have lost half of what it will lose.
 _HALF_COST_MISSED_COUNT = 2
+# With each further candidate, it is presumed to lose this share of a clear change.
+_FORGETTING_RATE = 0.05
 # A change of a score by this much is clear, and so is a change of the loss by half.
 _CLEAR_CHANGE = 0.05
 # A smaller difference of scores is a rounding error.
@@ -179,17 +181,25 @@ def compute_reported_gains(pairs: ScorePairs) -> tuple[float, float]:
     return float(pairs.gains.mean()), float(worst_gains.mean())
 
 
-def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int) -> float:
+def estimate_absence_cost(
+    members: Mapping[str, MemberScore], outlier_limit: int, clear_change: float
+) -> float:
     """Return how much the worst tenth's score is presumed to have lost because members are absent.
 
     Training forgets absent members: fastest at first, and most of all those that it served worst.
-    Each is presumed to lose up to half of its distance to the median score again.
+    Each is presumed to lose up to half of its distance to the median score again. The tenth with
+    the longest absences also loses at a constant rate, whatever its scores were.
     """
     scores, missed_counts = np.array([(m.smoothed, m.missed_count) for m in members.values()]).T
+    missed_counts *= missed_counts <= MAX_MISSED_COUNT
     distances = np.maximum(0, np.median(scores) - _winsorize_values(scores, outlier_limit))
     shares = missed_counts / (missed_counts + _HALF_COST_MISSED_COUNT) / 2
-    costs = distances * shares * (missed_counts <= MAX_MISSED_COUNT)
-    return float(np.sort(costs)[:-outlier_limit].sum() / (len(costs) * _WORST_OFF_SHARE / 2))
+    decile_size = len(scores) * _WORST_OFF_SHARE / 2
+    initial_cost = np.sort(distances * shares)[:-outlier_limit].sum() / decile_size
+    decile_count = math.ceil(len(scores) / 10)
+    longest_counts = np.sort(missed_counts)[:-outlier_limit][-decile_count:]
+    excess_count = np.maximum(0, longest_counts - _HALF_COST_MISSED_COUNT).sum() / decile_count
+    return float(initial_cost + _FORGETTING_RATE * clear_change * excess_count)
 
 
 def estimate_unserved_gain(

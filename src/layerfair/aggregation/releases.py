@@ -181,8 +181,10 @@ def _compare_models(
         if pairs.metric != state.metric:
             state = replace(state, metric=pairs.metric, members={}, absence_cost=0.0)
         state = replace(state, members=record_scores(state.members, pairs))
-        absence_cost = estimate_absence_cost(state.members, outlier_limit)
-        margin = max(0.0, absence_cost - state.absence_cost)
+        clear_change = compute_clear_change(pairs)
+        absence_cost = estimate_absence_cost(state.members, outlier_limit, clear_change)
+        # Absent members do not delay a gain that is clear both overall and for the worst-off.
+        margin = min(max(0.0, absence_cost - state.absence_cost), 2 * clear_change)
         margin *= state.delayed_count < MAX_MISSED_COUNT
         credit = estimate_unserved_gain(pairs, state.members, outlier_limit, margin)
         if result is None:
@@ -301,7 +303,7 @@ def _compare_scores(
         reason = f"{subject} is worse for the worst-off"
         return _Result(False, reason + f" {_ADJUSTMENT}" * (reported_worst >= 0))
     if total > noise:
-        reason = f"{subject} is only slightly better, and worst-off members are absent"
+        reason = f"{subject} is only slightly better, and members are absent"
         return _Result(False, reason, is_delayed=True)
     return _Result(False, f"{subject} is no better beyond noise") if total else None
 
