@@ -3,9 +3,10 @@
 - **Found by:** a model tester of the clients.
 - **Symptom:** With `min_updates = 3`, two members uploaded their training of a version that a rollback had discarded. The round closed,
   rejected both, and published a step from the third update alone. The guard's restores did the same.
-- **Cause:** The schedule counted admissions, and only the plan after the close looked at their base versions.
-- **Fix:** While a discarded version is within `max_staleness`, the count leaves out the updates that were trained on one.
-- **Rejected:** Refusing such uploads misses those that arrive while the restoring round is computed.
-- **Cost:** In those rounds, each read of the state reads all admissions instead of their count. Such an update stays `pending`
-  until enough others have arrived.
-- **Test:** `tests/coordinator/test_guard_inputs.py::test_updates_of_discarded_versions_do_not_count_toward_min_updates`
+- **Cause:** The schedule counts admissions, and only the plan after the close looks at their base versions.
+- **Failed attempt:** Leaving such updates out of the count (17d26e9). A loop with `round_count` waits for its update's round before it trains
+  again, so the round and its members waited for each other for ever. An existing test showed that stall, and was wrongly adapted. A tester of the
+  fix found it, and both the change and the test's edit are undone.
+- **Fix:** The round closes as before. If fewer than `min_updates` of its updates apply, it rejects them all and publishes the same weights.
+- **Cost:** Those members lose one training, and their history until their next update.
+- **Test:** `tests/coordinator/test_guard_inputs.py::test_round_after_a_rollback_closes_and_aggregates_no_fewer_than_min_updates`

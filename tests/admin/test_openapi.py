@@ -133,7 +133,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.send_json(
         "PATCH", "/v1/admin/settings?request_id=a", {"paused": True, "release_interval": 1}
     )
-    model = initial_model = member.fetch_model()
+    model = member.fetch_model()
     other.put_evaluation(model)
     revoked.put_update("rejected", model)
     member.put_update("first", model)
@@ -189,7 +189,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     admin.request("GET", "/v1/admin/versions/0/schema")
     admin.request("GET", "/metrics")
     member.fetch_model(1)  # Nobody evaluates this version, so the next round stays closed.
-    closed = member.put_update("second", initial_model).json["round_number"]
+    closed = member.put_update("second", model).json["round_number"]
     wait_until(lambda: admin.get_json("/v1/status")["open_round"] > closed)
     admin.request("POST", f"/v1/admin/rounds/{closed}/reject")
     unchanged = {"credential_hash": hash_credential(admin.kit.credential)}

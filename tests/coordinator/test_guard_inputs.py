@@ -92,7 +92,7 @@ def test_early_close_aggregates_no_update_if_its_reason_disappears(tmp_path, mon
     assert (report["update_count"], receipt["state"]) == (0, "rejected")
 
 
-def test_updates_of_discarded_versions_do_not_count_toward_min_updates(cluster):
+def test_round_after_a_rollback_closes_and_aggregates_no_fewer_than_min_updates(cluster):
     members, admin = connect_members(cluster), RawApi(cluster.admin_kit)
 
     def evaluate_next_version(version):
@@ -109,9 +109,10 @@ def test_updates_of_discarded_versions_do_not_count_toward_min_updates(cluster):
     restored = evaluate_next_version(1)
     for member, base in zip(members, (discarded, discarded, restored), strict=True):
         assert member.put_update("second", base).status == 200
-    status = admin.get_json("/v1/status")
-    assert (status["open_round"], status["update_count"]) == (3, 1)
-    for member in members[:2]:
-        assert member.put_update("third", restored).status == 200
-    evaluate_next_version(2)
-    assert admin.wait_for_report(3)["update_count"] == 3
+    unchanged = evaluate_next_version(2)  # Members with a round_count wait for this version.
+    assert (admin.wait_for_report(3)["update_count"], unchanged.digest) == (0, restored.digest)
+    assert "min_updates" in members[2].get_json("/v1/updates/second")["reason"]
+    for member in members:
+        assert member.put_update("third", unchanged).status == 200
+    evaluate_next_version(3)
+    assert admin.wait_for_report(4)["update_count"] == 3

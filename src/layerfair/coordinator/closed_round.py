@@ -35,7 +35,7 @@ from layerfair.storage.layout import ObjectReference
 _LOSS_CONFIRMATION_COUNT = 3
 _REVOCATION_RANGES = (keys.REVOCATIONS, keys.build_range(keys.MEMBERS))
 _LOSS_REASON = "this member's stored data was damaged on more than a minority of servers"
-_EARLY_CLOSE_REASON = "the regression guard closed the round with fewer updates than min_updates"
+_TOO_FEW_REASON = "fewer than min_updates of the round's updates could be applied"
 
 
 @dataclass(frozen=True)
@@ -80,12 +80,13 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
         record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
-    if record.is_closed_by_guard:
-        # An update or a revocation since the guard's check may have cancelled the restore.
+    if record.is_closed_by_guard or any(previous.is_discarded(u.base_version) for u in updates):
+        # An update or a revocation since the guard's check may have cancelled the restore. Updates
+        # of discarded versions count toward the close, because their members may wait for it.
         remaining = _remove_members(record, removal_reasons.keys())
         applied = plan_closed_round(remaining, checkpoint, updates).updates
-        if len(applied) < int(record.round_settings["min_updates"]):
-            removal_reasons |= {update.member_id: _EARLY_CLOSE_REASON for update in applied}
+        if len(applied) < int(record.round_settings.get("min_updates", 1)):
+            removal_reasons |= {update.member_id: _TOO_FEW_REASON for update in applied}
     record = _remove_members(record, removal_reasons.keys())
     revisions = (get_revision(snapshot, key) for key in (rejections_key, keys.REVOCATIONS))
     return ClosedRound(record, updates, checkpoint, removal_reasons, *revisions)

@@ -54,13 +54,9 @@ class RoundStateReader:
         self._prefetched = (admissions, evaluations, *_list_count_ranges(number + 1, version + 1))
         if admissions not in prefetched or evaluations not in prefetched:
             counts = await metadata.read(admissions, evaluations)
-        settings, audit_revision = get_settings(snapshot), get_revision(snapshot, keys.AUDIT_COUNT)
-        update_count, min_base = counts.count(admissions.key), number - 1 - settings.max_staleness
-        if update_count and any(last >= min_base for _, last in published.discarded_versions):
-            update_count = await self._count_applicable_updates(number, audit_revision, published)
-        elif update_count:
-            revoked_count = await self._count_revoked_updates(number, audit_revision)
-            update_count -= min(update_count, revoked_count)
+        if update_count := counts.count(admissions.key):
+            revision = get_revision(snapshot, keys.AUDIT_COUNT)
+            update_count -= min(update_count, await self._count_revoked_updates(number, revision))
         evaluation_count = counts.count(evaluations.key)
         # The counts are compared first, because they are far cheaper to read than the member IDs.
         have_participants_evaluated = (
@@ -70,7 +66,7 @@ class RoundStateReader:
         )
         replacement = find_record(snapshot, keys.REPLACEMENT, Replacement)
         state = RoundState(
-            settings=settings,
+            settings=get_settings(snapshot),
             open_round=open_round,
             published=published,
             committed_version=committed_version,
@@ -85,35 +81,16 @@ class RoundStateReader:
         )
         return state, snapshot
 
-    async def _read_revoked_ids(self, audit_revision: int) -> frozenset[str]:
+    async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
+        """Only a re-enrolled member can change the result while the arguments stay the same."""
         cached_revision, revoked_ids = self._revoked_ids
         if cached_revision != audit_revision:
             revoked_ids = await read_revoked_ids(self.metadata)
             self._revoked_ids = audit_revision, revoked_ids
-        return revoked_ids
-
-    async def _read_admissions(self, round_number: int) -> list[Update]:
-        admissions = keys.build_range(keys.ADMISSIONS, round_number)
-        return list_records(await self.metadata.read(admissions), admissions.key, Update)
-
-    async def _count_applicable_updates(
-        self, round_number: int, audit_revision: int, published: Published
-    ) -> int:
-        """Read every update, since any may have been trained on a discarded version."""
-        revoked_ids = await self._read_revoked_ids(audit_revision)
-        return sum(
-            not (
-                u.is_revoked or u.member_id in revoked_ids or published.is_discarded(u.base_version)
-            )
-            for u in await self._read_admissions(round_number)
-        )
-
-    async def _count_revoked_updates(self, round_number: int, audit_revision: int) -> int:
-        """Only a re-enrolled member can change the result while the arguments stay the same."""
-        revoked_ids = await self._read_revoked_ids(audit_revision)
         cached_inputs, count, replaceable_keys = self._revoked_admissions
         if cached_inputs != (inputs := (round_number, audit_revision)):
-            updates = await self._read_admissions(round_number)
+            admissions = keys.build_range(keys.ADMISSIONS, round_number)
+            updates = list_records(await self.metadata.read(admissions), admissions.key, Update)
             count = sum(update.member_id in revoked_ids for update in updates)
             replaceable_keys = tuple(
                 keys.build_key(keys.ADMISSIONS, round_number, update.member_id)
