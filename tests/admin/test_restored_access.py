@@ -52,8 +52,8 @@ def test_revoked_credentials_stay_revoked(cluster, tmp_path, older_input):
         ("copy rotate backup", 1),
         ("backup rotate copy", 1),
         ("rotate backup rotate copy", 2),
-        # These two cannot be distinguished, so only the restore's own credential is valid.
-        ("rotate copy rotate backup", None),
+        ("rotate copy rotate backup", 2),  # The backup has retired the copy's credential.
+        # A backup of 0.3 retires none, so the copy's may be older: only the restore's own is valid.
         ("rotate rotate backup rotate copy", None),
     ],
 )
