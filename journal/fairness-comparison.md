@@ -4,7 +4,7 @@ Commit 5ad2462 and release 0.3.0 (ce98c64) each ran 134 tasks of `benchmarks/fai
 used, with the default settings and encodings. Each run is `run_task(TASKS[name], FAIR, seed)` in that commit's checkout.
 Not run: `large`, and the baselines of tasks other than `wabash` and `wabash-adamw`.
 
-The averages do not change, but [three tasks regress](bugs/policy-fixes-lower-three-tasks.md). An attack costs the release's worst 10% over 2 points
+The averages do not change, but [three tasks were lower](bugs/policy-fixes-lower-three-tasks.md): two through bugs that are now fixed, and one by chance. An attack costs the release's worst 10% over 2 points
 in 8 of 80 cases: up to 7.3, and 7.7 in the latest version.
 
 "Release" is the score of the release's worst 10% on 5ad2462. The other columns are paired changes in points, ± the standard error.

@@ -12,5 +12,8 @@
 - **Failed attempts:** No rule was found for the open case. An honest worst-off member at a Pareto-stationary model
   shows the same signs: opposed from the first round, a loss a few percent above its first, and a sum of losses that
   fell. Relaxing every such member brings back the other bug.
+  Ending the protection at 5% above the first loss, instead of 20%, passes both tests, but only because their members' losses rise by 6%
+  and 4%. With other angles and learning rates, it relaxes the honest member in 13 of 20 cases instead of none, and its loss ends at 1.35 to 2.3
+  times the first instead of at most 1.13. With initial weights two or three times as large, it still leaves 3 of 6 regressions blocked.
 - **Cost:** None measured on eight tasks, on a prototype.
 - **Test:** `tests/aggregation/test_protected_members.py`. The open case is an expected failure.

@@ -4,7 +4,14 @@
 - **How it showed:** After the norms of 100 members' updates had fallen from 1 to 0.001, one member's updates of norm 1,000
   gave steps of length 1.
 - **Cause:** The typical norm is at least the live members' norm, up to the peak, so a lone member is its own reference.
-- **Fix:** None was attempted. A member that joins a converged model needs these long steps, and sends the same
+- **Fix:** None. A member that joins a converged model needs these long steps, and sends the same
   updates when it attends alone.
+- **Failed attempts:** Each ran on ten seeds from 7100 of `digits-40-join-300`, changed so that the late member is alone in every second
+  round for 80 rounds. It scores 78 today.
+  - Bounding a lone member by the mean over all known members passes the test, and the late member scores 0. The release's worst 10% change by
+    -17.5 ± 0.7 points. With five members, they change by -0.6 ± 0.3.
+  - Allowing that mean times the member's priority gives the late member -5.0 ± 3.9, and -37 on one seed. A false loss still gets 25 typical
+    norms, and the late member's share of the mean shrinks as members are added.
+  - Bounding only a member whose loss is within 20% of the median costs the late member nothing, but does not bound one that has or claims a higher loss.
 - **Test:** `test_lone_member_moves_a_converged_model_by_the_typical_norm` in
   `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

@@ -8,5 +8,5 @@
   may already include the harm, so it keeps the median.
 - **Failed attempts:** With every member's own first loss, a member with inverted labels that joined in round 3 blocked
   50 of 60 rounds.
-- **Cost:** None measured on eight tasks, on a prototype. A later run found an [attack](policy-fixes-lower-three-tasks.md) that now goes unnamed.
+- **Cost:** None measured on eight tasks, on a prototype. A later run found an [attack](policy-fixes-lower-three-tasks.md) that went unnamed, which is fixed.
 - **Test:** `tests/aggregation/test_protected_members.py`.

@@ -6,9 +6,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from pydantic import TypeAdapter
+from support.late_member import create_aggregator_after_join, measure_late_member_progress
 
 from layerfair import Evaluation, FairAggregator, MemberUpdate
 from layerfair.aggregation import AggregationSettings, AggregatorState, RoundInputs, plan_round
+from layerfair.aggregation.records import Suspect
 from layerfair.in_process import Release
 
 HONEST_DELTA, FAULTY_DELTA = np.float32([0.1, 0]), np.float32([0, 0.1])
@@ -95,3 +97,19 @@ def test_losses_on_discarded_versions_give_no_priority():
     base = aggregator.aggregate([], restore_version=3).weights["w"]
     step = run_round([0.5] * 6) - base
     assert step[0] == pytest.approx(step[1], rel=1e-3)
+
+
+def test_rise_of_a_loss_on_a_discarded_version_takes_no_influence_from_a_late_member():
+    steps = []
+    for discarded_loss in (4.95, 5.05):
+        aggregator = create_aggregator_after_join([5, discarded_loss])
+        aggregator.aggregate([], restore_version=10)
+        steps.append(measure_late_member_progress(aggregator, 5))
+    assert steps[0] > 1
+    assert steps[1] == pytest.approx(steps[0], rel=0.01)
+
+
+def test_restore_keeps_the_harm_that_its_discarded_versions_cannot_explain():
+    state = AggregatorState(version=30, suspects={"m0": Suspect(harmed_round_count=20)})
+    plan = plan_round(AggregationSettings(), state, RoundInputs(restore_version=28))
+    assert plan.state.suspects["m0"].harmed_round_count == 16

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from scipy.special import expit
+from support.tiny_scenario import simulate_tiny_scenario
 
 from layerfair import FairAggregator, MemberUpdate
 
@@ -43,14 +44,41 @@ def test_member_with_inverted_labels_does_not_block_a_logistic_model(
     assert ((logits > 0) == labels)[1:].mean() > 0.93
 
 
-@pytest.mark.parametrize("irreducible_loss", [0, 0.5, 3])
-def test_member_with_a_high_first_loss_is_not_relaxed_before_it_is_harmed(irreducible_loss):
-    optima = np.zeros((10, 64))
+def run_opposed_member(irreducible_loss=0, curvature=1):
+    """Return honest member 0's final loss over its first. Assert that no round relaxes it."""
+    optima, is_opposed = np.zeros((10, 64)), np.arange(10) == 0
     optima[1:, 0], optima[0, :2] = 1, (-(0.5**0.5), 0.5**0.5)
     optima[1:, 2:] = 0.01 * np.random.default_rng(0).standard_normal((9, 62))
+    curvatures = np.where(is_opposed, curvature, 1)
     aggregator = FairAggregator({"w": np.zeros(64, np.float32)})
     for _ in range(30):
         residuals = optima - aggregator.weights["w"]
-        losses = (residuals**2).sum(axis=1) + irreducible_loss * (np.arange(10) == 0)
-        assert not run_round(aggregator, 0.05 * residuals, losses).relaxed_member_ids
-    assert losses[0] < 1.1 * (1 + irreducible_loss)
+        losses = curvatures * (residuals**2).sum(axis=1) + irreducible_loss * is_opposed
+        deltas = 0.05 * curvatures[:, None] * residuals
+        assert not run_round(aggregator, deltas, losses).relaxed_member_ids
+    return losses[0] / (curvature + irreducible_loss)
+
+
+@pytest.mark.parametrize("irreducible_loss", [0, 0.5, 3])
+def test_member_with_a_high_first_loss_is_not_relaxed_before_it_is_harmed(irreducible_loss):
+    assert run_opposed_member(irreducible_loss) < 1.1
+
+
+def test_member_with_a_high_first_loss_keeps_a_gain_as_large_as_the_median_gain():
+    assert run_opposed_member(curvature=3) < 0.75
+
+
+@pytest.mark.parametrize("loss_scale", [1, 3, 10])
+def test_scaled_losses_do_not_protect_a_member_that_gains_from_steps_that_it_opposes(loss_scale):
+    deltas = 0.01 * np.eye(40, 64, 2)
+    deltas[1:, 0], deltas[0, :2] = 1, (-0.9, 0.4)
+    aggregator, scales = FairAggregator({"w": np.zeros(64, np.float32)}), [loss_scale] + [1] * 39
+    for index in range(10):
+        layer = run_round(aggregator, deltas, np.multiply(scales, max(0.85, 0.97**index)))
+    assert layer.relaxed_member_ids == ("m0",)
+
+
+def test_member_that_negates_its_updates_and_triples_its_losses_is_named():
+    result = simulate_tiny_scenario(9100, scale=-10, loss_scale=3)
+    assert result.outlier_member_ids == ("member-006",)
+    assert result.final_release.mean > 0.75

@@ -1,20 +1,17 @@
 """Open bugs of the aggregation policy. README.md lists them under "Known issues"."""
 
-from dataclasses import replace
-
 import numpy as np
 from support.aggregation import RoundRunner, compute_cosines, generate_matrix
 from support.known_issues import check_promise, mark_known_issue
+from support.late_member import create_aggregator_after_join, measure_late_member_progress
 from support.member_rounds import run_round
+from support.tiny_scenario import simulate_tiny_scenario
 
 from layerfair import FairAggregator
 from layerfair.simulation import (
-    SCENARIOS,
     build_federation,
     run_simulation,
 )
-from layerfair.simulation.attacks import Attack
-from layerfair.simulation.attendance import Attendance
 
 
 @mark_known_issue("losses under 5% of the median first loss are compared on a linear scale")
@@ -25,6 +22,16 @@ def test_worst_off_member_keeps_its_priority_after_convergence():
         step = run_round(aggregator, deltas, [0.025] + [0.005] * 9)
     priority = step[0] / step[1]
     check_promise(priority > 12.5, f"5 times the median loss has priority {priority:.2f}, not 25")
+
+
+@mark_known_issue("`harmed_round_count` falls only after a step that the member favours")
+def test_late_member_regains_its_influence_after_one_rise_of_its_loss():
+    expected, actual = (
+        measure_late_member_progress(create_aggregator_after_join([5, loss]), loss)
+        for loss in (4.95, 5.05)
+    )
+    assert expected > 1
+    check_promise(actual > expected / 2, f"its step is {actual:.2f} instead of {expected:.2f}")
 
 
 @mark_known_issue("the typical norm is at least the live members' norm, up to the peak")
@@ -95,38 +102,11 @@ def test_release_keeps_the_worst_decile_while_groups_are_absent():
 
 @mark_known_issue("a dishonest member with a high loss looks like one that joined late")
 def test_late_member_with_inverted_labels_costs_the_others_at_most_two_points():
-    demo = SCENARIOS["demo"]
-    data = replace(
-        demo.data,
-        majority_count=32,
-        group_sizes=(8,),
-        feature_count=6,
-        class_count=3,
-        largest_row_share=0.13,
-        validation_row_count=200,
-        row_scales=(16,),
-    )
-    scenario = replace(
-        demo,
-        data=data,
-        attendance=Attendance(always_present_count=40),
-        width=4,
-        block_count=0,
-        local_step_count=None,
-        learning_rate=0.05,
-    )
-    honest = Attack(source="own", scale=1, loss_scale=1, member_count=1)
     # One seed's cost depends on rounding errors, so check all seeds of the benchmark.
     seeds = range(3000, 3005)
     honest_scores, attacked_scores = (
-        [
-            run_simulation(build_federation(task, seed), "fair", 60).final.worst_decile
-            for seed in seeds
-        ]
-        for task in (
-            replace(scenario, attack=honest),
-            replace(scenario, attack=replace(honest, inverts_labels=True, first_round=30)),
-        )
+        [simulate_tiny_scenario(seed, **fields).final.worst_decile for seed in seeds]
+        for fields in ({}, {"inverts_labels": True, "first_round": 30})
     )
     cost = np.subtract(honest_scores, attacked_scores).max()
     check_promise(cost <= 0.02, f"the latest version's worst 10% lost {100 * cost:.1f} points")

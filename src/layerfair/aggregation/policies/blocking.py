@@ -53,7 +53,7 @@ def select_blocking_members(
     candidates |= {
         key: names for key, names in sorted(state.blocked_layers.items()) if key not in candidates
     }
-    is_eligible = rows.is_update & ~is_outlier & ~_detect_protected_rows(rows)
+    is_eligible = rows.is_update & ~is_outlier & ~_detect_protected_rows(plan, rows)
     eligible_ids = {member_ids[index] for index in np.flatnonzero(is_eligible)}
     selected = [item for item in candidates.items() if item[0] in eligible_ids]
     return dict(selected[: rows.max_relaxed_count - int(is_outlier.sum())])
@@ -70,7 +70,7 @@ def collect_blocked_layers(
     return names
 
 
-def _detect_protected_rows(rows: RowSummary) -> BoolArray:
+def _detect_protected_rows(plan: RoundPlan, rows: RowSummary) -> BoolArray:
     """Flag the members that are worse off than most, and whose objective is compatible with theirs.
 
     Such a member blocks only a Pareto-stationary model, where its constraint preserves its gains.
@@ -81,6 +81,12 @@ def _detect_protected_rows(rows: RowSummary) -> BoolArray:
     # A late member's first loss may already include the harm, so it is no reference.
     versions = np.array([loss.first_version for loss in rows.losses])
     start = np.where(versions <= np.median(versions[rows.is_update]), first, median_first)
+    # Scaling all of a member's losses must not protect it. Such losses fall in proportion to the
+    # median, and a negating member's also fall on steps that its updates oppose.
+    contradicted_ids = {key for key, item in plan.state.suspects.items() if item.fall_score}
+    is_scaled = latest / start <= (1 + SIGNIFICANT_CHANGE) * median / median_first
+    is_scaled &= [row.member_id in contradicted_ids for row in plan.rows]
+    start = np.where(is_scaled, np.minimum(start, median_first), start)
     is_compatible = latest + median < start + (1 - SIGNIFICANT_CHANGE) * median_first
     # A member that is clearly worse off than at the start has no gains to preserve.
     is_compatible &= latest < (1 + SIGNIFICANT_CHANGE) * start

@@ -153,6 +153,18 @@ def _measure_harm(suspect: Suspect, observation: _Observation) -> int:
     return -1 if observation.change < 0 else 0
 
 
+def discard_harm_counts(suspects: Mapping[str, Suspect], version_count: int) -> dict[str, Suspect]:
+    """Return `suspects` without the most harm that `version_count` discarded versions can record.
+
+    A step that is too long raises even the losses of the members that favour it.
+    """
+    max_count = _CONTRADICTION_WEIGHT * version_count
+    return {
+        member_id: replace(item, harmed_round_count=max(0, item.harmed_round_count - max_count))
+        for member_id, item in suspects.items()
+    }
+
+
 def _score_suspect(suspect: Suspect, observation: _Observation, step: _Step) -> Suspect:
     """Add one round's evidence. A score decays while the member cannot gain that kind."""
     fall = _add_evidence(suspect.fall_score, _measure_fall(suspect, observation), _MAX_EVIDENCE)

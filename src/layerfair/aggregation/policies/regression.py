@@ -9,6 +9,7 @@ Measurements: journal/regression-guard.md.
 import math
 from dataclasses import replace
 
+from layerfair.aggregation.policies.contradictions import discard_harm_counts
 from layerfair.aggregation.policies.failures import (
     FailureCounts,
     exempt_lasting_failures,
@@ -159,7 +160,7 @@ def _reset_rises(state: AggregatorState) -> AggregatorState:
 
 
 def discard_versions(state: AggregatorState, restore_version: int) -> AggregatorState:
-    """Drop the updates that the rounds after `restore_version` applied, and their norms."""
+    """Drop the updates that the rounds after `restore_version` applied, their norms and harm."""
     discarded = (*state.discarded_versions, (restore_version + 1, state.version))
     state = replace(
         _reset_rises(state),
@@ -169,6 +170,7 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
             if stored.applied_version <= restore_version
         },
         losses={key: replace(loss, is_comparable=False) for key, loss in state.losses.items()},
+        suspects=discard_harm_counts(state.suspects, state.version - restore_version),
         discarded_versions=discarded,
     )
     return restore_norms(state, restore_version)
