@@ -180,6 +180,48 @@ def test_only_rounding_errors_of_a_merge_may_change_a_frozen_weight(tmp_path, mo
                 model.weight.data += 1e-4
 
 
+class GuardedSequential(nn.Sequential):
+    """Returns early if its own flag has the mode, and negates a weight otherwise."""
+
+    def train(self, mode=True):
+        if mode == self.training:
+            return self
+        self[-1].weight.data.neg_()
+        return super().train(mode)
+
+
+class FusingSequential(nn.Sequential):
+    def train(self, mode=True):
+        super().train(mode)
+        self.fused = mode or [torch.nn.utils.fusion.fuse_linear_bn_eval(self[0], self[1])]
+        return self
+
+
+class ModelessSequential(nn.Sequential):
+    def train(self):
+        return super().train(True)
+
+    def eval(self):
+        return super().train(False)
+
+
+@pytest.mark.parametrize("module_class", [GuardedSequential, FusingSequential, ModelessSequential])
+@pytest.mark.parametrize("is_evaluated_last", [False, True])
+def test_train_in_the_body_reaches_the_children_of_an_override(
+    tmp_path, module_class, is_evaluated_last
+):
+    model = module_class(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 2))
+    with create_cluster(tmp_path, model) as cluster:
+        model[2].bias.requires_grad_(False)
+        for _ in adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, round_count=2):
+            model.train()
+            assert all(module.training for module in model.modules())
+            train(model)
+            model[2].bias.add_(0.01)
+            if is_evaluated_last:
+                model.eval()
+
+
 def test_a_failed_load_leaves_an_adapter_merged(tmp_path):
     model = FlagKeyedLinear(8, 2)
     with create_cluster(tmp_path, model) as cluster:
@@ -296,6 +338,37 @@ def test_a_trace_of_other_training_noise_is_refused(request, name, noise_name):
 def test_a_graph_that_reads_its_mode_is_evaluated(convert):
     model = nn.Sequential(nn.Dropout(), nn.BatchNorm1d(8), create_model())
     assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
+
+
+class FeatureMask(nn.Module):
+    def forward(self, features):
+        return features * (torch.rand_like(features) > 0.1)
+
+
+class AugmentedModel(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.augment, self.head = FeatureMask(), create_model()
+
+    def forward(self, features):
+        return self.head(self.augment(features) if self.training else features)
+
+
+class FunctionalAttention(nn.MultiheadAttention):
+    def forward(self, x):
+        projections = (self.in_proj_weight, self.in_proj_bias, None, None, False, self.dropout)
+        return nn.functional.multi_head_attention_forward(
+            x, x, x, 8, 1, *projections, self.out_proj.weight, None, training=self.training
+        )[0]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_graph_whose_noise_is_disabled_in_evaluation_mode_is_evaluated():
+    for model, convert in (
+        (AugmentedModel(), torch.jit.script),
+        (FunctionalAttention(8, 1, dropout=0.1).eval(), torch.fx.symbolic_trace),
+    ):
+        assert evaluate(convert(model)).loss == pytest.approx(evaluate(model).loss)
 
 
 def test_an_exported_module_joins_the_loop(tmp_path):

@@ -308,3 +308,32 @@ def test_a_late_training_that_is_applied_after_a_rollback_to_its_base_is_kept(tm
         client.fetch_model(after_version=3, timeout=60)
         assert train_rounds(kit_directory, [0.75]) == [0.625]
         assert wait_until(lambda: client.get_report(4))["update_count"] == 1
+
+
+def test_a_training_is_kept_if_a_restored_backup_applies_its_update(tmp_path):
+    with create_cluster(tmp_path, release_approval="manual") as cluster:
+        train_rounds(kit_directory := cluster.member_kits["a"], [0.5])
+        run_command(cluster.admin_kit, "cluster", "pause")
+        train_late(kit_directory, 0.625, lambda: None)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    with (
+        restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored,
+        Client(kit_directory) as client,
+    ):
+        client.submit_evaluation(base := client.fetch_model(), evaluate(create_model()))
+        run_command(restored.admin_kit, "cluster", "resume")
+        client.fetch_model(after_version=base.version, timeout=60)
+        assert train_rounds(kit_directory, [0.75]) == [0.625]
+
+
+def test_without_the_discarded_file_an_undone_rollback_loses_one_training(tmp_path):
+    with (
+        create_cluster(tmp_path, release_approval="manual") as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625])
+        roll_back(cluster, client, 1)
+        train_rounds(kit_directory, [0.125])
+        next(kit_directory.rglob("discarded-*")).unlink()
+        roll_back(cluster, client, 3)
+        assert train_rounds(kit_directory, [0.75]) == [0.5]

@@ -20,7 +20,7 @@ class Lineage:
     round_by_base_version: dict[int, int]
     """The rounds of late updates. Any other update is in the round after its base version."""
 
-    def includes_training(self, base_version: int) -> bool:
+    def _includes_round(self, base_version: int) -> bool:
         """Return whether the round of the training on `base_version` is an ancestor, or pending."""
         number = self.round_by_base_version.get(base_version, base_version + 1)
         return number > self.version or any(number in versions[1:] for versions in self.ranges)
@@ -29,6 +29,9 @@ class Lineage:
         """Return whether `version` is an ancestor, and was loaded with no discarded training."""
         is_affected = any(version in versions for versions in self._affected_ranges)
         return self._is_ancestor(version) and not is_affected
+
+    def includes_trained_state(self, version: int) -> bool:
+        return self.includes_evaluated_state(version) and self._includes_round(version)
 
     def _is_ancestor(self, version: int) -> bool:
         return any(version in versions for versions in self.ranges)
@@ -39,7 +42,7 @@ class Lineage:
         return [
             range(base_version + 1, number)
             for base_version, number in self.round_by_base_version.items()
-            if self._is_ancestor(base_version) and not self.includes_training(base_version)
+            if self._is_ancestor(base_version) and not self._includes_round(base_version)
         ]
 
 

@@ -7,7 +7,7 @@ in `discarded-N`, from which a later rollback can recover it.
 
 import logging
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,8 +15,9 @@ import numpy as np
 
 from layerfair.client.api import Client
 from layerfair.client.download import Model
-from layerfair.client.lineage import read_lineage
+from layerfair.client.lineage import read_lineage, record_update_round
 from layerfair.client.local_model import LocalModel
+from layerfair.client.outbox import get_update_id
 from layerfair.client.saved_weights import read_saved_weights, save_weights
 from layerfair.client.staged_tensors import commit_staged_tensors
 from layerfair.client.state import lock_state
@@ -37,6 +38,8 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
         return
     directory, status = client.transport.state_directory, client.get_status()
     earlier = find_undiscarded_tensors(directory, model.version, status)
+    if earlier and _record_applied_update(client, model.version):
+        earlier = find_undiscarded_tensors(directory, model.version, status)
     if earlier and has_same_layout(earlier, current):
         path = _save_discarded_tensors(directory, current)
         if not _has_same_values(earlier, current):
@@ -49,6 +52,17 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
             local_model.stage_local_weights(earlier)
             commit_staged_tensors(directory)
     _save_version_tensors(directory, model, local_model.get_local_weights(), status)
+
+
+def _record_applied_update(client: Client, version: int) -> bool:
+    """Record the last update's round if it precedes `version`. A backup's restore renumbers it."""
+    directory = client.transport.state_directory
+    _, base_version, digest = _list_paths(directory)[-1].stem.split("-")
+    receipt = client.get_receipt(get_update_id(int(base_version), digest))
+    if receipt is None or receipt.state == "rejected" or receipt.round_number > version:
+        return False
+    record_update_round(directory, int(base_version), receipt.round_number)
+    return True
 
 
 def _save_discarded_tensors(directory: Path, local_weights: Arrays) -> Path:
@@ -98,18 +112,24 @@ def find_undiscarded_tensors(
         evaluated = {_get_version(path): path for path in _list_paths(directory)}
         if (last_version := max(evaluated, default=version)) >= version:
             return None
-        trained = dict(zip(evaluated, list(evaluated.values())[1:], strict=False))
-        trained |= {_get_version(path): path for path in _list_paths(directory, "discarded")}
-        lineage, paths = read_lineage(directory, version, status), list[Path | None]()
-        for ancestor in sorted(evaluated.keys() | trained.keys(), reverse=True):
-            if lineage.includes_evaluated_state(ancestor):
-                if lineage.includes_training(ancestor):
-                    if ancestor == last_version and ancestor not in trained:
-                        return None
-                    paths.append(trained.get(ancestor))
-                paths.append(evaluated.get(ancestor))
-        # Without a file of an ancestor, the oldest one has the least discarded training.
-        return _read_first(dict.fromkeys(filter(None, [*paths, *evaluated.values()])))
+        discarded = {_get_version(path): path for path in _list_paths(directory, "discarded")}
+        lineage = read_lineage(directory, version, status)
+        if last_version not in discarded and lineage.includes_trained_state(last_version):
+            return None
+
+        def iterate_paths() -> Iterator[Path | None]:
+            for ancestor in sorted(evaluated.keys() | discarded.keys(), reverse=True):
+                if lineage.includes_trained_state(ancestor):
+                    yield discarded.get(ancestor)
+                    later = min((other for other in evaluated if other > ancestor), default=version)
+                    if read_lineage(directory, later, status).includes_trained_state(ancestor):
+                        yield evaluated.get(later)
+                if lineage.includes_evaluated_state(ancestor):
+                    yield evaluated.get(ancestor)
+            # Without a file of an ancestor, the oldest one has the least discarded training.
+            yield from evaluated.values()
+
+        return _read_first(filter(None, iterate_paths()))
 
 
 def has_same_layout(first: Arrays, second: Arrays) -> bool:

@@ -11,7 +11,7 @@ from torch.jit._trace import TracedModule
 from layerfair.errors import InvalidModelError
 
 _MODE_ARGUMENT_NAMES = ("train", "training", "dropout_p")
-_PROBABILITY_ARGUMENT_NAMES = ("p", "dropout")
+_PROBABILITY_ARGUMENT_NAMES = ("p", "dropout", "dropout_p")
 _MASK_NAMES = {"bernoulli", "rand", "rand_like"}
 _RANDOM_NAMES = _MASK_NAMES | {"normal", "randn", "randn_like", "uniform"}
 
@@ -25,7 +25,7 @@ def _is_training_operation(name: str, arguments: Mapping[str, Any], is_random: b
     if "norm" in name and arguments.get("running_mean") is None:
         return False  # Without running statistics, both modes use the batch's.
     if flags := [arguments[key] for key in _MODE_ARGUMENT_NAMES if key in arguments]:
-        is_enabled = any(isinstance(flag, int | float) and flag for flag in flags)
+        is_enabled = isinstance(flags[0], int | float) and bool(flags[0])
         return is_enabled and 0 not in map(arguments.get, _PROBABILITY_ARGUMENT_NAMES)
     return is_random
 
@@ -63,25 +63,25 @@ def _iterate_script_operations(
 
 
 def _iterate_operations(module: nn.Module) -> Iterator[tuple[str, dict[str, Any], bool]]:
-    """Yield the name, arguments and randomness of each operation of the module's own graphs."""
-    if isinstance(module, torch.jit.ScriptModule):
+    """Yield the name, arguments and randomness of each operation of the graphs in `module`."""
+    if isinstance(module, torch.jit.ScriptModule) and module._c._has_method("forward"):
         # A script may sample in both modes, as a VAE does, and a loaded trace looks like a script.
         random_names = _RANDOM_NAMES if isinstance(module, TracedModule) else _MASK_NAMES
-        for name in module._c._method_names():
-            if name.startswith("forward"):  # A trace numbers the further calls of a submodule.
-                yield from _iterate_script_operations(
-                    module._c._get_method(name).graph, random_names
-                )
-    elif isinstance(graph := getattr(module, "graph", None), fx.Graph):
+        # A submodule counts only where it is called, which may be in a branch.
+        yield from _iterate_script_operations(module.inlined_graph, random_names)
+        return
+    is_script = isinstance(module, torch.jit.ScriptModule)
+    if not is_script and isinstance(graph := getattr(module, "graph", None), fx.Graph):
         yield from _iterate_fx_operations(graph)
+    for child in module.children():
+        yield from _iterate_operations(child)
 
 
 def check_evaluation_graphs(module: nn.Module) -> None:
     """Raise InvalidModelError if a graph in `module` applies dropout or updates statistics."""
-    for submodule in module.modules():
-        for name, arguments, is_random in _iterate_operations(submodule):
-            if _is_training_operation(name, arguments, is_random):
-                raise InvalidModelError(
-                    f"the module's graph runs {name} as in training, and cannot change its mode; "
-                    "pass the original module, or call eval() before torch.export or the trace"
-                )
+    for name, arguments, is_random in _iterate_operations(module):
+        if _is_training_operation(name, arguments, is_random):
+            raise InvalidModelError(
+                f"the module's graph runs {name} as in training, and cannot change its mode; "
+                "pass the original module, or call eval() before torch.export or the trace"
+            )

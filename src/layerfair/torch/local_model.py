@@ -156,8 +156,10 @@ class ModuleState:
         """
         if has_evaluating_override(self.module):
             tensors = get_tensors(self.module)
-            if not all(has_values(tensors[n], a) for n, a in arrays.items() if n in tensors):
-                set_overrides_to_training(self.module)
+            if changed_ids := {
+                id(t) for n, t in tensors.items() if n in arrays and not has_values(t, arrays[n])
+            }:
+                set_overrides_to_training(self.module, changed_ids)
                 self.restore_tensors(arrays)
 
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:

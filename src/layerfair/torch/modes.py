@@ -4,7 +4,8 @@ A module may override `train` to clear a cache, or to merge an adapter into its 
 `training` flags alone do not describe its mode.
 """
 
-from collections.abc import Callable, Iterator
+import inspect
+from collections.abc import Callable, Container, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
@@ -16,6 +17,16 @@ from layerfair.torch.exported import check_evaluation_graphs, is_exported
 
 def _has_builtin_train(module: nn.Module) -> bool:
     return str(getattr(module.train, "__module__", None)).startswith("torch.")
+
+
+def _set_mode(module: nn.Module, is_training: bool) -> None:
+    """An outermost module may override `train` and `eval` without a `mode` parameter."""
+    if not is_training:
+        module.eval()
+    elif _has_builtin_train(module) or inspect.signature(module.train).parameters:
+        module.train(True)
+    else:
+        module.train()
 
 
 def _train_children(module: nn.Module, mode: bool = True) -> nn.Module:
@@ -42,13 +53,13 @@ def _keep_flags(module: nn.Module, is_kept: Callable[[nn.Module], bool]) -> Iter
 def _use_mode(module: nn.Module, is_training: bool) -> Iterator[None]:
     """Set the mode inside the block, then restore each submodule's own."""
     modes = [(submodule, submodule.training) for submodule in module.modules()]
-    module.train(True) if is_training else module.eval()
+    _set_mode(module, is_training)
     try:
         yield
     finally:
         for submodule, mode in modes:  # Parents precede their children.
             if submodule.training != mode:
-                submodule.train(mode)
+                _set_mode(submodule, mode)
         for submodule, mode in modes:  # An override, or a second parent, may have reset it.
             submodule.training = mode
 
@@ -85,9 +96,13 @@ def use_training_mode(module: nn.Module) -> Iterator[None]:
 
 @contextmanager
 def use_evaluating_overrides(module: nn.Module) -> Iterator[None]:
-    """Inside the block, the submodules that override `train` are in evaluation mode."""
-    with _keep_flags(module, _has_builtin_train), _use_mode(module, False):
-        yield
+    """Set evaluation mode inside the block, also within `use_training_mode`, which keeps flags."""
+    with ExitStack() as stack:
+        for submodule in filter(_has_builtin_train, module.modules()):
+            stack.callback(setattr, submodule, "training", submodule.training)
+            submodule.training = False
+        with _keep_flags(module, _has_builtin_train), _use_mode(module, False):
+            yield
 
 
 def has_evaluating_override(module: nn.Module) -> bool:
@@ -104,8 +119,11 @@ def iterate_mergeable_parameters(module: nn.Module) -> Iterator[nn.Parameter]:
         yield from (parameter for parameter in module.parameters() if not parameter.requires_grad)
 
 
-def set_overrides_to_training(module: nn.Module) -> None:
-    """Leave the module in the state that it has inside `use_training_mode`."""
-    for submodule in _iterate_modules_to_switch(module):
-        with _keep_flags(submodule, _has_builtin_train):
-            submodule.train(True)
+def set_overrides_to_training(module: nn.Module, tensor_ids: Container[int]) -> None:
+    """Call `train` of the outermost evaluating overrides that hold one of these tensors."""
+    if module.training or _has_builtin_train(module):
+        for child in module.children():
+            set_overrides_to_training(child, tensor_ids)
+    elif any(id(tensor) in tensor_ids for tensor in (*module.parameters(), *module.buffers())):
+        with _keep_flags(module, is_exported):
+            _set_mode(module, True)
