@@ -8,7 +8,7 @@ These decisions rest on reading the code, the manual and the bug records of 0.4.
 | | Contradiction | Decision |
 |---|---|---|
 | 1 | A step conflicts with no update, but may with relaxed members and unrounded values. | The exception stays: two opposite updates admit no step. Each summary states it. |
-| 2 | Partitions and old disks break no promise, but one of each could lose writes. | [Fixed](bugs/old-disk-votes.md), except for a revert with memory or of under a second, which is open. |
+| 2 | Partitions and old disks break no promise, but one of each could lose writes. | [Fixed](bugs/old-disk-votes.md), except for a revert with memory, which is open. |
 | 3 | Corrupt files are tolerated, but a damaged value could be returned for a minute. | [Fixed](bugs/corrupt-metadata-spreads.md) by checksums. Lost keys, older values and [flipped revisions](bugs/flipped-revision-acknowledges-lost-update.md) fail the confirmation by a second server. |
 | 4 | Every round has scores, but one before a rollback could have none. | A rollback [waits](bugs/round-before-rollback-has-no-scores.md) up to 10 s. Without a bound, a broken version would stop training. |
 | 5 | Rounds advance with a majority, but one can fail until it is rejected. | Any such failure is a bug, and rejection is the recovery. The guarantees name it. |

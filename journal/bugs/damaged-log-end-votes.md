@@ -9,11 +9,9 @@
   not the beginning of one record up to a page boundary, make the disk unproven, as after a reboot. An unproven disk gives a
   majority of proven ones 6 s to commit a write without it.
 - **Failed attempt:** At first a peer that had not yet checked its disk counted as unproven, and the write was still lost.
-- **Rejected:** A permanent fault: a storage outage without a reboot can tear the logs of a majority. Acknowledging only after a
-  majority of supervisors has recorded each revision: it adds a round trip to each write, and a blocked port would stop rounds.
+- **Rejected:** A permanent fault: a storage outage without a reboot can tear the logs of a majority.
 - **Cost:** With such a log, no majority of others and an absent server, an operator must confirm the disk.
-- **Not fixable:** A disk that is reverted by less than the record's interval, or whose log ends in zeros. It equals that of a server
-  that was killed before it received the write, which must vote without an operator.
+- **Follow-up:** A disk that is reverted by less than the record's interval, or whose log ends in zeros, needs
+  [a record before each acknowledgement](disk-reverted-within-a-record-votes.md).
 - **Test:** `tests/supervisor/test_disk_evidence.py`, `test_log_that_has_lost_an_unrecorded_write_does_not_vote` and
   `test_write_that_a_kill_interrupted_needs_no_operator`.
-- **Still open:** The remaining case is an expected failure in `tests/supervisor/test_open_disk_bugs.py`.

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from layerfair.config import PORT_NAMES
 
 SERVER_PORT_NAMES = PORT_NAMES[1:]
-# Supervisors use the other two only while a server starts or rejoins.
+# Roles depend on the links of these. On the other two ports, a server needs any f peers.
 ROUND_PORT_NAMES = ("peer_port", "control_port", "etcd_peer_port")
 FAMILIES = ("symmetric", "one_way", "per_port", "slow_server", "slow_link", "mixed")
 _RATES_KBIT = (256, 1000, 1000, 1000, 2000, 5000, 10_000)

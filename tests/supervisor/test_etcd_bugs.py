@@ -8,6 +8,7 @@ from support.cluster import wait_until
 from support.etcd_versions import parametrize_etcd
 from support.metadata_cluster import (
     connect,
+    connect_to_member,
     read_value,
     retry_until,
     start_servers,
@@ -30,7 +31,7 @@ async def test_revision_that_falls_after_a_crash_in_a_compaction_is_never_served
     path = get_etcd_directory(a.config) / "member/snap/db"
     await write_value(a, b"", "deleted")
     supervisors = [psutil.Process(server.pid) for server in servers]
-    async with connect(a) as store:
+    async with connect_to_member(a) as store:
 
         async def compact_latest_revision():
             revision = (await store.read()).revision

@@ -8,7 +8,6 @@ from support.metadata_cluster import (
     restore_disk,
     start_servers,
     wait_until_recorded,
-    write_unrecorded_value,
     write_value,
 )
 
@@ -25,13 +24,5 @@ async def test_machine_that_is_reverted_with_its_memory_does_not_vote(start_meta
     a.kill(), b.kill()
     restore_disk(a, copy_directory)
     PositionCopies(a.config).save_position(read_record(a).position)
-    await start_servers([a, c])
-    check_promise(await read_value(c) == b"2", "an acknowledged write is lost")
-
-
-@mark_known_issue("the disk equals that of a server that was killed before it received the write")
-async def test_disk_that_is_reverted_by_less_than_a_second_does_not_vote(start_metadata_cluster):
-    a, _, c = (cluster := await start_metadata_cluster(3)).servers
-    restore_disk(a, await write_unrecorded_value(cluster, b"2"))
     await start_servers([a, c])
     check_promise(await read_value(c) == b"2", "an acknowledged write is lost")

@@ -161,7 +161,8 @@ async def write_unrecorded_value(cluster, value):
     shutil.copytree(a.data_directory, copy_directory)
     for child in psutil.Process(a.pid).children():
         child.resume()
-    await write_value(a, value)
+    async with connect_to_member(a) as member:  # A server would not acknowledge this write.
+        await retry_until(lambda: member.commit(Transaction(puts={"version": value})))
     a.kill(), b.kill()
     return copy_directory
 

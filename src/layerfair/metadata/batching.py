@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from layerfair.errors import UnavailableError
@@ -42,6 +42,7 @@ class Batcher(Generic[Request, Response]):
         self._run_batch = run_batch
         self._max_batch_size = max_batch_size
         self._queue: deque[tuple[Request, asyncio.Future[Response]]] = deque()
+        self._batch: list[tuple[Request, asyncio.Future[Response]]] = []
         self._task: asyncio.Task[None] | None = None
 
     async def submit(self, request: Request) -> Response:
@@ -52,17 +53,32 @@ class Batcher(Generic[Request, Response]):
         return await future
 
     async def close(self) -> None:
-        while self._queue:
-            _, future = self._queue.popleft()
-            if not future.done():
-                future.set_exception(UnavailableError("the metadata store is closed"))
+        """Refuse the queued requests, and wait for the running batch."""
+        self._refuse_requests(self._queue)
+        self._queue.clear()
         if self._task is not None:
             await self._task
+
+    def cancel(self) -> None:
+        """Refuse the queued requests and those of the running batch."""
+        self._refuse_requests([*self._queue, *self._batch])
+        self._queue.clear()
+        if self._task is not None:
+            self._task.cancel()
+            self._task = None
+
+    def _refuse_requests(
+        self, requests: Iterable[tuple[Request, asyncio.Future[Response]]]
+    ) -> None:
+        for _, future in requests:
+            if not future.done():
+                future.set_exception(UnavailableError("the metadata store is closed"))
 
     async def _drain_queue(self) -> None:
         while self._queue:
             batch_size = min(len(self._queue), self._max_batch_size)
             queued = [self._queue.popleft() for _ in range(batch_size)]
-            batch = [(request, future) for request, future in queued if not future.done()]
-            if batch:
-                await resolve_futures(self._run_batch, batch)
+            self._batch = [(request, future) for request, future in queued if not future.done()]
+            if self._batch:
+                await resolve_futures(self._run_batch, self._batch)
+            self._batch = []

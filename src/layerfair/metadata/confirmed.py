@@ -8,6 +8,7 @@ can therefore succeed or fail on that member alone.
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 from layerfair._support.quorum import get_majority_count
 from layerfair.errors import UnavailableError
@@ -18,6 +19,13 @@ from layerfair.metadata.hedging import HedgedRequests, discard_task
 from layerfair.metadata.store import Entry, Range, Snapshot, Transaction, normalize_ranges
 
 MIN_HEDGE_DELAY_SECONDS = 0.05
+
+
+class RevisionRecorder(Protocol):
+    async def record_revision(self, revision: int) -> None:
+        """Return once no reverted disk can undo `revision` unnoticed, or raise UnavailableError."""
+
+    async def close(self) -> None: ...
 
 
 class ConfirmedStore(EtcdStore):
@@ -35,10 +43,12 @@ class ConfirmedStore(EtcdStore):
         condition: MetadataCondition,
         peer_indexes: list[int],
         get_peer_store: Callable[[int], AppliedStateReader],
+        recorder: RevisionRecorder,
     ) -> None:
         super().__init__(gateway)
         self._condition = condition
         self._get_peer_store = get_peer_store
+        self._recorder = recorder
         self._peer_stores: set[EtcdStore] = set()
         required_count = get_majority_count(1 + len(peer_indexes)) - 1
         self._peer_requests = HedgedRequests(peer_indexes, required_count)
@@ -62,7 +72,9 @@ class ConfirmedStore(EtcdStore):
         return revision
 
     async def close(self) -> None:
-        await asyncio.gather(super().close(), *(store.close() for store in self._peer_stores))
+        await asyncio.gather(
+            super().close(), self._recorder.close(), *(store.close() for store in self._peer_stores)
+        )
 
     async def _read_outcome(
         self, transaction: Transaction, ranges: list[Range], revision: int | None
@@ -79,7 +91,7 @@ class ConfirmedStore(EtcdStore):
         start_time: float,
         needs_barrier: bool = False,
     ) -> Snapshot:
-        """Return the result of `read_local` once enough peers have confirmed it."""
+        """Return the result of `read_local` once enough peers have confirmed and recorded it."""
         local_task, has_mismatch = asyncio.ensure_future(read_local), False
 
         async def confirm_on_peer(server_index: int) -> None:
@@ -97,15 +109,21 @@ class ConfirmedStore(EtcdStore):
             await asyncio.shield(local_task)
             await asyncio.sleep(max(MIN_HEDGE_DELAY_SECONDS, time.monotonic() - start_time))
 
+        async def record_revision() -> None:
+            await self._recorder.record_revision((await asyncio.shield(local_task)).revision)
+
+        record_task = asyncio.create_task(record_revision())
         try:
-            await self._peer_requests.wait_for_replies(confirm_on_peer, wait_for_hedge_delay())
+            await self._peer_requests.wait_for_replies(confirm_on_peer, wait_for_hedge_delay)
+            await record_task
         except UnavailableError as error:
             self._condition.is_comparison_due |= has_mismatch
             await local_task  # Its own error is more specific.
             raise UnavailableError(
-                f"no other server has confirmed this server's metadata: {error}"
+                f"too few servers have confirmed this server's metadata: {error}"
             ) from error
         finally:
+            discard_task(record_task)
             discard_task(local_task)
         return local_task.result()
 

@@ -17,15 +17,15 @@ class HedgedRequests:
     async def wait_for_replies(
         self,
         send_request: Callable[[int], Coroutine[Any, Any, None]],
-        hedge_trigger: Coroutine[Any, Any, object],
+        wait_for_hedge: Callable[[], Coroutine[Any, Any, object]],
     ) -> None:
         """Return once `send_request` has returned for `required_count` server indexes.
 
-        The remaining servers are asked after a failure, or once `hedge_trigger` has returned.
-        Raises the exception of `hedge_trigger`, or UnavailableError if too many requests failed.
+        The remaining servers are asked after a failure, or once `wait_for_hedge` has returned.
+        Raises the exception of `wait_for_hedge`, or UnavailableError if too many requests failed.
         """
         indexes, required_count = self._server_indexes, self._required_count
-        timer: asyncio.Task[object] = asyncio.create_task(hedge_trigger)
+        timer: asyncio.Task[object] = asyncio.create_task(wait_for_hedge())
         requests = [asyncio.create_task(send_request(i)) for i in indexes[:required_count]]
         pending: set[asyncio.Task[object]] = {timer, *requests}
         try:

@@ -65,6 +65,8 @@ async def _check_files(
     # etcd would skip the entries in between, and apply the later ones to an older state.
     if log_end.last_index < applied_index:
         return f"{description}, and the database at {applied_index}", True
+    # `--accept-rollback` reads this fault from the record.
+    await disk.save_fault(disk.copies.find_log_rollback(record, log_end.last_index))
     return None, await asyncio.to_thread(log_end.is_damaged)
 
 
@@ -198,7 +200,7 @@ async def find_disk_fault(
             ready_time = time.monotonic()
         else:
             timeout = ABSENT_PEER_TIMEOUT_SECONDS if len(reports) < len(peers.servers) - 1 else 0.0
-            # No peer has recorded a disk's last second, so only a barrier makes its loss safe.
+            # After a reboot, nothing has recorded a disk's last second. A barrier makes that safe.
             if (
                 may_have_quorum
                 or disk.database_damage

@@ -2,7 +2,8 @@
 
 Both are written after the record, so an intact disk is never behind them. The one in the server
 directory exposes a reverted data directory. The one in memory survives every restart of the
-processes but no reboot, so a disk that is not behind it is current.
+processes but no reboot, so a disk that is not behind it is current. It also has the index of
+the last Raft entry that a server has relied on, which covers the time between two records.
 """
 
 import hashlib
@@ -10,6 +11,7 @@ import os
 import re
 import shlex
 import stat
+import threading
 from contextlib import suppress
 from pathlib import Path
 
@@ -37,6 +39,8 @@ class _PositionFile(BaseModel):
     position: Position
     boot_id: str
     log_extent: tuple[str, int]
+    log_index: int = 0
+    """A committed entry that the Raft log holds durably."""
 
 
 def _read_boot_id() -> str:
@@ -45,6 +49,20 @@ def _read_boot_id() -> str:
 
 def _get_confirmation_path(config: ServerConfig) -> Path:
     return config.metadata_directory / "confirmation-v1.json"
+
+
+def _encode_copy(copy: _PositionFile) -> bytes:
+    return add_checksum(copy.model_dump_json().encode())
+
+
+def _write_copy(path: Path, copy: _PositionFile) -> None:
+    try:
+        # One write in place needs no free space, and a killed process cannot tear it.
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+            file.write(_encode_copy(copy).ljust(_FILE_BYTES))
+    except OSError:
+        with suppress(OSError):
+            path.unlink()
 
 
 class PositionCopies:
@@ -56,22 +74,33 @@ class PositionCopies:
         file_name = f"{self._deployment_id}-{directory_digest[:16]}.json"
         self.memory_path = _MEMORY_ROOT / f"layerfair-{os.getuid()}" / file_name
         self.directory_path = config.directory / "position-v1.json"
+        self._latest_copy: _PositionFile | None = None
+        self._log_index = 0
+        self._memory_lock = threading.Lock()
+
+    def resume_recording(self, record: DiskRecord) -> None:
+        """Record that the checked disk is current, and keep the evidence about its log."""
+        self._log_index = max((index for _, index in self._list_log_indexes(record)), default=0)
+        self.save_position(record.position)
 
     def save_position(self, position: Position) -> None:
         """Record that the disk is current at `position`, in each copy that is writable."""
-        content = self._encode_position(position).ljust(_FILE_BYTES)
-        for path in self._list_paths():
-            try:
-                # One write in place needs no free space, and a killed process cannot tear it.
-                with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
-                    file.write(content)
-            except OSError:
-                with suppress(OSError):
-                    path.unlink()
+        copy = self._create_copy(position)
+        with self._memory_lock:
+            self._latest_copy = copy
+            self._write_memory_copy()
+        _write_copy(self.directory_path, copy)
+
+    def save_log_index(self, log_index: int) -> None:
+        """Touches no disk, so an event loop may call it."""
+        with self._memory_lock:
+            self._log_index = max(self._log_index, log_index)
+            self._write_memory_copy()
 
     def save_confirmation(self, position: Position) -> None:
         """The file is readable by all, since the operator may be another user than the server."""
-        replace_file(path := _get_confirmation_path(self._config), self._encode_position(position))
+        content = _encode_copy(self._create_copy(position))
+        replace_file(path := _get_confirmation_path(self._config), content)
         path.chmod(0o644)
 
     def find_rollback(self, record: DiskRecord) -> str | None:
@@ -80,6 +109,15 @@ class PositionCopies:
                 return (
                     f"the disk is an old copy: it is at {record.position}, "
                     f"and {path} has recorded {copy.position}"
+                )
+        return None
+
+    def find_log_rollback(self, record: DiskRecord, last_index: int) -> str | None:
+        for path, log_index in self._list_log_indexes(record):
+            if last_index < log_index:
+                return (
+                    f"the disk is an old copy: its Raft log ends at entry {last_index}, "
+                    f"and {path} has recorded entry {log_index}"
                 )
         return None
 
@@ -98,6 +136,21 @@ class PositionCopies:
         copy = self._read_copy(_get_confirmation_path(self._config))
         return bool(copy and (copy.position, copy.boot_id) == (record.position, self._boot_id))
 
+    def _list_log_indexes(self, record: DiskRecord) -> list[tuple[Path, int]]:
+        """Omit those of an earlier member, and those that the operator has given up."""
+        return [
+            (path, copy.log_index)
+            for path in self._list_paths()
+            if (copy := self._read_copy(path))
+            and copy.position.join_revision == record.position.join_revision
+            and not record.is_rollback_accepted
+        ]
+
+    def _write_memory_copy(self) -> None:
+        if self._latest_copy and self.memory_path in self._list_paths():
+            self._latest_copy.log_index = self._log_index
+            _write_copy(self.memory_path, self._latest_copy)
+
     def _list_paths(self) -> list[Path]:
         """Omit the copy in memory unless its directory is this user's."""
         with suppress(OSError):
@@ -107,15 +160,15 @@ class PositionCopies:
                 return [self.directory_path, self.memory_path]
         return [self.directory_path]
 
-    def _encode_position(self, position: Position) -> bytes:
-        copy = _PositionFile(
+    def _create_copy(self, position: Position) -> _PositionFile:
+        return _PositionFile(
             deployment_id=self._deployment_id,
             server_name=self._config.address.name,
             position=position,
             boot_id=self._boot_id,
             log_extent=read_log_extent(get_etcd_directory(self._config)),
+            log_index=self._log_index,
         )
-        return add_checksum(copy.model_dump_json().encode())
 
     def _read_copy(self, path: Path) -> _PositionFile | None:
         with suppress(OSError, ValidationError):

@@ -65,4 +65,5 @@ class LocalDisk:
 
     def discard_files(self) -> None:
         self.record = self.database_damage = None
+        self.copies = PositionCopies(self._config)  # Without the discarded log's index.
         discard_disk(self._config)

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from typing import Literal
 
@@ -97,12 +97,18 @@ class PeerReport(_PeerMessage):
 
 @asynccontextmanager
 async def serve_report(
-    config: ServerConfig, peers: "Peers", get_report: Callable[[], PeerReport]
+    config: ServerConfig,
+    peers: "Peers",
+    get_report: Callable[[], PeerReport],
+    record_revision: Callable[[int], Awaitable[None]],
 ) -> AsyncIterator[None]:
+    """A request with the parameter `revision` calls `record_revision`, and gets no report."""
+
     async def handle_request(request: web.BaseRequest) -> web.Response:
         try:
             message = _PeerMessage.model_validate_json(await request.read() or b"{}")
-        except (ValidationError, ConnectionError):
+            revision = int(request.query.get("revision", 0))
+        except (ValueError, ConnectionError):
             return web.Response(status=400)
         connection = request.get_extra_info("ssl_object")  # None if it was closed meanwhile.
         is_revoked = connection is None or is_peer_revoked(config, connection)
@@ -113,6 +119,12 @@ async def serve_report(
             # The addresses tell a replaced machine to stop.
             refusal = get_report().model_copy(update={"record": None, "is_etcd_running": False})
             return web.json_response(text=refusal.model_dump_json(), status=403)
+        if revision:
+            try:
+                await record_revision(revision)
+            except UnavailableError as error:
+                return web.Response(status=503, text=str(error))
+            return web.Response(status=204)
         # After the loss of its disk, this server may know no current address to ask.
         with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
             peers.learn_addresses(message.replaced_addresses)

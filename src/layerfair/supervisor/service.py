@@ -37,6 +37,7 @@ from layerfair.supervisor.etcd_versions import (
 )
 from layerfair.supervisor.file_scrub import DatabaseCheck
 from layerfair.supervisor.local_disk import LocalDisk
+from layerfair.supervisor.log_recorder import LogRecorder
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
@@ -79,6 +80,7 @@ class _Supervisor:
         self._list_machines = list_machines
         self._disk = LocalDisk(config)
         self._scrubber: Scrubber | None = None  # Exists while etcd runs.
+        self._log_recorder: LogRecorder | None = None  # Likewise.
         self._damage_report_count = 0
         self._damage: str | None = None  # Found by a scrub. The member's votes are still valid.
         self._has_served_damage = False
@@ -104,6 +106,11 @@ class _Supervisor:
             running_machines=self._list_machines() if self._list_machines else None,
             etcd_peer_url=self._config.address.etcd_peer_url,
         )
+
+    async def record_revision(self, revision: int) -> None:
+        if self._log_recorder is None:
+            raise UnavailableError("etcd is not running")
+        await self._log_recorder.record_revision(revision)
 
     async def run(self) -> NoReturn:
         restart_count = 0
@@ -156,7 +163,7 @@ class _Supervisor:
             peer_urls = {server.name: server.etcd_peer_url for server in config.configured_servers}
             is_new_cluster = True
 
-        await asyncio.to_thread(self._disk.copies.save_position, record.position)
+        await asyncio.to_thread(self._disk.copies.resume_recording, record)
         self._disk.is_proven = self._condition.is_blocked = True
         await asyncio.to_thread(save_disk_version, config, version)
         provenance = Provenance(config)
@@ -183,7 +190,8 @@ class _Supervisor:
         scrubber = Scrubber(
             self._config, self._peers, store, self._condition, file_check, provenance
         )
-        self._scrubber = scrubber
+        log_recorder = LogRecorder(store, self._disk.copies)
+        self._scrubber, self._log_recorder = scrubber, log_recorder
         tasks = [
             asyncio.create_task(self._maintain_member(store, record, scrubber)),
             asyncio.create_task(self._scrub_database(scrubber)),
@@ -199,10 +207,11 @@ class _Supervisor:
                 if done := [task for task in tasks if task.done()]:
                     return done.pop().result()
         finally:
-            self._scrubber, self._condition.is_blocked = None, True
+            self._scrubber, self._log_recorder, self._condition.is_blocked = None, None, True
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
+            log_recorder.close()
             await store.close()
 
     async def _protect_old_values(self, store: EtcdStore, scrubber: Scrubber) -> None:
@@ -417,7 +426,7 @@ async def supervise_metadata(
     try:
         peers.learn_addresses(())
         supervisor = _Supervisor(config, peers, condition or MetadataCondition(), list_machines)
-        async with serve_report(config, peers, supervisor.get_report):
+        async with serve_report(config, peers, supervisor.get_report, supervisor.record_revision):
             if wait_for_confirmation:
                 await wait_for_confirmation()
             await supervisor.run()

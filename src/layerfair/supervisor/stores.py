@@ -12,6 +12,7 @@ from layerfair.metadata.confirmed import ConfirmedStore
 from layerfair.metadata.etcd import AppliedStateReader, EtcdStore
 from layerfair.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, Json
 from layerfair.metadata.sqlite import SqliteStore
+from layerfair.supervisor.recorder_client import RecorderClient
 from layerfair.tls.contexts import create_peer_client_context
 
 _LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
@@ -43,20 +44,23 @@ def get_local_host(config: ServerConfig) -> str:
     return _LOOPBACK_BY_WILDCARD.get(config.listen_host, config.listen_host)
 
 
-def _open_local_gateway(config: ServerConfig, condition: MetadataCondition) -> EtcdGateway:
+def _create_local_context(config: ServerConfig) -> ssl.SSLContext:
     context = create_peer_client_context(config)
     context.check_hostname = False  # The certificate need not name listen_host.
-    url = format_url(get_local_host(config), config.address.etcd_client_port)
-    return _GuardedGateway(url, context, condition)
+    return context
+
+
+def _get_local_etcd_url(config: ServerConfig) -> str:
+    return format_url(get_local_host(config), config.address.etcd_client_port)
 
 
 def open_local_etcd(config: ServerConfig) -> EtcdStore:
     """Return the local member's own data, which no other server has confirmed."""
-    return EtcdStore(_open_local_gateway(config, MetadataCondition()))
+    return EtcdStore(EtcdGateway(_get_local_etcd_url(config), _create_local_context(config)))
 
 
 def open_confirmed_store(config: ServerConfig, condition: MetadataCondition) -> ConfirmedStore:
-    context = create_peer_client_context(config)
+    context, local_context = create_peer_client_context(config), _create_local_context(config)
 
     @cache
     def open_peer_store(url: str) -> AppliedStateReader:
@@ -66,11 +70,18 @@ def open_confirmed_store(config: ServerConfig, condition: MetadataCondition) -> 
         server = config.servers[server_index]  # A replacement changes its address.
         return open_peer_store(format_url(server.host, server.etcd_client_port))
 
+    def locate_supervisor(server_index: int) -> tuple[str, ssl.SSLContext]:
+        if server_index == config.server_index:
+            return format_url(get_local_host(config), config.address.supervisor_port), local_context
+        server = config.servers[server_index]
+        return format_url(server.host, server.supervisor_port), context
+
     # Each server prefers its successors, which spreads the load.
     server_count = len(config.servers)
     peer_indexes = [(config.server_index + i) % server_count for i in range(1, server_count)]
-    gateway = _open_local_gateway(config, condition)
-    return ConfirmedStore(gateway, condition, peer_indexes, get_peer_store)
+    gateway = _GuardedGateway(_get_local_etcd_url(config), local_context, condition)
+    recorder = RecorderClient(config, [config.server_index, *peer_indexes], locate_supervisor)
+    return ConfirmedStore(gateway, condition, peer_indexes, get_peer_store, recorder)
 
 
 def open_metadata_store(

@@ -1,0 +1,27 @@
+# A disk that was reverted by less than a second voted
+
+- **Found by:** a model developer, as what [a fix](damaged-log-end-votes.md) left open. The unwritable record was a model tester's lead.
+- **Symptom:** Two of three servers acknowledged a write, and were killed. One was restored to a copy from just before the write, and formed
+  a majority with the third. The write was lost. While `record.json` was unwritable, a copy of any age passed.
+- **Cause:** The position advances every 0.5 s, after the writes, and only once the record is stored. Within that time, a reverted disk
+  equals that of a server that never received the write.
+- **Fix:** A server returns a read or a commit only after f + 1 supervisors have stored, in `/dev/shm`, a synced index of their Raft log
+  that covers its revision (`supervisor/log_recorder.py`). Every quorum includes one of them. A log that ends before that index is an old
+  copy, and does not vote. This does not depend on `record.json`, and also exposes a log that ends in zeros.
+- **Rejected:**
+  - Recording only on the server that acknowledges. The reverted disk can be the other member of the quorum.
+  - Treating every kill as a reboot. Each restart of a process could then need an operator.
+  - etcd's commit index alone. It can be ahead of the log, so a kill would look like a revert.
+- **Cost:** Each new revision needs a request to f + 1 supervisors, each of which makes one read. A server that reaches fewer answers 503,
+  so a paused control process counts as a failed server. `benchmarks/metadata.py --servers 3`, three runs each, on one machine with a load
+  average of 90 on 32 cores:
+
+  | | Before | After |
+  |---|---|---|
+  | One commit, median ms | 11.5 to 14.2 | 29.1 to 45.8 |
+  | 64 at once, commits a second | 1,169 to 1,355 | 821 to 947 |
+  | 64 at once, reads a second | 1,516 to 1,661 | 1,253 to 1,472 |
+
+- **Limit:** A server of an earlier release records nothing and counts anyway, so that a rolling upgrade works.
+- **Test:** `tests/supervisor/test_recorded_log_index.py`. It replaces an expected failure whose write, with both supervisors paused,
+  is no longer acknowledged.

@@ -1,0 +1,78 @@
+"""Has the supervisors of f + 1 servers record a revision. See `log_recorder`.
+
+Every quorum then includes a server that either has the revision, or knows that its disk is old.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable, Sequence
+
+import aiohttp
+
+from layerfair._support.quorum import get_minority_count
+from layerfair.config import ServerConfig
+from layerfair.deployment_id import read_deployment_id
+from layerfair.errors import UnavailableError
+from layerfair.metadata.batching import Batcher
+from layerfair.metadata.etcd import READ_TIMEOUT_SECONDS
+from layerfair.metadata.gateway import KEEPALIVE_SECONDS
+from layerfair.metadata.hedging import HedgedRequests
+
+HEDGE_DELAY_SECONDS = 0.1
+_MAX_BATCH_SIZE = 2**16
+
+
+class RecorderClient:
+    """`locate_supervisor` returns the URL and the TLS context for each of `server_indexes`."""
+
+    def __init__(
+        self,
+        config: ServerConfig,
+        server_indexes: list[int],
+        locate_supervisor: Callable[[int], tuple[str, ssl.SSLContext]],
+    ) -> None:
+        self._message = {"deployment_id": read_deployment_id(config)}
+        self._locate_supervisor = locate_supervisor
+        self._supervisors = HedgedRequests(
+            server_indexes, get_minority_count(len(server_indexes)) + 1
+        )
+        self._requests = Batcher(self._record_batch, _MAX_BATCH_SIZE)
+        self._recorded_revision = 0
+        self._session: aiohttp.ClientSession | None = None
+
+    async def record_revision(self, revision: int) -> None:
+        if revision > self._recorded_revision:
+            await self._requests.submit(revision)
+
+    async def close(self) -> None:
+        self._requests.cancel()
+        if self._session is not None:
+            await self._session.close()
+
+    async def _record_batch(self, revisions: Sequence[int]) -> list[None]:
+        if (revision := max(revisions)) > self._recorded_revision:
+            await self._supervisors.wait_for_replies(
+                lambda index: self._send_request(index, revision),
+                lambda: asyncio.sleep(HEDGE_DELAY_SECONDS),
+            )
+            self._recorded_revision = revision
+        return [None] * len(revisions)
+
+    async def _send_request(self, server_index: int, revision: int) -> None:
+        """An earlier release records nothing, and answers with its report."""
+        if self._session is None:  # A session can only be created inside the event loop.
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(keepalive_timeout=KEEPALIVE_SECONDS),
+                timeout=aiohttp.ClientTimeout(total=READ_TIMEOUT_SECONDS),
+            )
+        url, context = self._locate_supervisor(server_index)
+        failure = f"the supervisor at {url} has not recorded revision {revision}"
+        try:
+            async with self._session.get(
+                url, params={"revision": revision}, json=self._message, ssl=context
+            ) as response:
+                await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"{failure}: {str(error) or 'timeout'}") from error
+        if not response.ok:
+            raise UnavailableError(f"{failure}: HTTP status {response.status}")
