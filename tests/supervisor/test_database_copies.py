@@ -4,6 +4,7 @@ import os
 import re
 
 import pytest
+from support.cluster import copy_deployment
 from support.commands import run_command
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
@@ -11,20 +12,23 @@ from support.metadata_cluster import (
     prepare_snapshot,
     retry_until,
     start_servers,
+    use_metadata_server,
     wait_for_log,
     write_value,
 )
 
-from layerfair.cluster.local import stop_servers
+from layerfair.cluster.local import LocalServer, stop_servers
+from layerfair.cluster.maintenance import replace_machine
+from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.peers import Peers
 
 ORIGINAL_VALUE, MODIFIED_VALUE = b"original value", b"modified value"
 
 
-async def start_without_third_server(start_metadata_cluster):
+async def stop_third_server(cluster):
     """The third server will receive the first one's database."""
-    leader, follower, _ = servers = (await start_metadata_cluster(3)).servers
+    leader, follower, _ = servers = cluster.servers
     await write_value(leader, ORIGINAL_VALUE, "receipt")  # Without a checksum.
     for index in range(8):  # The key's page is then no longer rewritten.
         await write_value(leader, bytes(4096), f"padding-{index}")
@@ -75,8 +79,8 @@ def list_discarded(servers):
     return [s for s in servers if "rejoining as a new etcd member" in s.log_path.read_text()]
 
 
-async def create_dispute(start_metadata_cluster):
-    damaged, intact, lagging = servers = await start_without_third_server(start_metadata_cluster)
+async def create_dispute(cluster):
+    damaged, intact, lagging = servers = await stop_third_server(cluster)
     modify_value(damaged)
     lagging.start()
     await wait_for_value([lagging], MODIFIED_VALUE)
@@ -89,7 +93,7 @@ async def create_dispute(start_metadata_cluster):
 
 
 async def test_snapshot_of_a_diverged_leader_outvotes_nobody(start_metadata_cluster):
-    damaged, intact, lagging = servers = await create_dispute(start_metadata_cluster)
+    damaged, intact, lagging = servers = await create_dispute(await start_metadata_cluster(3))
     await wait_for_reports([damaged, lagging], dissenter_names=("server-2",))
     stop_servers(servers)
     for server in (damaged, lagging):  # Neither a restart nor an absence ends the dispute.
@@ -111,7 +115,7 @@ async def test_snapshot_of_a_diverged_leader_outvotes_nobody(start_metadata_clus
 
 
 async def test_operator_can_decide_for_the_copied_database(start_metadata_cluster):
-    _, single, _ = servers = await create_dispute(start_metadata_cluster)
+    _, single, _ = servers = await create_dispute(await start_metadata_cluster(3))
     run_command(None, "server", single.config.directory, "--discard-database")
     await wait_for_log(single, "promoted to voter")
     await wait_for_value(servers, MODIFIED_VALUE)
@@ -119,8 +123,26 @@ async def test_operator_can_decide_for_the_copied_database(start_metadata_cluste
     assert list_discarded(servers) == [single]
 
 
+async def test_replacement_of_a_destroyed_dissenter_ends_the_dispute(
+    start_metadata_cluster, tmp_path_factory
+):
+    cluster = await start_metadata_cluster(3)
+    first, destroyed, third = await create_dispute(cluster)
+    await wait_for_reports([first, third], dissenter_names=("server-2",))
+    destroyed.wipe()
+    deployment = copy_deployment(cluster, tmp_path_factory.mktemp("operator") / "deployment")
+    ((base_port, reservation),) = reserve_free_blocks(1).items()
+    with reservation:
+        config = replace_machine(deployment, "server-2", f"localhost:{base_port}")
+        replacement = LocalServer(config, deployment.directory / "replacement.log")
+        use_metadata_server(replacement)
+        cluster.servers.append(replacement)
+        await start_servers([replacement])
+        await wait_for_reports([first, third], database_state="verified")
+
+
 async def test_checked_copy_outvotes_a_damaged_database(start_metadata_cluster):
-    _, damaged, lagging = servers = await start_without_third_server(start_metadata_cluster)
+    _, damaged, lagging = servers = await stop_third_server(await start_metadata_cluster(3))
     old_inode = get_database_path(lagging.config).stat().st_ino
     await start_servers([lagging])
     assert get_database_path(lagging.config).stat().st_ino != old_inode

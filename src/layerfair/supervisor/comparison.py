@@ -115,9 +115,11 @@ async def _judge_peer(
     return relation
 
 
-def _has_database(report: PeerReport | None) -> bool:
+def _has_database(peers: Peers, name: str, report: PeerReport | None) -> bool:
     """Return False only if the server says that its database is gone or about to be discarded."""
-    return report is None or (report.has_usable_disk and not report.is_database_malformed)
+    if report is None:
+        return not peers.is_known_empty(name)
+    return report.has_usable_disk and not report.is_database_malformed
 
 
 async def compare_with_peers(
@@ -175,7 +177,7 @@ async def compare_with_peers(
     dissenter_names = {server.name for server in differing}.union(
         name
         for name in provenance.dissenter_names
-        if name not in settled_names and _has_database(reports.get(name))
+        if name not in settled_names and _has_database(peers, name, reports.get(name))
     )
     # A database that has just been started is the suspect, not one that agreed while running.
     # But with a copy on its side, this one could continue without the only intact database.

@@ -1,7 +1,9 @@
 """Communication between supervisors, which works while etcd has no quorum."""
 
 import asyncio
+import math
 import random
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from typing import Literal
@@ -29,7 +31,7 @@ from layerfair.metadata.etcd import EtcdStore
 from layerfair.metadata.gateway import EtcdGateway
 from layerfair.supervisor.address_hints import read_address_hints
 from layerfair.supervisor.disk import DiskRecord
-from layerfair.supervisor.etcd_process import get_peer_listen_port
+from layerfair.supervisor.etcd_process import get_peer_listen_port, has_raft_log
 from layerfair.supervisor.etcd_versions import PeerVersions, parse_version
 from layerfair.supervisor.stores import get_local_host
 from layerfair.tls.acceptor import Acceptor
@@ -43,6 +45,7 @@ from layerfair.tls.revocation import extend_revocation_list
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=1.5)
 HASH_TIMEOUT = aiohttp.ClientTimeout(total=600, connect=1.5)
 _PROBE_INTERVAL_SECONDS = 1.0
+_EMPTY_REPORT_LIFETIME_SECONDS = 5.0
 
 
 DatabaseState = Literal["unverified", "verified", "disputed"]
@@ -62,6 +65,8 @@ class _PeerMessage(BaseModel):
     deployment_id: str | None = None
     replaced_addresses: list[ServerAddress] = []
     """Only those that the cluster has committed."""
+    empty_server_name: str | None = None
+    """The sender's name, if it has no database. A replacement's address may not be known yet."""
 
 
 class PeerReport(_PeerMessage):
@@ -125,6 +130,8 @@ async def serve_report(
             except UnavailableError as error:
                 return web.Response(status=503, text=str(error))
             return web.Response(status=204)
+        if message.empty_server_name:
+            peers.record_empty_server(message.empty_server_name)
         # After the loss of its disk, this server may know no current address to ask.
         with suppress(OSError, ConfigurationError):  # The next `fetch_reports` raises the latter.
             peers.learn_addresses(message.replaced_addresses)
@@ -156,6 +163,7 @@ class Peers:
         self.deployment_id = read_deployment_id(config)
         self._config = config
         self._is_migrated = False
+        self._empty_report_times: dict[str, float] = {}
         self._committed_addresses = {item.name: item for item in config.read_learned_addresses()}
         self._address_hints = read_address_hints(config)
         self._context = create_peer_client_context(config)
@@ -175,6 +183,14 @@ class Peers:
     def list_replaced_addresses(self) -> list[ServerAddress]:
         """Omit what only `layerfair.toml` lists, since that machine may never have started."""
         return list(self._committed_addresses.values())
+
+    def record_empty_server(self, name: str) -> None:
+        self._empty_report_times[name] = time.monotonic()
+
+    def is_known_empty(self, name: str) -> bool:
+        """Return whether a machine without a database has just made a request as that server."""
+        report_time = self._empty_report_times.get(name, -math.inf)
+        return time.monotonic() - report_time < _EMPTY_REPORT_LIFETIME_SECONDS
 
     def is_migrated(self) -> bool:
         """Return whether no server of an earlier release, without IDs and checksums, can remain."""
@@ -311,7 +327,9 @@ class Peers:
     async def _fetch_report(self, server: ServerAddress) -> PeerReport | None:
         url = format_url(server.host, server.supervisor_port)
         message = _PeerMessage(
-            deployment_id=self.deployment_id, replaced_addresses=self.list_replaced_addresses()
+            deployment_id=self.deployment_id,
+            replaced_addresses=self.list_replaced_addresses(),
+            empty_server_name=None if has_raft_log(self._config) else self._config.address.name,
         )
         try:
             async with self._session.get(url, data=message.model_dump_json()) as reply:

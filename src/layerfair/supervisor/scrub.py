@@ -170,7 +170,8 @@ class Scrubber:
             key_count = (await self._store.read(Range("", True, count_only=True))).count("")
         return (
             f"the etcd database differs from that of {', '.join(names)}; start the other servers, "
-            "which show which one is damaged. If all are running, no independent majority exists: "
+            "which show which one is damaged, or replace one that is lost for good. "
+            "If all are running, no independent majority exists: "
             f"this database has {key_count} keys, and only if it is damaged, run on this machine: "
             f"layerfair server {shlex.quote(str(self._config.directory))} --discard-database"
         )
