@@ -144,7 +144,8 @@ def _describe_obstacle(
             "hold the later writes. Start the missing servers, or restore a backup"
         )
     return (
-        "after a reboot, an upgrade or damage to the end of its Raft log, this server cannot tell "
+        "after a late first start, a reboot, an upgrade or damage to the end of its Raft log, "
+        "this server cannot tell "
         f"whether its disk has lost writes while {', '.join(absent_names)} cannot be reached. "
         "Start the missing servers or, if this disk was neither damaged nor restored from a "
         "snapshot or copy, run on this machine: "
@@ -180,7 +181,8 @@ async def find_disk_fault(
             # A record of an earlier release has no checksum, so its evidence is not made permanent.
             verified = (r for r in reports.values() if r.record and r.record.deployment_id)
             await disk.save_fault(find_rollback(record, verified))
-            disk.is_proven = disk.copies.is_proven(record, is_log_suspect)
+            has_cluster_run = any(r.record and not r.record.is_founding for r in reports.values())
+            disk.is_proven = disk.copies.is_proven(record, is_log_suspect, has_cluster_run)
         fault = disk.get_fault()
         suspicion = fault or (record and find_rollback(record, reports.values()))
         may_have_quorum = len(peers.list_voters(reports)) >= get_majority_count(len(peers.servers))

@@ -18,7 +18,7 @@ from pathlib import Path
 from pydantic import BaseModel, ValidationError
 
 from layerfair._support.checksummed_json import add_checksum, read_json_file
-from layerfair._support.files import replace_file
+from layerfair._support.files import replace_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
@@ -81,15 +81,15 @@ class PositionCopies:
     def resume_recording(self, record: DiskRecord) -> None:
         """Record that the checked disk is current, and keep the evidence about its log."""
         self._log_index = max((index for _, index in self._list_log_indexes(record)), default=0)
-        self.save_position(record.position)
+        # A starting etcd truncates its log, and on a full disk may not preallocate it again.
+        copy = self._create_copy(record.position).model_copy(update={"log_extent": ("", 0)})
+        self._save_copy(copy)
+        with suppress(OSError):  # After an accepted rollback, the file had a later position.
+            sync_path(self.directory_path)
 
     def save_position(self, position: Position) -> None:
         """Record that the disk is current at `position`, in each copy that is writable."""
-        copy = self._create_copy(position)
-        with self._memory_lock:
-            self._latest_copy = copy
-            self._write_memory_copy()
-        _write_copy(self.directory_path, copy)
+        self._save_copy(self._create_copy(position))
 
     def save_log_index(self, log_index: int) -> None:
         """Touches no disk, so an event loop may call it."""
@@ -121,8 +121,13 @@ class PositionCopies:
                 )
         return None
 
-    def is_proven(self, record: DiskRecord, is_log_suspect: bool = False) -> bool:
-        """Return whether the disk is current. An earlier release has left no such proof."""
+    def is_proven(
+        self, record: DiskRecord, is_log_suspect: bool = False, has_cluster_run: bool = False
+    ) -> bool:
+        """Return whether the disk is current. An earlier release has left no such proof.
+
+        If `has_cluster_run`, an unused disk may have been reverted to before its first start.
+        """
         if self.find_rollback(record):
             return False
         if self.memory_path in self._list_paths() and (copy := self._read_copy(self.memory_path)):
@@ -131,7 +136,7 @@ class PositionCopies:
                 return True
         if record.is_rollback_accepted:
             return False
-        if record.is_founding and not has_raft_log(self._config):
+        if record.is_founding and not (has_cluster_run or has_raft_log(self._config)):
             return True
         copy = self._read_copy(_get_confirmation_path(self._config))
         return bool(copy and (copy.position, copy.boot_id) == (record.position, self._boot_id))
@@ -145,6 +150,12 @@ class PositionCopies:
             and copy.position.join_revision == record.position.join_revision
             and not record.is_rollback_accepted
         ]
+
+    def _save_copy(self, copy: _PositionFile) -> None:
+        with self._memory_lock:
+            self._latest_copy = copy
+            self._write_memory_copy()
+        _write_copy(self.directory_path, copy)
 
     def _write_memory_copy(self) -> None:
         if self._latest_copy and self.memory_path in self._list_paths():

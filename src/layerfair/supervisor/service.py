@@ -171,9 +171,6 @@ class _Supervisor:
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
             await self._monitor_process(etcd.child, record, provenance)
         is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
-        if is_disk_full and self._disk.record and self._disk.record.fault is None:
-            # etcd truncates its log when it starts, and may have failed to preallocate it again.
-            await asyncio.to_thread(self._disk.copies.save_position, self._disk.record.position)
         is_damaged = etcd.has_reported_damage and not is_disk_full
         self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
         logger.warning(
