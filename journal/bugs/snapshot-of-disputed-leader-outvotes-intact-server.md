@@ -13,7 +13,8 @@
   - Taking the leadership from a disputed server. Both sides are disputed, and the snapshot can precede the dispute.
   - Preferring the database with more keys. A transaction that succeeded on one member adds keys, and a lost deletion revives one.
 - **Follow-up:** A model tester of this fix destroyed the dissenter's machine. Its replacement could not join, since the others did
-  not know its address. A server without a database now says so in its own requests, which ends the dispute.
+  not know its address. A server without a database now says so in its own requests, which ends the dispute. The same tester
+  showed that a copy which arrived during the dissenter's absence served alone. It now adopts the dispute of its source.
 - **Cost:** If a well-formed database with valid checksums diverges while another server holds an unchecked copy, rounds wait for an
   operator, whichever server is damaged. A copy is usually checked within seconds, but not while a server of three is absent.
 - **Limit:** If the intact server is absent from before the damage is noticed, the damaged database and its copy serve until it returns.

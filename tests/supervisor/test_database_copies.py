@@ -141,6 +141,24 @@ async def test_replacement_of_a_destroyed_dissenter_ends_the_dispute(
         await wait_for_reports([first, third], database_state="verified")
 
 
+async def test_copy_adopts_the_dispute_of_its_source(start_metadata_cluster):
+    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+    modify_value(damaged)
+    for server in (damaged, intact):
+        server.stop()
+    await start_servers([damaged, intact])
+    await wait_for_log(damaged, "differs from that of server-2")
+    intact.kill()
+    lagging.start()
+
+    async def has_decided():
+        report = await fetch_report(lagging)
+        assert report.database_state != "verified"
+        return report.dissenter_names == ("server-2",)
+
+    await retry_until(has_decided)
+
+
 async def test_checked_copy_outvotes_a_damaged_database(start_metadata_cluster):
     _, damaged, lagging = servers = await stop_third_server(await start_metadata_cluster(3))
     old_inode = get_database_path(lagging.config).stat().st_ino

@@ -119,7 +119,8 @@ def _has_database(peers: Peers, name: str, report: PeerReport | None) -> bool:
     """Return False only if the server says that its database is gone or about to be discarded."""
     if report is None:
         return not peers.is_known_empty(name)
-    return report.has_usable_disk and not report.is_database_malformed
+    is_voter = report.record is not None and report.record.is_voter
+    return is_voter and report.has_usable_disk and not report.is_database_malformed
 
 
 async def compare_with_peers(
@@ -174,9 +175,13 @@ async def compare_with_peers(
     equal = list_peers(_Relation.EQUAL)
     similar = list_peers(_Relation.EQUAL, _Relation.SAME_REVISIONS)
     settled_names = {s.name for s in list_peers(_Relation.EQUAL, _Relation.CORRUPT_THERE)}
+    # A copy is party to the disputes of its source.
+    stored_names = set(provenance.dissenter_names).union(
+        *(reports[server.name].dissenter_names for server in similar)
+    )
     dissenter_names = {server.name for server in differing}.union(
         name
-        for name in provenance.dissenter_names
+        for name in stored_names - {address.name}
         if name not in settled_names and _has_database(peers, name, reports.get(name))
     )
     # A database that has just been started is the suspect, not one that agreed while running.
