@@ -321,8 +321,17 @@ class AppliedStateReader(EtcdStore):
     _ORDERING_OPERATION: ClassVar[Json] = {"request_range": _NO_OP_RANGE}
     _ORDERING_REQUEST = ("kv/range", _NO_OP_RANGE)
 
+    def __init__(self, gateway: EtcdGateway) -> None:
+        super().__init__(gateway)
+        self._ordered_store = EtcdStore(gateway)
+
     async def apply_committed_entries(self) -> None:
-        await self.gateway.call("kv/deleterange", _NO_OP_DELETE, READ_TIMEOUT_SECONDS)
+        """Concurrent callers share one Raft entry."""
+        await self._ordered_store.read()
+
+    async def close(self) -> None:
+        self._ordered_store._small_reads.cancel()
+        await super().close()
 
     async def read_at_least(self, revision: int, ranges: Sequence[Range]) -> Snapshot:
         """Wait until the member has applied `revision`, and return its latest state."""
