@@ -13,14 +13,16 @@
   - Treating every kill as a reboot. Each restart of a process could then need an operator.
   - etcd's commit index alone. It can be ahead of the log, so a kill would look like a revert.
 - **Cost:** Each new revision needs a request to f + 1 supervisors, each of which makes one read. A server that reaches fewer answers 503,
-  so a paused control process counts as a failed server. `benchmarks/metadata.py --servers 3`, three runs each, on one machine with a load
-  average of 90 on 32 cores:
+  so a paused control process counts as a failed server. A round of a small model took 0.52 s instead of 0.39 s with three servers,
+  and 0.82 s instead of 0.64 s with five (one run of 15 rounds each). With this fix and the
+  [confirmations](flipped-revision-acknowledges-lost-update.md), a member's longest wait in the campaign of cut roles was 6.7 s instead of 5.6 s.
+  `benchmarks/metadata.py --servers 3`, three runs each, on one machine with a load average of about 50 on 32 cores:
 
   | | Before | After |
   |---|---|---|
-  | One commit, median ms | 11.5 to 14.2 | 29.1 to 45.8 |
-  | 64 at once, commits a second | 1,169 to 1,355 | 821 to 947 |
-  | 64 at once, reads a second | 1,516 to 1,661 | 1,253 to 1,472 |
+  | One commit, median ms | 6.8 to 7.4 | 13.0 to 14.5 |
+  | 64 at once, commits a second | 1,388 to 1,518 | 1,228 to 1,333 |
+  | 64 at once, reads a second | 2,015 to 2,049 | 1,997 to 2,251 |
 
 - **Limit:** A server of an earlier release records nothing and counts anyway, so that a rolling upgrade works.
 - **Test:** `tests/supervisor/test_recorded_log_index.py`. It replaces an expected failure whose write, with both supervisors paused,
