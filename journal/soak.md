@@ -158,3 +158,8 @@ restarted. The figures are from one run on a shared AMD EPYC VM, with the data o
 | Metadata in use | 9.3 MB | 7.0 MB | 15.2 MB | -0.2 kB |
 | Metadata directory | 206 MB | 208 MB | 272 MB | +0.1 kB |
 | Archive shards and index (kept for ever) | 47 MB | 104 MB | | +5.4 kB |
+
+## The run at 7112daa
+
+The same command ran 20,017 rounds in 78 minutes, with 69 faults and 59,931 acknowledged updates. Its audit found no violation. The Python
+processes' memory went from 411 to 418 MB, and descriptors and scratch space stayed level. It predates the confirmation of metadata on peers.
