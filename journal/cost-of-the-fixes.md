@@ -13,3 +13,13 @@ The figures are the ranges of nine rounds.
 No cost in time stands out from the noise. The larger load's uploads varied too much, on both commits and for an unknown reason, to
 show a small one; two of its runs shared their host. With the smaller load, a server's peak memory rose from 1.02 GB to 1.06-1.09 GB,
 and the third round's median CPU time by 5%. Starts, repairs and faults were not timed.
+
+## Confirmation on peers, and recorded log indexes
+
+867124d against 9620ed5, in the same way, with `--servers 5 --members 150 --live 100 --parameters 1e7`. The figures are the medians and
+ranges of nine rounds. The first run of 867124d shared its host, and has that row's highest values.
+
+| Commit | Uploads (s) | Close to download (s) | Servers' CPU (s) |
+|---|---|---|---|
+| 867124d | 1.32 (1.20-1.98) | 0.95 (0.82-1.25) | 28.3 (26.2-43.6) |
+| 9620ed5 | 1.37 (1.30-1.53) | 1.09 (0.97-1.23) | 36.7 (35.2-40.0) |
