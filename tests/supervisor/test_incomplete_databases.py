@@ -1,11 +1,17 @@
 """A leader whose database file is incomplete answers every read, and cannot send a snapshot."""
 
-import asyncio
 import os
 
 import pytest
 from support.etcd_versions import parametrize_etcd
-from support.metadata_cluster import connect, read_value, retry_until, start_servers, write_value
+from support.metadata_cluster import (
+    connect,
+    create_snapshots,
+    read_value,
+    retry_until,
+    start_servers,
+    write_value,
+)
 
 from layerfair.metadata import Transaction
 from layerfair.supervisor.bolt_file import _BoltFile, _check_buckets
@@ -20,15 +26,6 @@ sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
 """
 FILLER_BYTE = b"~"
 FILLER_BYTES = 2**20
-
-
-async def create_snapshots(servers):
-    """A new member then needs a copy of the leader's database."""
-    async with connect(servers[0]) as store:
-        while not all(any(get_database_path(s.config).parent.glob("*.snap")) for s in servers):
-            body = {"key": "/w=="}
-            requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
-            await asyncio.gather(*requests, return_exceptions=True)
 
 
 async def free_last_pages(server):

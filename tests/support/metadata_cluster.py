@@ -108,6 +108,16 @@ async def wait_until_recorded(server, observers):
     await retry_until(is_recorded)
 
 
+async def create_snapshots(servers, snapshot_count=1):
+    """A new member then needs a snapshot. After two, so does one that was stopped before."""
+    directories = [get_database_path(server.config).parent for server in servers]
+    async with connect(servers[0]) as store:
+        while any(len(list(path.glob("*.snap"))) < snapshot_count for path in directories):
+            body = {"key": "/w=="}
+            requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
+            await asyncio.gather(*requests, return_exceptions=True)
+
+
 async def wait_for_log(server, pattern):
     await asyncio.to_thread(
         wait_until, lambda: re.search(pattern, server.log_path.read_text()), TIMEOUT_SECONDS

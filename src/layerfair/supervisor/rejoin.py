@@ -152,8 +152,11 @@ async def add_learner(
         await asyncio.sleep(2 * RETRY_DELAY_SECONDS)
 
 
-async def correct_peer_url(config: ServerConfig, store: EtcdStore, member_id: int | None) -> None:
-    """Give this server's voter its current URL, which changes when its disk is moved."""
+async def announce_address(
+    config: ServerConfig, peers: Peers, store: EtcdStore, member_id: int | None
+) -> None:
+    """Commit the address of a machine that has kept its disk, and give it to its etcd voter."""
+    await announce_machine(config, peers, store, has_previous_disk=True)
     peer_url = config.address.etcd_peer_url
     for member in (await etcd_cluster.read_membership(store)).members:
         if member.member_id == member_id and member.peer_url != peer_url:

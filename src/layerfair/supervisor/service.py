@@ -41,8 +41,7 @@ from layerfair.supervisor.log_recorder import LogRecorder
 from layerfair.supervisor.peers import Machine, PeerReport, Peers, serve_report
 from layerfair.supervisor.provenance import Provenance
 from layerfair.supervisor.quota import QuotaMaintainer
-from layerfair.supervisor.rejoin import add_learner, correct_peer_url, promote_learner
-from layerfair.supervisor.replacement import announce_machine
+from layerfair.supervisor.rejoin import add_learner, announce_address, promote_learner
 from layerfair.supervisor.scrub import CORRUPTION, OUTVOTED, Scrubber
 from layerfair.supervisor.standalone import wait_for_database, watch_database
 from layerfair.supervisor.stores import open_confirmed_store, open_local_etcd
@@ -195,6 +194,7 @@ class _Supervisor:
             asyncio.create_task(self._scrub_files(scrubber)),
             asyncio.create_task(QuotaMaintainer(store, self._config).run()),
             asyncio.create_task(self._poll_peers()),
+            asyncio.create_task(self._announce_through_peers(record, scrubber)),
             asyncio.create_task(self._protect_old_values(store, scrubber)),
             asyncio.create_task(self._disconnect_revoked_machines(process)),
         ]
@@ -226,6 +226,21 @@ class _Supervisor:
                 for report in (await self._peers.fetch_reports()).values():
                     if self._config.address.name in report.dissenter_names:
                         self._condition.is_comparison_due = True
+
+    async def _announce_through_peers(self, record: DiskRecord, scrubber: Scrubber) -> None:
+        """The local member may first need a snapshot, which the leader sends to its old URL.
+
+        Never returns, since that would stop etcd.
+        """
+        while record.is_voter:
+            await asyncio.sleep(PEER_POLL_INTERVAL_SECONDS)
+            if scrubber.first_verified.is_set():
+                break
+            with suppress(UnavailableError, OSError, ValidationError):
+                async with self._peers.connect_to_voter(await self._peers.fetch_reports()) as store:
+                    await announce_address(self._config, self._peers, store, record.member_id)
+                break
+        await asyncio.Event().wait()
 
     async def _disconnect_revoked_machines(self, process: subprocess.Popen[bytes]) -> None:
         """etcd checks revocations only in a handshake. Returns if it must be restarted."""
@@ -363,8 +378,7 @@ class _Supervisor:
                     # etcd has synced the entries that were committed before that request.
                     log_index = int(status["raftIndex"])
                 if previous is None:  # A disk that was moved to a new machine needs no rejoin.
-                    await announce_machine(self._config, self._peers, store, has_previous_disk=True)
-                    await correct_peer_url(self._config, store, record.member_id)
+                    await announce_address(self._config, self._peers, store, record.member_id)
                 wait_log = WaitLog("reach a majority of servers")
             except (UnavailableError, OSError, ValidationError) as error:
                 wait_log.report(error)
