@@ -49,7 +49,8 @@
 - **Cause:** Each release pays only the margin's growth since the one before. The margin had nearly stopped growing after a few missed
   candidates, and was 0 for a group at the median. So a series of releases, each with a tiny gain, took an absent group from 82 to 62.
 - **Fix:** The tenth with the longest absences is also presumed to lose a quarter of a point with each missed candidate after the second.
-  The margin is at most two clear changes. The stored state has no new field: an earlier release counts as made without such absences.
+  The margin is at most two clear changes.
+  [Three holes](absence-margin-bypassed.md) were closed after the measurements below.
 - **Choice:** Replays of `decide_candidate` on recorded candidates, with 8 to 20 seeds from 7000 unless stated. The fall was 12.1.
 
   | Presumed loss | `long-absence`: fall | Last release's worst 10%: `wabash-adamw` | `deep` | `wrong-labels` |

@@ -241,13 +241,45 @@ def test_long_absence_delays_no_clear_gain_and_needs_more_than_the_outliers(abse
     assert decisions.decide_candidate(release + gain, release, range(absent_count)).outcome == "won"
 
 
-def test_members_that_attend_in_turn_delay_no_release_once_their_absences_are_constant():
+def test_members_that_attend_in_turn_delay_no_gain_above_their_presumed_loss():
     decisions, outcomes = Decisions(release := np.full(140, 0.8)), []
     for index in range(30):
         absent = [i for i in range(70) if i % 14 != index % 14]
-        gain = 0.06 if index < 14 else 0.001
+        gain = 0.06 if index < 14 else 0.0013
         outcomes.append(decisions.decide_candidate(release + gain, release, absent).outcome)
     assert set(outcomes) == {"won"}
+
+
+@pytest.mark.parametrize(("loss", "expected_outcome"), [(0.499, "lost"), (0.4, "won")])
+def test_margin_for_absent_members_also_applies_after_a_tie(loss, expected_outcome):
+    decisions = Decisions(release := [0.5] * 10, lambda x, _: EvaluationSummary(x, 0.9, 100))
+    for _ in range(5):
+        decisions.decide_candidate(release, release, range(3))
+    assert decisions.decide_candidate([loss] * 10, release, range(3)).outcome == expected_outcome
+
+
+@each_report
+def test_absent_members_keep_their_margin_if_the_metric_changes(report):
+    release = np.where(np.arange(12) < 4, 0.7, 0.9)
+    decisions = Decisions(release, lambda x, _: EvaluationSummary(0.5, 0.9, 100, None, x, 100))
+    decisions.report = report
+    outcomes = [decisions.decide_candidate(release + 1e-4, release, range(4)) for _ in range(5)]
+    assert all(decision.reason.endswith("members are absent") for decision in outcomes)
+    assert decisions.decide_candidate(release + 1e-4, release).outcome == "won"
+
+
+@pytest.mark.parametrize("absence_end", ["revocation", "return", "expiry"])
+def test_earlier_absence_of_another_group_does_not_cancel_the_margin(absence_end):
+    decisions = Decisions(release := np.full(12, 0.8))
+    for _ in range(69):
+        decisions.decide_candidate(release, release, range(9, 12))
+    assert decisions.decide_candidate(release + 0.1, release, range(9, 12)).outcome == "won"
+    for _ in range(10 if absence_end == "expiry" else 5):
+        decisions.decide_candidate(release, release, range(6, 12))
+    if absence_end == "revocation":
+        del decisions.member_ids[9:]
+    absent = range(6, 9 if absence_end == "return" else 12)
+    assert decisions.decide_candidate(release + 0.001, release, absent).outcome == "lost"
 
 
 @pytest.mark.parametrize(("decline", "expected_indices"), [(0.02, []), (0.2, [1])])

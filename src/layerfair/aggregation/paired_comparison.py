@@ -48,6 +48,8 @@ class MemberScore:
     best_released: float
     # The number of consecutive candidates that it has not evaluated.
     missed_count: int = 0
+    # The part of `missed_count` that it had missed when the current release won.
+    released_missed_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -115,7 +117,31 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
 
 def compute_clear_change(pairs: ScorePairs) -> float:
     """Return the smallest change of a score in `pairs.metric` that counts as clear."""
-    return float(np.median(np.abs(pairs.release))) / 2 if pairs.metric == "loss" else _CLEAR_CHANGE
+    return _compute_clear_change(pairs.metric, pairs.release)
+
+
+def _compute_clear_change(metric: Metric | None, scores: FloatArray) -> float:
+    return float(np.median(np.abs(scores))) / 2 if metric == "loss" else _CLEAR_CHANGE
+
+
+def convert_absent_members(
+    members: Mapping[str, MemberScore], metric: Metric | None, pairs: ScorePairs
+) -> dict[str, MemberScore]:
+    """Return the absent `members`, with their scores converted from `metric` to `pairs.metric`.
+
+    Each keeps its distance to the median, counted in clear changes.
+    """
+    if not members:
+        return {}
+    scores = np.array([member.smoothed for member in members.values()])
+    unit = max(_compute_clear_change(metric, scores), SCORE_TOLERANCE)
+    offsets = (scores - np.median(scores)) / unit * compute_clear_change(pairs)
+    converted = (np.median(pairs.release) + offsets).tolist()
+    return {
+        key: replace(member, smoothed=score, best_released=score)
+        for (key, member), score in zip(members.items(), converted, strict=True)
+        if member.missed_count
+    }
 
 
 def record_scores(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
@@ -129,7 +155,8 @@ def record_scores(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict
 
 
 def record_release(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
-    return dict(members) | {
+    members = {key: replace(m, released_missed_count=m.missed_count) for key, m in members.items()}
+    return members | {
         key: replace(members[key], best_released=max(members[key].best_released, score))
         for key, score in zip(pairs.member_ids, pairs.candidate.tolist(), strict=True)
     }
@@ -181,25 +208,31 @@ def compute_reported_gains(pairs: ScorePairs) -> tuple[float, float]:
     return float(pairs.gains.mean()), float(worst_gains.mean())
 
 
-def estimate_absence_cost(
-    members: Mapping[str, MemberScore], outlier_limit: int, clear_change: float
-) -> float:
+def estimate_absence_cost(members: Mapping[str, MemberScore], outlier_limit: int) -> float:
     """Return how much the worst tenth's score is presumed to have lost because members are absent.
 
     Training forgets absent members: fastest at first, and most of all those that it served worst.
-    Each is presumed to lose up to half of its distance to the median score again. The tenth with
-    the longest absences also loses at a constant rate, whatever its scores were.
+    Each is presumed to lose up to half of its distance to the median score again.
     """
     scores, missed_counts = np.array([(m.smoothed, m.missed_count) for m in members.values()]).T
-    missed_counts *= missed_counts <= MAX_MISSED_COUNT
     distances = np.maximum(0, np.median(scores) - _winsorize_values(scores, outlier_limit))
     shares = missed_counts / (missed_counts + _HALF_COST_MISSED_COUNT) / 2
-    decile_size = len(scores) * _WORST_OFF_SHARE / 2
-    initial_cost = np.sort(distances * shares)[:-outlier_limit].sum() / decile_size
-    decile_count = math.ceil(len(scores) / 10)
-    longest_counts = np.sort(missed_counts)[:-outlier_limit][-decile_count:]
-    excess_count = np.maximum(0, longest_counts - _HALF_COST_MISSED_COUNT).sum() / decile_count
-    return float(initial_cost + _FORGETTING_RATE * clear_change * excess_count)
+    costs = distances * shares * (missed_counts <= MAX_MISSED_COUNT)
+    return float(np.sort(costs)[:-outlier_limit].sum() / (len(costs) * _WORST_OFF_SHARE / 2))
+
+
+def estimate_forgetting(members: Mapping[str, MemberScore], outlier_limit: int) -> float:
+    """Return the clear changes that long absences are presumed to have cost since the release.
+
+    The tenth with the longest absences loses at a constant rate, whatever its scores were.
+    """
+    counts = sorted(
+        max(0, member.missed_count - max(member.released_missed_count, _HALF_COST_MISSED_COUNT))
+        * (member.missed_count <= MAX_MISSED_COUNT)
+        for member in members.values()
+    )
+    decile_count = math.ceil(len(counts) / 10)
+    return _FORGETTING_RATE * sum(counts[:-outlier_limit][-decile_count:]) / decile_count
 
 
 def estimate_unserved_gain(

@@ -27,7 +27,9 @@ from layerfair.aggregation.paired_comparison import (
     ScorePairs,
     compute_clear_change,
     compute_reported_gains,
+    convert_absent_members,
     estimate_absence_cost,
+    estimate_forgetting,
     estimate_gains,
     estimate_unserved_gain,
     has_clipped_loss,
@@ -142,7 +144,9 @@ def decide_candidate(
             return None
         return ReleaseDecision("undecided", "too few members evaluated it", missing_ids), state
     members = {
-        key: replace(member, missed_count=0 if key in evaluations else member.missed_count + 1)
+        key: replace(member, missed_count=0, released_missed_count=0)
+        if key in evaluations
+        else replace(member, missed_count=member.missed_count + 1)
         for key in sorted(member_ids)
         if (member := state.members.get(key))
     }
@@ -179,12 +183,15 @@ def _compare_models(
     if all_pairs := list_score_pairs(measured, quorum):
         pairs = all_pairs[0]
         if pairs.metric != state.metric:
-            state = replace(state, metric=pairs.metric, members={}, absence_cost=0.0)
+            members = convert_absent_members(state.members, state.metric, pairs)
+            state = replace(state, metric=pairs.metric, members=members, absence_cost=0.0)
         state = replace(state, members=record_scores(state.members, pairs))
         clear_change = compute_clear_change(pairs)
-        absence_cost = estimate_absence_cost(state.members, outlier_limit, clear_change)
+        absence_cost = estimate_absence_cost(state.members, outlier_limit)
+        margin = max(0.0, absence_cost - state.absence_cost)
+        margin += clear_change * estimate_forgetting(state.members, outlier_limit)
         # Absent members do not delay a gain that is clear both overall and for the worst-off.
-        margin = min(max(0.0, absence_cost - state.absence_cost), 2 * clear_change)
+        margin = min(margin, 2 * clear_change)
         margin *= state.delayed_count < MAX_MISSED_COUNT
         credit = estimate_unserved_gain(pairs, state.members, outlier_limit, margin)
         if result is None:
@@ -193,7 +200,9 @@ def _compare_models(
             for other in all_pairs[1:]:
                 if result is None:
                     deciding = other
-                    result = _compare_scores(other, record_scores({}, other), outlier_limit)
+                    other_margin = margin / clear_change * compute_clear_change(other)
+                    members = record_scores({}, other)
+                    result = _compare_scores(other, members, outlier_limit, other_margin)
             if result and result.has_won:
                 result, state = _check_harm(result, state, measured, deciding, outlier_limit)
             elif result:
