@@ -13,6 +13,9 @@
 - **Rejected:** Ignoring a member whose score of the release differs from its earlier one. The earlier test of liars would pass
   unchanged, but only because its liars are inconsistent, and an honest member whose data has changed would lose its protection.
   A member that keeps its older release would satisfy both promises, but members would then deploy different releases.
+- **Failed attempt:** Bound the liar's effect in points instead of candidates: refuse until the others' mean gain reaches 2 or 5 points.
+  In replays with one liar, the last release's worst 10% then lose 2.1 ± 1.2 or 5.6 ± 1.2 points in `small` (4 seeds), and 2.0 ± 0.8 in `deep` (12).
+  A larger gain would still ruin the member. In 80 honest runs of 14 tasks, this rule refused 4 of 1,864 candidates, and overruled nobody.
 - **Cost:** A liar can make the same claim. One that keeps claiming it delays one release by three candidates, and liars
   that take turns delay each release by that much. The fourth candidate still wins over an honest member. The test of
   liars, which required an immediate win, now requires exactly this delay. Any other claim still delays nothing
