@@ -17,6 +17,7 @@
   - Reading the peer only at the local revision. A member that has missed a write agrees with its peer's past.
 - **Failed attempt:** The first version read the peers through the Raft log. With five servers, a round had 228 entries instead of 82,
   and took 1.15 s instead of 0.76 s. Majorities intersect, so only the outcome of a transaction without an effect needs that.
+  A model tester noted that they can intersect in the damaged member, so a peer must also have reached the local revision.
 - **Cost:** Every read and commit needs a read on enough peers for a majority, through `etcd_client_port`. A round of a small model
   with five servers took 0.72 s instead of 0.62 s (one run of 15). `benchmarks/metadata.py --servers 3`, three runs each, on one machine
   with a load average of 60 on 32 cores:

@@ -22,6 +22,7 @@ from support.raw_api import RawApi, connect_members
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
+from layerfair.metadata.etcd import AppliedStateReader
 from layerfair.rounds import keys
 from layerfair.supervisor.etcd_cluster import POSITIONS_PREFIX
 from layerfair.supervisor.etcd_process import get_database_path
@@ -141,6 +142,20 @@ async def test_any_majority_confirms_writes(start_metadata_cluster, server_count
     assert await read_value(writer) == b"2"
 
 
+async def test_peer_that_is_cut_off_from_raft_confirms_nothing(start_metadata_cluster, monkeypatch):
+    """It lacks the same recent keys as a member that has lost them."""
+
+    async def read_outdated_state(peer, *ranges):
+        return await peer.read_at_revision(revision, *ranges)
+
+    server = (await start_metadata_cluster(3)).servers[0]
+    async with connect(server) as store:
+        revision = await retry_until(lambda: store.commit(Transaction(puts={KEY: b"1"})))
+        await retry_until(lambda: store.commit(Transaction(deletes=[KEY])))
+        monkeypatch.setattr(AppliedStateReader, "read", read_outdated_state)
+        await assert_contradicted(lambda: store.read("version"))
+
+
 async def test_concurrent_writes_are_no_mismatch(start_metadata_cluster):
     async def send_requests(server):
         async with connect(server) as store:
@@ -192,6 +207,7 @@ def test_upload_to_a_server_with_a_flipped_revision_is_saved_if_acknowledged(tmp
                 return member.put_update("update", model).status == 200
 
         wait_until(is_acknowledged, timeout=240)
+        assert "rejoining as a new etcd member" in damaged.log_path.read_text()
         for index in (1, 2):
             api = RawApi(member.kit.directory, index)
             path = "/v1/updates/update"

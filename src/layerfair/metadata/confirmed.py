@@ -31,8 +31,9 @@ class RevisionRecorder(Protocol):
 class ConfirmedStore(EtcdStore):
     """Each result of `read` and `commit` is equal on a majority of members.
 
-    The peers are read without a Raft entry. That still exposes a member that has missed a write,
-    since the majority that confirmed the write includes one of them.
+    The peers are read without a Raft entry. They must have reached the local revision, which
+    exposes a member that has lost a write. One that has missed a write is exposed too, since the
+    majority that confirmed the write includes one of them.
 
     `get_peer_store` returns the store of another server's member by that server's index.
     """
@@ -135,7 +136,7 @@ class ConfirmedStore(EtcdStore):
         Both revisions are compared, since a member that has missed a write agrees on the earlier.
         """
         try:
-            if remote.results != local.results and remote.revision < local.revision:
+            if remote.revision < local.revision:
                 remote = await peer.read_at_least(local.revision, ranges)
             if remote.results == local.results or remote.revision == local.revision:
                 return remote.results == local.results
