@@ -5,6 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
 from support.cluster import wait_until
 from support.commands import run_command
 from support.metadata_cluster import (
@@ -13,9 +14,11 @@ from support.metadata_cluster import (
     destroy_cluster,
     read_record,
     read_value,
+    restore_disk,
     retry_until,
     start_servers,
     wait_until_recorded,
+    write_unrecorded_value,
     write_value,
 )
 
@@ -23,6 +26,13 @@ from layerfair._support import files
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.raft_log import read_log_end
+
+DELAY_ETCD = """
+import runpy, sys, time
+from layerfair.supervisor import service
+service.save_disk_version = lambda *arguments: time.sleep(15)
+sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
 
 
 async def test_machine_that_is_reverted_to_before_its_first_start_does_not_vote(tmp_path):
@@ -80,3 +90,16 @@ async def test_position_is_synced_before_etcd_starts(start_metadata_cluster, mon
     )
     (copies := PositionCopies(server.config)).resume_recording(read_record(server))
     assert copies.directory_path.stat().st_ino in synced_inodes
+
+
+@pytest.mark.parametrize("rebooted_count", [1, 3])
+async def test_rebooted_disk_without_its_last_write_elects_no_leader(
+    start_metadata_cluster, rebooted_count
+):
+    a, b, _ = servers = (cluster := await start_metadata_cluster(3)).servers
+    restore_disk(a, await write_unrecorded_value(cluster, b"2"))
+    for server in servers[:rebooted_count]:
+        PositionCopies(server.config).memory_path.unlink()
+    b.command[1:2] = ["-c", DELAY_ETCD]
+    await start_servers(servers)
+    assert [await read_value(server) for server in servers] == [b"2"] * 3

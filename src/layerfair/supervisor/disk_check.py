@@ -5,6 +5,7 @@ it permits discarding its files. See docs/metadata-recovery.md.
 """
 
 import asyncio
+import random
 import shlex
 import time
 from collections.abc import Collection, Iterable, Mapping
@@ -59,6 +60,7 @@ async def _check_files(
         if error.errno not in DAMAGE_ERRORS:
             raise
         return f"a file in {directory} is unreadable: {error.strerror}", True
+    disk.last_entry = log_end.last_term, log_end.last_index
     description = f"the Raft log ends at entry {log_end.last_index}"
     if log_end.last_index < record.log_index:
         return f"{description}, and it had entry {record.log_index}", True
@@ -120,6 +122,36 @@ def _is_dispensable(config: ServerConfig, disk: LocalDisk, reports: Iterable[Pee
     return not disk.is_proven and count >= get_majority_count(len(config.servers))
 
 
+def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Iterable[PeerReport]) -> bool:
+    """Return whether the disk is unproven, and a majority of better ones starts without it.
+
+    It may have lost its last entries, and could then elect a leader that lacks them. So unproven
+    disks only complete a bare majority, those with the latest logs first. That majority's election
+    needs every vote, including that of the latest log.
+    """
+    record = disk.record
+    if disk.is_proven or record is None or record.is_rollback_accepted or not record.is_voter:
+        return False
+    own_rank = not disk.database_damage, disk.last_entry, config.address.name
+    better_count = sum(
+        item.is_disk_proven is not False
+        or (not item.is_database_malformed, item.last_entry, item.server_name) > own_rank
+        for item in reports
+        if item.has_usable_disk and item.record and item.record.is_voter
+    )
+    return better_count >= get_majority_count(len(config.servers))
+
+
+async def _has_committed_barrier(peers: Peers, reports: Mapping[str, PeerReport]) -> bool:
+    """A barrier reads no database, so it also works through servers that are in a dispute."""
+    if voters := peers.list_voters(reports):
+        with suppress(UnavailableError):
+            async with peers.connect_to_server(random.choice(voters)) as store:
+                await etcd_cluster.commit_barrier(store)
+            return True
+    return False
+
+
 def _describe_obstacle(
     config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]
 ) -> str | None:
@@ -175,6 +207,7 @@ async def find_disk_fault(
     elif not config.metadata_directory.exists():
         return disk.get_fault()
     wait_log, ready_time = WaitLog("start etcd", condition), time.monotonic()
+    has_barrier = False
     while True:
         reports = await peers.fetch_reports()
         if record and not disk.get_fault():
@@ -197,12 +230,23 @@ async def find_disk_fault(
         if disk.database_damage and len(reports) < len(peers.servers) - 1:
             # As a leader it would copy the damage to lagging members, so it votes as a last resort.
             obstacle = obstacle or f"{disk.database_damage}; start the missing servers"
+        if not obstacle and _is_outranked(config, disk, reports.values()):
+            has_barrier = has_barrier or (
+                may_have_quorum and await _has_committed_barrier(peers, reports)
+            )
+            if not has_barrier:
+                obstacle = (
+                    "this disk may have lost its last writes, so the other servers must form a "
+                    "majority first. If they cannot, and this disk was neither damaged nor "
+                    "restored from a snapshot or copy, run on this machine: "
+                    f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
+                )
         if obstacle:
             wait_log.report(obstacle)
             ready_time = time.monotonic()
         else:
             timeout = ABSENT_PEER_TIMEOUT_SECONDS if len(reports) < len(peers.servers) - 1 else 0.0
-            # After a reboot, nothing has recorded a disk's last second. A barrier makes that safe.
+            # A quorum of the other servers may yet show a fault, or permit a repair.
             if (
                 may_have_quorum
                 or disk.database_damage

@@ -7,12 +7,14 @@ the last Raft entry that a server has relied on, which covers the time between t
 """
 
 import hashlib
+import logging
 import os
 import re
 import shlex
 import stat
 import threading
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from pydantic import BaseModel, ValidationError
@@ -31,6 +33,8 @@ _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _FILE_BYTES = 512
 # Matches the faults of `PositionCopies.find_rollback`, and none that a peer has shown.
 _LOCAL_ROLLBACK_PATTERN = re.compile(r"the disk is an old copy: .*\.json has recorded ", re.DOTALL)
+
+logger = logging.getLogger(__name__)
 
 
 class _PositionFile(BaseModel):
@@ -60,9 +64,15 @@ def _write_copy(path: Path, copy: _PositionFile) -> None:
         # One write in place needs no free space, and a killed process cannot tear it.
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
             file.write(_encode_copy(copy).ljust(_FILE_BYTES))
-    except OSError:
+    except OSError as error:
+        _warn_unwritable(path, error.strerror)
         with suppress(OSError):
             path.unlink()
+
+
+@cache  # Once for each file and cause.
+def _warn_unwritable(path: Path, reason: str | None) -> None:
+    logger.warning("cannot write %s, which shows whether the disk is current: %s", path, reason)
 
 
 class PositionCopies:

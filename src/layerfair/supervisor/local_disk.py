@@ -18,6 +18,8 @@ class LocalDisk:
         self.record = load_record(config)
         self.is_proven: bool | None = None
         """Whether the disk is known to be the one that this server wrote last, once checked."""
+        self.last_entry = (0, 0)
+        """The term and index at which the Raft log ended in the latest check."""
         self.database_damage: str | None = None
         """Kept until the files are discarded, since etcd may rewrite the damaged page."""
         self._write_lock = asyncio.Lock()

@@ -15,6 +15,7 @@ import google_crc32c
 _FRAME_HEADER = struct.Struct("<Q")
 _ENTRY_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 4, 5
 _INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
+_TERM_FIELD = 2
 _RECORDS_PER_YIELD = 1000
 _PAGE_BYTES = 4096
 _MAX_RECORD_BYTES = 2**26
@@ -27,6 +28,7 @@ class LogEnd(NamedTuple):
     """The last segment that was read."""
     offset: int
     """In `content`, after the last valid record."""
+    last_term: int = 0
 
     def is_damaged(self) -> bool:
         """Return whether the remainder has bytes that no killed process could have left.
@@ -88,6 +90,12 @@ class _LogReader:
             for record_type, field in _INDEX_FIELD_BY_RECORD.items()
         )
 
+    def get_last_term(self) -> int:
+        return max(
+            _decode_message(self._last_records.get(record_type, b""))[0].get(_TERM_FIELD, 0)
+            for record_type in _INDEX_FIELD_BY_RECORD
+        )
+
     async def read_segment(self, content: bytes) -> bool:
         """Return False at the first invalid record."""
         self.offset = offset = record_count = 0
@@ -137,7 +145,7 @@ async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes])
     for path in _list_segments(etcd_directory):
         if not await reader.read_segment(content := await asyncio.to_thread(read_file, path)):
             break
-    return LogEnd(reader.get_last_index(), content, reader.offset)
+    return LogEnd(reader.get_last_index(), content, reader.offset, reader.get_last_term())
 
 
 def is_snapshot_intact(content: bytes) -> bool:

@@ -1,0 +1,12 @@
+# A rebooted disk that had lost its last second voted
+
+- **Found by:** a model tester of [the fix](disk-reverted-within-a-record-votes.md) for such a disk without a reboot.
+- **Symptom:** Two of three servers acknowledged an update and lost power, after which one disk was 0.2 s old. All three were started. That
+  server and the lagging one elected a leader, and answered 404 for the update.
+- **Cause:** A reboot erases the recorded log index. An unproven disk started once all servers were present, or after 6 s, but a present
+  server need not take part in the election.
+- **Fix:** Reports include the end of the Raft log. Unproven disks only complete a bare majority, in the order of their logs, so that the
+  election needs the vote of the latest log. The rest start after that majority has committed a barrier.
+- **Cost:** After a reboot, if a server of that majority cannot run etcd or reach the others, the rest need `--confirm-disk`.
+- **Also found:** A full `/dev/shm` silently made each restart look like a reboot. The server now logs that, but the status does not show it.
+- **Test:** `tests/supervisor/test_disk_proofs_at_start.py`, `test_rebooted_disk_without_its_last_write_elects_no_leader`.
