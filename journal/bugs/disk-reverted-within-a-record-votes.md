@@ -15,7 +15,8 @@
 - **Cost:** Each new revision needs a request to f + 1 supervisors, each of which makes one read. A server that reaches fewer answers 503,
   so a paused control process counts as a failed server. A round of a small model took 0.52 s instead of 0.39 s with three servers,
   and 0.82 s instead of 0.64 s with five (one run of 15 rounds each). With this fix and the
-  [confirmations](flipped-revision-acknowledges-lost-update.md), a member's longest wait in the campaign of cut roles was 6.7 s instead of 5.6 s.
+  [confirmations](flipped-revision-acknowledges-lost-update.md), a member's longest wait in the campaign of cut roles was 6.7 s instead of 5.6 s,
+  and with throttled roles 10.8 s instead of 7.8 s. At a load average of 120, four campaigns with five servers exceeded their limit of 15 s.
   `benchmarks/metadata.py --servers 3`, three runs each, on one machine with a load average of about 50 on 32 cores:
 
   | | Before | After |

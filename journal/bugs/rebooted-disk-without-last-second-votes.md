@@ -7,6 +7,9 @@
   server need not take part in the election.
 - **Fix:** Reports include the end of the Raft log. Unproven disks only complete a bare majority, in the order of their logs, so that the
   election needs the vote of the latest log. The rest start after that majority has committed a barrier.
+- **Failed attempt:** At first a disk counted as proven once its etcd started. The same tester then confirmed the intact third disk,
+  which gave the old one another partner. A disk now stays unproven until its first quorum, and a confirmed one waits for that.
 - **Cost:** After a reboot, if a server of that majority cannot run etcd or reach the others, the rest need `--confirm-disk`.
 - **Also found:** A full `/dev/shm` silently made each restart look like a reboot. The server now logs that, but the status does not show it.
-- **Test:** `tests/supervisor/test_disk_proofs_at_start.py`, `test_rebooted_disk_without_its_last_write_elects_no_leader`.
+- **Test:** `tests/supervisor/test_disk_proofs_at_start.py`, `test_rebooted_disk_without_its_last_write_elects_no_leader` and
+  `test_confirmed_disk_gives_an_unproven_one_no_quorum`.

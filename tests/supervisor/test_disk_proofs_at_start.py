@@ -5,6 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
+import psutil
 import pytest
 from support.cluster import wait_until
 from support.commands import run_command
@@ -17,6 +18,7 @@ from support.metadata_cluster import (
     restore_disk,
     retry_until,
     start_servers,
+    wait_for_log,
     wait_until_recorded,
     write_unrecorded_value,
     write_value,
@@ -102,4 +104,29 @@ async def test_rebooted_disk_without_its_last_write_elects_no_leader(
         PositionCopies(server.config).memory_path.unlink()
     b.command[1:2] = ["-c", DELAY_ETCD]
     await start_servers(servers)
+    assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+async def test_confirmed_disk_gives_an_unproven_one_no_quorum(start_metadata_cluster):
+    async def has_decided():
+        if "Confirm that disk too" in c.log_path.read_text():
+            return True
+        async with connect_to_member(c) as member:
+            assert (await member.read("version")).get("version").value == b"2"
+        return False
+
+    a, b, c = servers = (cluster := await start_metadata_cluster(3)).servers
+    restore_disk(a, await write_unrecorded_value(cluster, b"2"))
+    command = b.command.copy()
+    b.command[1:2] = ["-c", DELAY_ETCD.replace("15", "3600")]
+    for server in servers:
+        PositionCopies(server.config).memory_path.unlink()
+        server.start()
+    await wait_for_log(c, "must form a majority first")
+    await asyncio.to_thread(wait_until, lambda: psutil.Process(a.pid).children())  # Its etcd.
+    b.kill()
+    run_command(None, "server", c.config.directory, "--confirm-disk")
+    await retry_until(has_decided)
+    b.command = command
+    b.start()
     assert [await read_value(server) for server in servers] == [b"2"] * 3

@@ -32,6 +32,8 @@ ABSENT_PEER_TIMEOUT_SECONDS = 2.0
 BARRIER_TIMEOUT_SECONDS = 6.0
 """How long enough running peers get to form a quorum without this server."""
 
+_Rank = tuple[bool, tuple[int, int], str]
+
 
 def find_rollback(record: DiskRecord, reports: Iterable[PeerReport]) -> str | None:
     for report in reports:
@@ -133,13 +135,40 @@ def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Iterable[PeerR
     if disk.is_proven or record is None or record.is_rollback_accepted or not record.is_voter:
         return False
     own_rank = not disk.database_damage, disk.last_entry, config.address.name
-    better_count = sum(
-        item.is_disk_proven is not False
-        or (not item.is_database_malformed, item.last_entry, item.server_name) > own_rank
+    return _count_better_disks(own_rank, reports) >= get_majority_count(len(config.servers))
+
+
+def _get_rank(report: PeerReport) -> _Rank:
+    return not report.is_database_malformed, report.last_entry, report.server_name
+
+
+def _count_better_disks(rank: _Rank, reports: Iterable[PeerReport]) -> int:
+    return sum(
+        item.is_disk_proven is not False or _get_rank(item) > rank
         for item in reports
         if item.has_usable_disk and item.record and item.record.is_voter
     )
-    return better_count >= get_majority_count(len(config.servers))
+
+
+def _describe_unproven_voters(config: ServerConfig, reports: Collection[PeerReport]) -> str:
+    """Return why a confirmed disk may not start: it could elect a leader with an outranked one."""
+    server_count = len(config.servers)
+    names = [
+        item.server_name
+        for item in reports
+        if item.is_voting
+        and item.is_disk_proven is False
+        and (
+            len(reports) < server_count - 1
+            or 1 + _count_better_disks(_get_rank(item), reports) >= get_majority_count(server_count)
+        )
+    ]
+    if not names:
+        return ""
+    return (
+        f"this disk is confirmed, but etcd runs on {', '.join(names)} with a disk that may have "
+        "lost writes. Confirm that disk too, or stop that server"
+    )
 
 
 async def _has_committed_barrier(peers: Peers, reports: Mapping[str, PeerReport]) -> bool:
@@ -222,6 +251,7 @@ async def find_disk_fault(
         if may_have_quorum or suspicion:
             with suppress(UnavailableError):
                 found = await _check_against_quorum(config, disk, peers, reports)
+                disk.is_proven = True  # The barrier has made its last entries dispensable.
                 return "; ".join(filter(None, [fault or found, defect])) or None
         if suspicion:
             obstacle = f"{suspicion}; {describe_recovery(config, suspicion)}"
@@ -241,6 +271,8 @@ async def find_disk_fault(
                     "restored from a snapshot or copy, run on this machine: "
                     f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
                 )
+        if not obstacle and record and not has_barrier and disk.copies.is_confirmed(record):
+            obstacle = _describe_unproven_voters(config, reports.values())
         if obstacle:
             wait_log.report(obstacle)
             ready_time = time.monotonic()
@@ -254,5 +286,6 @@ async def find_disk_fault(
             ):
                 timeout = BARRIER_TIMEOUT_SECONDS
             if time.monotonic() - ready_time >= timeout:
+                disk.is_proven = disk.is_proven or has_barrier
                 return None
         await asyncio.sleep(RETRY_DELAY_SECONDS)

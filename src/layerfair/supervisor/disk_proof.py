@@ -148,6 +148,9 @@ class PositionCopies:
             return False
         if record.is_founding and not (has_cluster_run or has_raft_log(self._config)):
             return True
+        return self.is_confirmed(record)
+
+    def is_confirmed(self, record: DiskRecord) -> bool:
         copy = self._read_copy(_get_confirmation_path(self._config))
         return bool(copy and (copy.position, copy.boot_id) == (record.position, self._boot_id))
 

@@ -45,6 +45,8 @@ class LocalDisk:
                 await asyncio.wait([write])  # A late write could resurrect a discarded record.
                 raise
             self.record = self._add_fault(record)
+            if self.record.fault is None:  # Such a record follows a quorum.
+                self.is_proven = True
 
     def _add_fault(self, record: DiskRecord) -> DiskRecord:
         return record.model_copy(update={"fault": self.record and self.record.fault})

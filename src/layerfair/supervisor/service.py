@@ -163,8 +163,11 @@ class _Supervisor:
             peer_urls = {server.name: server.etcd_peer_url for server in config.configured_servers}
             is_new_cluster = True
 
-        await asyncio.to_thread(self._disk.copies.resume_recording, record)
-        self._disk.is_proven = self._condition.is_blocked = True
+        # Otherwise only its first quorum, which includes the latest log, proves the disk.
+        if self._disk.is_proven or record.is_rollback_accepted:
+            await asyncio.to_thread(self._disk.copies.resume_recording, record)
+            self._disk.is_proven = True
+        self._condition.is_blocked = True
         await asyncio.to_thread(save_disk_version, config, version)
         provenance = Provenance(config)
         await asyncio.to_thread(provenance.save_changes)
@@ -324,6 +327,7 @@ class _Supervisor:
             with suppress(TimeoutError):
                 await asyncio.wait_for(verified.wait(), RECORD_INTERVAL_SECONDS)
                 return record
+            self._disk.is_proven = self._disk.is_proven or self._disk.copies.is_confirmed(record)
             with suppress(UnavailableError, OSError):
                 status = await store.gateway.read_status()
                 if (
