@@ -68,7 +68,8 @@ def _iterate_operations(module: nn.Module) -> Iterator[tuple[str, dict[str, Any]
         # A script may sample in both modes, as a VAE does, and a loaded trace looks like a script.
         random_names = _RANDOM_NAMES if isinstance(module, TracedModule) else _MASK_NAMES
         # A submodule counts only where it is called, which may be in a branch.
-        yield from _iterate_script_operations(module.inlined_graph, random_names)
+        method = module._c._get_method("forward")  # Mixed precision wraps the attribute.
+        yield from _iterate_script_operations(method.inlined_graph, random_names)
         return
     is_script = isinstance(module, torch.jit.ScriptModule)
     if not is_script and isinstance(graph := getattr(module, "graph", None), fx.Graph):

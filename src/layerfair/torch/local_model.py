@@ -31,7 +31,7 @@ from layerfair.tensors.model_file import view_weights, write_model
 from layerfair.torch.merged_tensors import find_rounded_names
 from layerfair.torch.modes import (
     has_evaluating_override,
-    set_overrides_to_training,
+    iterate_mergeable_parameters,
     use_evaluation_mode,
     use_training_mode,
 )
@@ -148,19 +148,6 @@ class ModuleState:
             if resized_names:
                 with suppress(RuntimeError):  # Observers load any shape. A grown cache does not.
                     load_arrays(self.module, {name: changed[name] for name in resized_names})
-
-    def prepare_training(self, arrays: Arrays) -> None:
-        """If evaluation mode changes `arrays`, as by merging an adapter, end it and load them.
-
-        The body's own `train()` would revert that change with rounding errors.
-        """
-        if has_evaluating_override(self.module):
-            tensors = get_tensors(self.module)
-            if changed_ids := {
-                id(t) for n, t in tensors.items() if n in arrays and not has_values(t, arrays[n])
-            }:
-                set_overrides_to_training(self.module, changed_ids)
-                self.restore_tensors(arrays)
 
     def get_shared_weights(self, published: Mapping[str, NDArray[Any]]) -> Weights:
         """Return the module's values of `published`. A local tensor keeps its published value."""
@@ -331,10 +318,10 @@ class TorchModel:
     @contextmanager
     def observe_training(self, should_record: bool) -> Iterator[None]:
         """Track the module's optimizers inside the block, and record gradients if requested."""
-        self.state.prepare_training(self.get_base_arrays())
         shared = self._get_shared_parameters()
         parameter_ids = set(map(id, self.state.module.parameters()))
         self._recorder = GradientRecorder(shared) if should_record and self.is_sender else None
+        mergeable_ids = set(map(id, iterate_mergeable_parameters(self.state.module)))
         is_base_checked = should_record  # The recorder checks it.
 
         def track_optimizer(optimizer: Optimizer) -> None:
@@ -343,7 +330,8 @@ class TorchModel:
                 return
             self._optimizers.add(optimizer)
             for name, parameter in () if is_base_checked else shared.items():
-                if not has_values(parameter, self._published_weights[name]):
+                base = self._published_weights[name]
+                if id(parameter) not in mergeable_ids and not has_values(parameter, base):
                     self._builder.warn_once(OVERWRITE_TEMPLATE.format(name), OVERWRITE_TEMPLATE)
             is_base_checked = True
 
