@@ -337,3 +337,23 @@ def test_without_the_discarded_file_an_undone_rollback_loses_one_training(tmp_pa
         next(kit_directory.rglob("discarded-*")).unlink()
         roll_back(cluster, client, 3)
         assert train_rounds(kit_directory, [0.75]) == [0.5]
+
+
+def test_a_training_is_kept_if_a_restored_backup_applies_its_second_update(tmp_path):
+    with create_cluster(tmp_path, release_approval="manual") as cluster:
+        train_rounds(kit_directory := cluster.member_kits["a"], [0.5])
+        run_command(cluster.admin_kit, "cluster", "pause")
+        train_late(kit_directory, 0.125, lambda: None)
+        for command in ("revoke", "add"):
+            run_command(cluster.admin_kit, "member", command, "a")
+        train_late(kit_directory, 0.625, lambda: None)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    with (
+        restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored,
+        Client(kit_directory) as client,
+    ):
+        client.submit_evaluation(base := client.fetch_model(), evaluate(create_model()))
+        run_command(restored.admin_kit, "cluster", "resume")
+        version = client.fetch_model(after_version=base.version, timeout=60).version
+        assert train_rounds(kit_directory, [0.75]) == [0.625]
+        assert client.get_report(version)["updates"][0]["update_id"].endswith("-2")

@@ -8,6 +8,7 @@ in `discarded-N`, from which a later rollback can recover it.
 import logging
 import math
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -58,8 +59,10 @@ def _record_applied_update(client: Client, version: int) -> bool:
     """Record the last update's round if it precedes `version`. A backup's restore renumbers it."""
     directory = client.transport.state_directory
     _, base_version, digest = _list_paths(directory)[-1].stem.split("-")
-    receipt = client.get_receipt(get_update_id(int(base_version), digest))
-    if receipt is None or receipt.state == "rejected" or receipt.round_number > version:
+    update_ids = (get_update_id(int(base_version), digest, number) for number in count(1))
+    # A member that is revoked and added again replaces its rejected update under the next ID.
+    receipt = next(r for r in map(client.get_receipt, update_ids) if not r or r.state != "rejected")
+    if receipt is None or receipt.round_number > version:
         return False
     record_update_round(directory, int(base_version), receipt.round_number)
     return True
