@@ -82,3 +82,22 @@ def test_csv_has_the_interval_of_a_member_without_a_confusion_matrix(page, clust
     interval = [float(row["accuracy_low"]), float(row["accuracy_high"])]
     assert interval == members["member-001"]["confidence_interval"]
     assert (row["balanced_accuracy_low"], row["balanced_accuracy_high"]) == ("", "")
+
+
+def test_member_sees_its_own_scores_without_their_statistics(page, cluster):
+    evaluation, kit = create_evaluation(1000, 0.9, 0.5, 0.76), cluster.member_kits["member-001"]
+    commit_next_version(cluster, dict.fromkeys(("member-002", "member-001"), evaluation))
+    report = RawApi(kit).get_json("/v1/reports/1")
+    assert ("recall" in report["scores"], report["metrics"]) == (False, {})
+    sign_in(page, cluster.servers[0].url, kit, "members")
+    row = next(r for r in download_rows(page, "Download CSV") if r["member_id"] == "member-001")
+    assert (row["recall"], row["metric:auc"]) == ("0.5", "0.76")
+    for text in ("50.0%", "4.8%", "0.7600"):
+        expect(page.locator("#member-rows tr", has_text="member-001")).to_contain_text(text)
+    open_page(page, "overview")
+    page.get_by_label("Metric").select_option("recall")
+    expect(page.locator("#own-standing")).to_contain_text("Your recall is 50.0%.")
+    page.get_by_label("Metric").select_option(label="auc")
+    expect(page.locator("#own-standing")).to_contain_text("Your auc is 0.7600.")
+    commit_next_version(cluster, {"member-002": evaluation})
+    expect(page.locator("#own-standing")).to_contain_text("Your auc was 0.7600 on version 1.")

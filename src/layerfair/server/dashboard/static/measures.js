@@ -91,11 +91,21 @@ export const LOSS_MEASURE = {
   getOwnValue: null,
 };
 
-/** Returns the measures that `summary` has, or only accuracy if it has none. */
+/** Returns the reader's entry of a release, an anonymous report or a listed summary. */
+function getOwnResult(summary) {
+  const entry = summary.visibility === "anonymous" ? Object.values(summary.members)[0] : null;
+  return summary.own_result ?? entry ?? { ...summary.own_scores, metrics: summary.own_metrics };
+}
+
+/** Returns the measures with statistics or with a score of the reader, or else only accuracy. */
 export function listMeasures(summary) {
+  const own = getOwnResult(summary);
+  const hasScore = (name) =>
+    name in summary.scores || (own[name] ?? own[`last_known_${name}`]) != null;
+  const metrics = { ...summary.metrics, ...own.metrics, ...own.last_known_metrics };
   const measures = [
-    ...Object.keys(summary.scores).map(createScoreMeasure),
-    ...Object.keys(summary.metrics).map(createMetricMeasure),
+    ...Object.keys(SCORE_LABELS).filter(hasScore).map(createScoreMeasure),
+    ...Object.keys(metrics).map(createMetricMeasure),
     ...(summary.loss_summary ? [LOSS_MEASURE] : []),
   ];
   return measures.length ? measures : [createScoreMeasure("accuracy")];

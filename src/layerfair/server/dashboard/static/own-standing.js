@@ -27,7 +27,7 @@ function describeValue(own, measure, report) {
     `Your ${name} is `,
     value,
     own.interval && ` (95% interval ${formatInterval(own.interval)})`,
-    `, against a mean of ${measure.formatValue(mean)}.`,
+    mean == null ? "." : `, against a mean of ${measure.formatValue(mean)}.`,
   ];
 }
 

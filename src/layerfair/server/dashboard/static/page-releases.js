@@ -50,13 +50,10 @@ function createComparisonRows(candidate, measure, isMember) {
   return rows.some(Boolean) && [heading, rows];
 }
 
-/** An anonymous report omits some statistics, but none of the member's own scores. */
-function listComparedMeasures({ scores, metrics, loss_summary: losses, own_result: own }) {
-  return listMeasures({
-    scores,
-    metrics: { ...own?.metrics, ...metrics },
-    loss_summary: losses ?? own,
-  });
+/** An anonymous report has no `loss_summary`, but has the member's own loss. */
+function listComparedMeasures(candidate) {
+  const losses = candidate.loss_summary ?? candidate.own_result;
+  return listMeasures({ ...candidate, loss_summary: losses });
 }
 
 function renderComparison(candidate, isMember) {
