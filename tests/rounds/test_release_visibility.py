@@ -58,3 +58,11 @@ def test_difference_of_two_reports_is_no_named_score_of_one_member():
     )
     counts = [s["metrics"]["auc"]["all_members"]["member_count"] for s in summaries if s["metrics"]]
     assert counts == [12]
+
+
+@pytest.mark.parametrize("origin", ["administrator", "rollback", "backup"])
+def test_release_that_is_recorded_after_its_source_has_no_class_scores(origin):
+    release = replace(RELEASE, origin=origin, candidate_number=2)
+    reporter = ReleaseReporter(ReleaseResults(release, EVALUATIONS, (), {}))
+    assert list_score_names(reporter.build_report(ANONYMOUS)) == PUBLIC_NAMES
+    assert list_score_names(reporter.build_report(NAMED)) == ALL_NAMES

@@ -89,13 +89,11 @@ class ReleaseLookup:
     async def _build_version_reporter(self, results: ReleaseResults, version: int) -> Reporter:
         if version == 0:
             evaluations = await self.rounds.list_evaluations(self.network, 0)
-            return ReleaseReporter(results.add_evaluations(evaluations, {}), 0)
+            return ReleaseReporter(results.add_evaluations(evaluations, {}))
         if (source := await self.rounds.read_round_without_index(self.network, version)) is None:
-            return ReleaseReporter(results, len(results.evaluations))
-        if (commitment := source.record.commitment) is None:
-            return ReleaseReporter(results.add_evaluations(source.evaluations, {}))
-        results = results.add_evaluations(source.evaluations, commitment.last_known)
-        return ReleaseReporter(results, commitment.evaluation_count)
+            return ReleaseReporter(results)
+        last_known = commitment.last_known if (commitment := source.record.commitment) else {}
+        return ReleaseReporter(results.add_evaluations(source.evaluations, last_known))
 
     async def _read_release(self, number: int) -> ReleaseResults:
         key = keys.build_key(keys.RELEASE_RESULTS, number)

@@ -199,6 +199,7 @@ def _build_publication(
         step_bytes=stored.step.reference.size,
         stored_update_bytes=sum(update.reference.size for update in updates),
         local_buffers=_group_local_buffers(plan),
+        is_step_zero=bool(plan.updates) and stored.model.digest == computed.base.digest,
     )
 
 

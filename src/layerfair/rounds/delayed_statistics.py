@@ -24,7 +24,7 @@ def compute_delayed_statistics(
     initial_count: int,
     last_known: LastKnown,
     metric_names: Iterable[str],
-    is_merged: bool = True,
+    is_merged: bool,
 ) -> DelayedStatistics:
     """`evaluations` is in order of arrival, and its first `initial_count` are not late."""
 

@@ -243,6 +243,8 @@ class Publication:
     restored_release: int | None = None
     """If set, the weights are this release's, and `restored_version` is its version."""
     local_buffers: Annotated[tuple[LocalBuffers, ...], _OMITTED_IF_EMPTY] = ()
+    is_step_zero: Annotated[bool, _OMITTED_IF_EMPTY] = False
+    """Whether the round applied updates, and still has the digest of its base model."""
 
     @property
     def participant_ids(self) -> set[str]:

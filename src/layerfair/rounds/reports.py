@@ -41,6 +41,7 @@ from layerfair.rounds.score_table import (
     build_score_table,
     compute_headline_interval,
 )
+from layerfair.rounds.visibility import NO_PRIVATE_STATISTICS
 
 
 @dataclass(frozen=True)
@@ -88,7 +89,9 @@ def _build_summary(revision: _Revision) -> Summary:
     if revoked_count:  # A member that is enrolled again may have evaluated since the commit.
         revoked_count -= len(revision.evaluations.keys() & revision.commitment.revoked_member_ids)
     metrics, commitment, delayed = table.summarize_named_metrics(), revision.commitment, None
-    if revision.number > 1:
+    if publication.is_step_zero:
+        delayed = NO_PRIVATE_STATISTICS
+    elif revision.number > 1:
         delayed = compute_delayed_statistics(
             list(evaluations),
             commitment.evaluation_count,

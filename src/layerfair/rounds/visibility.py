@@ -20,6 +20,9 @@ PUBLIC_SCORE_NAMES = ("accuracy", "balanced_accuracy")
 _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
 # Together with the accuracy, these give a member's share of positive rows.
 _CLASS_SCORE_NAME = re.compile("recall|precision", re.IGNORECASE)
+# Only the first report of some weights has statistics of recall, precision and named scores.
+# Another one can cover other members, so the difference of the two could be one member's score.
+NO_PRIVATE_STATISTICS: DelayedStatistics = {"scores": {}, "metrics": {}}
 
 
 def round_fraction(value: float) -> float:
@@ -129,9 +132,10 @@ def anonymize_scores(
     summary: ScoreSummary,
     own_scores: Mapping[ScoreName, float],
     own_metric_names: Collection[str],
-    delayed: DelayedStatistics | None = None,
+    is_first_report: bool,
 ) -> ScoreSummary:
     """Reduce the scores of a release or a candidate, as `anonymize_summary` does a version's."""
+    delayed = None if is_first_report else NO_PRIVATE_STATISTICS
     anonymous = cast(
         ScoreSummary,
         {**summary, **_anonymize_groups(summary, own_scores, own_metric_names, delayed)},
@@ -141,12 +145,6 @@ def anonymize_scores(
     if headline := anonymous["headline"]:
         headline["fairness_score"] = round(headline["fairness_score"], 4)
     return anonymous
-
-
-def omit_private_scores(summary: ScoreSummary) -> ScoreSummary:
-    """Return `summary` without statistics of recall, precision and named scores."""
-    scores = {name: s for name, s in summary["scores"].items() if name in PUBLIC_SCORE_NAMES}
-    return {**summary, "scores": scores, "metrics": {}}
 
 
 def anonymize_summary(
@@ -164,7 +162,7 @@ def anonymize_summary(
     }
     delayed, fields["delayed_statistics"] = summary["delayed_statistics"], None
     if not summary["update_count"]:  # An earlier report has the same weights.
-        delayed = {"scores": {}, "metrics": {}}
+        delayed = NO_PRIVATE_STATISTICS
     fields |= _anonymize_groups(summary, own_scores, own_metric_names, delayed, exact_count)
     for name in SCORE_NAMES:
         evaluated = fields["scores"].get(name, {}).get("evaluated") or {}

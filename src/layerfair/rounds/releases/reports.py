@@ -14,14 +14,13 @@ from layerfair.protocol.releases import (
     ReleaseSummary,
     ScoreSummary,
 )
-from layerfair.protocol.report import DelayedStatistics, MemberResult
-from layerfair.rounds.delayed_statistics import compute_delayed_statistics
+from layerfair.protocol.report import MemberResult
 from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
 from layerfair.rounds.reports import describe_member, describe_own_results
 from layerfair.rounds.score_table import build_score_table
-from layerfair.rounds.visibility import anonymize_scores, omit_private_scores, round_fraction
+from layerfair.rounds.visibility import anonymize_scores, round_fraction
 
 
 @dataclass(frozen=True)
@@ -43,14 +42,13 @@ class _Scores:
         digest: str,
         evaluations: Iterable[StoredEvaluation | None],
         last_known: LastKnown | None,
-        has_other_report: bool,
+        is_first_report: bool,
     ) -> None:
-        """With `has_other_report`, the difference from that report could be one member's score."""
-        self._has_other_report = has_other_report
+        """`is_first_report` is false if an earlier report can have other members' evaluations."""
+        self._is_first_report = is_first_report
         self._digest, self._is_merged = digest, last_known is not None
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
         self._evaluations = {entry.member_id: entry for entry in evaluations if entry}
-        self.delayed: DelayedStatistics | None = None
         self._accuracies = {
             member_id: entry.accuracy
             for member_id, entry in self._evaluations.items()
@@ -75,22 +73,13 @@ class _Scores:
             "own_result": None,
         }
 
-    def delay_statistics(self, initial_count: int | None) -> None:
-        """Give anonymous readers what the source round's report does: nothing before its commit."""
-        evaluations = [] if initial_count is None else list(self._evaluations.values())
-        self.delayed = compute_delayed_statistics(
-            evaluations, initial_count or 0, self._last_known, self._summary["metrics"]
-        )
-
     def summarize(self, reader: Reader) -> ScoreSummary:
         own, summary = self._evaluations.get(reader.member_id or ""), self._summary
         if reader.is_anonymous:
             results = describe_own_results(own)
             summary = anonymize_scores(
-                summary, results["own_scores"], results["own_metrics"], self.delayed
+                summary, results["own_scores"], results["own_metrics"], self._is_first_report
             )
-            if self._has_other_report:
-                summary = omit_private_scores(summary)
         return {**summary, "own_result": describe_member(own, None) if own else None}
 
     def describe_members(self, reader: Reader) -> dict[str, MemberResult]:
@@ -115,17 +104,16 @@ class _Scores:
 class ReleaseReporter:
     """Computes a release's statistics once for all readers."""
 
-    def __init__(self, results: ReleaseResults, initial_count: int | None = None) -> None:
-        """`initial_count` is the `evaluation_count` at the commit of `results.source_version`."""
-        self._release, self._missing_ids = results.release, results.missing_member_ids
+    def __init__(self, results: ReleaseResults) -> None:
+        release = results.release
+        self._release, self._missing_ids = release, results.missing_member_ids
         self._scores = _Scores(
-            results.release.model.digest,
+            release.model.digest,
             results.evaluations,
             results.last_known,
-            has_other_report=results.release.is_single_version,
+            # Only this origin has its candidate's members: one transaction records both reports.
+            is_first_report=release.origin == "comparison" and not release.is_single_version,
         )
-        if results.source_version is not None:
-            self._scores.delay_statistics(initial_count)
 
     def summarize(self, reader: Reader) -> ReleaseSummary:
         release = self._release
@@ -153,14 +141,14 @@ class CandidateReporter:
             candidate.model.digest,
             (pair.candidate for pair in pairs),
             results.last_known,
-            has_other_report=candidate.step is None,
+            is_first_report=candidate.step is not None,
         )
         release_digest = candidate.release.model.digest if candidate.release else ""
         self._release_scores = _Scores(
             release_digest,
             (pair.release for pair in pairs),
             results.last_known,
-            has_other_report=True,
+            is_first_report=False,
         )
 
     def summarize(self, reader: Reader) -> CandidateSummary:

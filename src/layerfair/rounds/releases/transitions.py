@@ -163,11 +163,7 @@ class ReleaseChange:
         elif isinstance(source, RetainedVersion):
             steps = ()
         else:  # Members find their local tensors for a restored release by this number.
-            release = replace(
-                release,
-                candidate_number=source.candidate_number,
-                is_single_version=source.is_single_version,
-            )
+            release = replace(release, candidate_number=source.candidate_number)
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(release, tuple(evaluations), missing_ids)
         if last_known is not None:
