@@ -1,7 +1,10 @@
 """A disk that has lost an acknowledged write does not vote, however recent its record is."""
 
+import asyncio
 import os
+import shutil
 import signal
+from contextlib import AsyncExitStack
 from pathlib import Path
 
 import pytest
@@ -15,6 +18,7 @@ from support.metadata_cluster import (
     restore_disk,
     retry_until,
     start_servers,
+    transfer_leadership,
     wait_for_log,
     write_value,
 )
@@ -22,7 +26,9 @@ from support.metadata_cluster import (
 from layerfair.cluster.local import stop_servers
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
+from layerfair.metadata.gateway import MAX_CONNECTIONS
 from layerfair.supervisor.disk_proof import PositionCopies
+from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.raft_log import read_log_end
 
 POSTPONE_RECORDS = """
@@ -85,6 +91,45 @@ async def test_disk_that_is_reverted_by_less_than_a_record_does_not_vote(
     await assert_waits_for_second_server(servers)
 
 
+async def read_last_index(server):
+    return (await read_log_end(get_etcd_directory(server.config), Path.read_bytes)).last_index
+
+
+async def append_uncommitted_entries(leader, follower):
+    """Kill both servers. Each read that the leader accepts in between is an entry in its log."""
+    await transfer_leadership(leader, follower)
+    async with AsyncExitStack() as stack:
+        members = [await stack.enter_async_context(connect_to_member(leader)) for _ in range(4)]
+
+        async def send_reads(timeout):
+            requests = (
+                member.gateway.call("kv/deleterange", {"key": "/w=="}, timeout)
+                for member in members * MAX_CONNECTIONS
+            )
+            await asyncio.gather(*requests, return_exceptions=True)
+
+        await send_reads(60)  # Opens the connections, since the leader resigns after a second.
+        follower.pause()
+        await send_reads(3)
+    leader.kill(), follower.kill()
+
+
+async def test_disk_with_an_overwritten_log_suffix_does_not_vote(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    stop_servers(servers)
+    while await read_last_index(a) < await read_last_index(b) + 2 * MAX_CONNECTIONS:
+        await restart_without_records([a, b])
+        await append_uncommitted_entries(a, b)
+    copy_directory = shutil.copytree(a.data_directory, a.data_directory.with_name("data-copy"))
+    await start_servers([b, c])
+    c.kill()
+    await restart_without_records([a])
+    await write_value(b, b"2")
+    a.kill(), b.kill()
+    restore_disk(a, copy_directory)
+    await assert_waits_for_second_server(servers)
+
+
 async def test_write_that_was_only_read_is_protected_across_a_restart(start_metadata_cluster):
     a, b, _ = servers = (await start_metadata_cluster(3)).servers
     stop_servers(servers)
@@ -127,7 +172,7 @@ async def test_rollback_of_all_disks_by_less_than_a_record_can_be_accepted(start
     for server, copy_directory in zip(servers, copy_directories, strict=True):
         log_end = await read_log_end(copy_directory / "metadata/etcd", Path.read_bytes)
         copies = PositionCopies(server.config)
-        while not copies.find_log_rollback(read_record(server), log_end.last_index):
+        while not copies.find_log_rollback(read_record(server), log_end):
             await write_value(server, b"2")  # With two servers, either one may record it.
     stop_servers(servers)
     for server, copy_directory in zip(servers, copy_directories, strict=True):

@@ -124,9 +124,8 @@ async def wait_for_log(server, pattern):
     )
 
 
-async def prepare_snapshot(leader, follower):
-    """Make `leader` lead, and send its database to a server that was stopped before this call."""
-    directory = get_database_path(leader.config).parent
+async def transfer_leadership(leader, follower):
+    """Make `leader` lead. No other server than these two may run."""
     names = [server.name for server in leader.config.servers]
     leader_index = leader.config.server_index
 
@@ -138,11 +137,18 @@ async def prepare_snapshot(leader, follower):
 
     async with connect_to_member(leader) as store:
         leadership = EtcdLeadership(store.gateway, names)
+        await retry_until(take_leadership)
+
+
+async def prepare_snapshot(leader, follower):
+    """Make `leader` lead, and send its database to a server that was stopped before this call."""
+    directory = get_database_path(leader.config).parent
+    async with connect_to_member(leader) as store:
         while len(list(directory.glob("*.snap"))) < 2:  # etcd keeps the last 5,000 entries.
             body = {"key": "/w=="}
             requests = (store.gateway.call("kv/deleterange", body, 60) for _ in range(50))
             await asyncio.gather(*requests, return_exceptions=True)
-        await retry_until(take_leadership)
+    await transfer_leadership(leader, follower)
 
 
 def copy_disk(server):

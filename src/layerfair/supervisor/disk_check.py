@@ -70,7 +70,7 @@ async def _check_files(
     if log_end.last_index < applied_index:
         return f"{description}, and the database at {applied_index}", True
     # `--accept-rollback` reads this fault from the record.
-    await disk.save_fault(disk.copies.find_log_rollback(record, log_end.last_index))
+    await disk.save_fault(disk.copies.find_log_rollback(record, log_end))
     return None, await asyncio.to_thread(log_end.is_damaged)
 
 

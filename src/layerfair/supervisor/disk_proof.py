@@ -2,8 +2,8 @@
 
 Both are written after the record, so an intact disk is never behind them. The one in the server
 directory exposes a reverted data directory. The one in memory survives every restart of the
-processes but no reboot, so a disk that is not behind it is current. It also has the index of
-the last Raft entry that a server has relied on, which covers the time between two records.
+processes but no reboot, so a disk that is not behind it is current. It also has the term and
+index of the last Raft entry that a server has relied on, which covers the time between two records.
 """
 
 import hashlib
@@ -26,7 +26,7 @@ from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor.disk import DiskRecord, Position, read_record, save_record
 from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
-from layerfair.supervisor.raft_log import read_log_extent
+from layerfair.supervisor.raft_log import LogEnd, read_log_extent
 
 _MEMORY_ROOT = Path("/dev/shm")
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -45,6 +45,8 @@ class _PositionFile(BaseModel):
     log_extent: tuple[str, int]
     log_index: int = 0
     """A committed entry that the Raft log holds durably."""
+    log_term: int = 0
+    """The term of such an entry. An old log can be longer, with entries that were overwritten."""
 
 
 def _read_boot_id() -> str:
@@ -85,12 +87,14 @@ class PositionCopies:
         self.memory_path = _MEMORY_ROOT / f"layerfair-{os.getuid()}" / file_name
         self.directory_path = config.directory / "position-v1.json"
         self._latest_copy: _PositionFile | None = None
-        self._log_index = 0
+        self._log_index = self._log_term = 0
         self._memory_lock = threading.Lock()
 
     def resume_recording(self, record: DiskRecord) -> None:
         """Record that the checked disk is current, and keep the evidence about its log."""
-        self._log_index = max((index for _, index in self._list_log_indexes(record)), default=0)
+        entries = self._list_log_indexes(record)
+        self._log_index = max((index for _, index, _ in entries), default=0)
+        self._log_term = max((term for _, _, term in entries), default=0)
         # A starting etcd truncates its log, and on a full disk may not preallocate it again.
         copy = self._create_copy(record.position).model_copy(update={"log_extent": ("", 0)})
         self._save_copy(copy)
@@ -101,10 +105,11 @@ class PositionCopies:
         """Record that the disk is current at `position`, in each copy that is writable."""
         self._save_copy(self._create_copy(position))
 
-    def save_log_index(self, log_index: int) -> None:
+    def save_log_index(self, log_index: int, log_term: int) -> None:
         """Touches no disk, so an event loop may call it."""
         with self._memory_lock:
             self._log_index = max(self._log_index, log_index)
+            self._log_term = max(self._log_term, log_term)
             self._write_memory_copy()
 
     def save_confirmation(self, position: Position) -> None:
@@ -122,12 +127,13 @@ class PositionCopies:
                 )
         return None
 
-    def find_log_rollback(self, record: DiskRecord, last_index: int) -> str | None:
-        for path, log_index in self._list_log_indexes(record):
-            if last_index < log_index:
+    def find_log_rollback(self, record: DiskRecord, log_end: LogEnd) -> str | None:
+        for path, log_index, log_term in self._list_log_indexes(record):
+            if log_end.last_index < log_index or log_end.last_term < log_term:
                 return (
-                    f"the disk is an old copy: its Raft log ends at entry {last_index}, "
-                    f"and {path} has recorded entry {log_index}"
+                    f"the disk is an old copy: its Raft log ends at entry {log_end.last_index} "
+                    f"of term {log_end.last_term}, "
+                    f"and {path} has recorded entry {log_index} and term {log_term}"
                 )
         return None
 
@@ -154,10 +160,10 @@ class PositionCopies:
         copy = self._read_copy(_get_confirmation_path(self._config))
         return bool(copy and (copy.position, copy.boot_id) == (record.position, self._boot_id))
 
-    def _list_log_indexes(self, record: DiskRecord) -> list[tuple[Path, int]]:
+    def _list_log_indexes(self, record: DiskRecord) -> list[tuple[Path, int, int]]:
         """Omit those of an earlier member, and those that the operator has given up."""
         return [
-            (path, copy.log_index)
+            (path, copy.log_index, copy.log_term)
             for path in self._list_paths()
             if (copy := self._read_copy(path))
             and copy.position.join_revision == record.position.join_revision
@@ -173,6 +179,7 @@ class PositionCopies:
     def _write_memory_copy(self) -> None:
         if self._latest_copy and self.memory_path in self._list_paths():
             self._latest_copy.log_index = self._log_index
+            self._latest_copy.log_term = self._log_term
             _write_copy(self.memory_path, self._latest_copy)
 
     def _list_paths(self) -> list[Path]:
@@ -192,6 +199,7 @@ class PositionCopies:
             boot_id=self._boot_id,
             log_extent=read_log_extent(get_etcd_directory(self._config)),
             log_index=self._log_index,
+            log_term=self._log_term,
         )
 
     def _read_copy(self, path: Path) -> _PositionFile | None:

@@ -42,6 +42,6 @@ class LogRecorder:
                 status = await self._read_status()
             # The status can count unsynced entries. etcd syncs them before it applies this read.
             await self._store.read()
-            self._copies.save_log_index(int(status["raftIndex"]))
+            self._copies.save_log_index(int(status["raftIndex"]), int(status.get("raftTerm", 0)))
             self._recorded_revision = int(status["header"]["revision"])
         return [None] * len(revisions)
