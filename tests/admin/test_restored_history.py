@@ -1,7 +1,9 @@
 """A restored deployment describes the versions and scores of its backup as the source did."""
 
 import json
+from contextlib import ExitStack
 
+import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
@@ -111,3 +113,40 @@ def test_export_of_a_replaced_model_restores_its_schema(cluster, tmp_path):
     assert last == first
     digests = [entry["digest"] for entry in read_json(kit, "model", "list")]
     assert digests[0] == digests[2] != digests[1]
+
+
+@pytest.mark.parametrize("restore_count", [1, 2, 3])
+def test_version_of_an_uncommitted_round_keeps_its_scores(cluster, tmp_path, restore_count):
+    """A second restore renumbers the round again, and a third one finds it committed."""
+    (member, absent, late), admin = connect_members(cluster), RawApi(cluster.admin_kit)
+    absent.put_evaluation(member.complete_round(), accuracy=0.25)
+    member.put_update("last", member.fetch_model())
+    assert member.fetch_model(1).version == 2  # Nobody evaluates it, so it is not committed.
+    run_command(cluster.admin_kit, "model", "pin", 2)
+    run_command(cluster.admin_kit, "model", "release", 2)
+    with ExitStack() as stack:
+        for index in range(restore_count):
+            run_command(cluster.admin_kit, "backup", "create", backup := tmp_path / f"b{index}")
+            cluster.close()
+            cluster = stack.enter_context(restore_cluster(cluster, backup, tmp_path / f"r{index}"))
+            if index == min(1, restore_count - 1):
+                assert admin.get_json("/v1/releases/latest")["evaluation_count"] == 0
+                member.put_evaluation(model := member.fetch_model())
+                admin.wait_for_report(model.version)
+                late.put_evaluation(model, accuracy=0.5)
+        assert admin.get_json("/v1/releases/latest")["evaluation_count"] == 2
+        absent.put_evaluation(discarded := member.complete_round(), accuracy=0.75)
+        run_command(cluster.admin_kit, "model", "release", discarded.version)
+        run_command(cluster.admin_kit, "model", "rollback", 2)
+        member.put_evaluation(model := member.fetch_model(discarded.version))
+        members = admin.wait_for_report(model.version)["members"]
+        assert [members[f"member-00{n}"]["last_known_accuracy"] for n in (2, 3)] == [0.25, 0.5]
+        releases = [admin.get_json("/v1/releases/latest")]
+        run_command(cluster.admin_kit, "model", "release", 2)
+        releases.append(admin.get_json("/v1/releases/latest"))
+        assert [(r["origin"], r["evaluation_count"]) for r in releases] == [
+            ("rollback", 2),
+            ("administrator", 2),
+        ]
+        versions = read_json(cluster.admin_kit, "model", "list")
+        assert [v["evaluation_count"] for v in versions if v["version"] == 2] == [2]

@@ -20,6 +20,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.receipts import UpdateOutcome, derive_outcome
 from layerfair.rounds.records import (
     Archive,
+    ArchiveSegment,
     CommittedRound,
     RoundRecord,
     StoredEvaluation,
@@ -73,6 +74,7 @@ class RoundLookup:
     peers: PeerClient | None = None
     _summaries: dict[int, Summary] = field(default_factory=dict)
     _summary_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _round_numbers: dict[int, int] = field(default_factory=dict)
 
     async def find_outcome(
         self, member_id: str, update_id: str, snapshot: Snapshot | None = None
@@ -133,13 +135,50 @@ class RoundLookup:
             raise RequestError("report_not_found", f"round {number} is lost: disks were damaged")
         return await _poll_index(partial(self.index.get_round, number), _INDEX_WAIT_SECONDS)
 
+    async def find_round_number(self, network: ShardNetwork, version: int) -> int:
+        """Return the number of the round that published `version`, or `version` if that is lost.
+
+        The two differ if a backup was restored whose latest round was uncommitted. That round is
+        then the first one after the skipped numbers.
+        """
+        if version == 0 or version in self._round_numbers:
+            return self._round_numbers.get(version, 0)
+        archive = get_archive(await self.metadata.read(keys.ARCHIVE))
+        if is_round_lost(archive, version):
+            return version
+        number = max(version, archive.watermark + 1)
+        for segment in archive.segments:
+            if segment.last_round < version:
+                continue
+            if (frames := await self._read_frames(network, archive, segment, version)) is None:
+                return version
+            if frames:
+                number = min(frames)
+                break
+        if any(version < first <= number for first, _ in archive.lost_rounds):
+            number = version
+        return self._round_numbers.setdefault(version, number)
+
+    async def _read_frames(
+        self, network: ShardNetwork, archive: Archive, segment: ArchiveSegment, first_round: int
+    ) -> dict[int, bytes] | None:
+        """Return the frames from `first_round` on, or None if `segment` is lost."""
+        try:
+            return split_frames(await read_object(network, segment.reference), first_round - 1)
+        except ObjectLostError as error:
+            if get_archive(await self.metadata.read(keys.ARCHIVE)) != archive:
+                raise  # The segment may have been merged into another.
+            logger.warning("the scores of version %d are lost: %s", first_round, error)
+            return None
+
     async def read_round_without_index(
-        self, network: ShardNetwork, number: int
+        self, network: ShardNetwork, version: int
     ) -> CommittedRound | None:
-        """Return None for a round that is lost, or was skipped when a backup was restored.
+        """Return the round that published `version`, or None if it is lost.
 
         An archived round is read from its segment, since the index can take minutes to rebuild.
         """
+        number = await self.find_round_number(network, version)
         archive = get_archive(await self.metadata.read(keys.ARCHIVE))
         if is_round_lost(archive, number):
             return None
@@ -157,13 +196,7 @@ class RoundLookup:
             if not (held := [number for number in remaining if number <= segment.last_round]):
                 continue
             remaining = [number for number in remaining if number > segment.last_round]
-            try:
-                frames = split_frames(await read_object(network, segment.reference), min(held) - 1)
-            except ObjectLostError as error:
-                if get_archive(await self.metadata.read(keys.ARCHIVE)) != archive:
-                    raise  # The segment may have been merged into another.
-                logger.warning("the scores of version %d are lost: %s", max(held), error)
-                continue
+            frames = await self._read_frames(network, archive, segment, min(held)) or {}
             for number in frames.keys() & held:
                 rounds[number] = (await asyncio.to_thread(decode_content, frames[number])).committed
         return rounds

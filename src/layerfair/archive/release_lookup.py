@@ -74,12 +74,13 @@ class ReleaseLookup:
             if len(cache) > RECENT_REPORT_COUNT:
                 del cache[min(cache)]
         if cached.results and (version := cached.results.source_version) is not None:
-            evaluations = keys.build_range(keys.EVALUATIONS, version, count_only=True)
+            round_number = await self.rounds.find_round_number(self.network, version)
+            evaluations = keys.build_range(keys.EVALUATIONS, round_number, count_only=True)
             snapshot = await self.metadata.read(evaluations, keys.COMMITTED, keys.ARCHIVE)
             state = (
                 snapshot.count(evaluations.key),
-                version <= get_record(snapshot, keys.COMMITTED, int),
-                version <= get_archive(snapshot).watermark,
+                round_number <= get_record(snapshot, keys.COMMITTED, int),
+                round_number <= get_archive(snapshot).watermark,
             )
             if state != cached.source_state:
                 reporter = await self._build_version_reporter(cached.results, version)

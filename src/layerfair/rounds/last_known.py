@@ -198,7 +198,9 @@ class ScoreLineage:
             if lineage_version > published.lineage_version:  # It may lack what that discarded.
                 self._min_trusted_version = lineage_version
         source = restored.record if restored else None
-        if parent and not restored:
+        if source:  # The restore of a backup may have renumbered it.
+            parent = source.number
+        elif parent:
             source = find_record(snapshot, keys.build_key(keys.ROUNDS, parent), RoundRecord)
         commitment = source.commitment if source else None
         self._inherited: LastKnown = record.inherited_scores if record else {}

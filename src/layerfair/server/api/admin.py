@@ -214,6 +214,10 @@ async def read_versions(node: Node) -> list[documents.ListedVersion]:
     best_version = find_best_version([s for s in summaries if s["version"] in recent])
     release = get_releases(snapshot).current
     summary_by_version = {summary["version"]: summary for summary in summaries}
+    for version in {record.version for record in records} - summary_by_version.keys():
+        if (number := await node.lookup.find_round_number(node.network, version)) != version:
+            for renumbered in await node.lookup.find_summaries([number]):
+                summary_by_version[version] = renumbered
 
     def describe_version(retained: RetainedVersion) -> documents.ListedVersion:
         summary = summary_by_version.get(retained.version)
