@@ -150,3 +150,39 @@ def test_version_of_an_uncommitted_round_keeps_its_scores(cluster, tmp_path, res
         ]
         versions = read_json(cluster.admin_kit, "model", "list")
         assert [v["evaluation_count"] for v in versions if v["version"] == 2] == [2]
+
+
+def test_update_of_a_version_before_the_restore_is_stale_at_any_max_staleness(cluster, tmp_path):
+    member, late, _ = connect_members(cluster)
+    models = [member.complete_round() for _ in range(2)]
+    run_command(cluster.admin_kit, "model", "rollback", 1)
+    models.append(member.fetch_model(2))
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        run_command(restored.admin_kit, "cluster", "set", f"max_staleness={10**6}")
+        responses = [late.put_update(f"base-{model.version}", model) for model in models]
+        assert [response.json.get("code") for response in responses] == ["stale_update"] * 3
+        assert late.put_update("fresh", late.fetch_model()).status == 200
+
+
+def test_restore_rejects_a_pending_update_of_a_long_discarded_version(cluster, tmp_path):
+    member, *late_members = connect_members(cluster)
+    run_command(cluster.admin_kit, "cluster", "set", "max_staleness=144")
+    models = [member.complete_round() for _ in range(2)]
+    run_command(cluster.admin_kit, "model", "rollback", 1)
+    member.fetch_model(2)
+    last_version = [member.complete_round() for _ in range(100)][-1].version
+    run_command(cluster.admin_kit, "cluster", "pause")
+    for late, model in zip(late_members, models, strict=True):
+        assert late.put_update("pending", model).status == 200
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    options = ("--last-version", last_version)
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored", *options):
+        member.put_evaluation(model := member.fetch_model())
+        run_command(cluster.admin_kit, "cluster", "resume")
+        member.put_evaluation(member.fetch_model(model.version))
+        member.wait_for_report(model.version + 1)
+        states = [late.get_receipt("pending")["state"] for late in late_members]
+    assert states == ["committed", "rejected"]

@@ -37,7 +37,7 @@ from layerfair.backup.manifest import (
     get_object_name,
     open_backup,
 )
-from layerfair.backup.renumbering import renumber_rounds
+from layerfair.backup.renumbering import compute_min_first_version, renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import (
@@ -160,6 +160,7 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         plan.last_version,
         now,
     )
+    first_version = max(first_version, compute_min_first_version(snapshot))
     model = get_record(snapshot, keys.PUBLISHED, Published).model
     model_path = backup.directory / get_object_name(model.reference)
     bootstrap = BootstrapFile(1, "", {}, restoring_server=servers[0].name, nonce=uuid.uuid4().hex)

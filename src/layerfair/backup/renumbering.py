@@ -24,10 +24,13 @@ from layerfair.rounds.records import (
     OpenRound,
     Publication,
     Published,
+    RetainedVersion,
     RoundRecord,
+    Update,
     apply_overrides,
     get_archive,
     get_record,
+    list_records,
 )
 from layerfair.rounds.releases.transitions import renumber_releases
 from layerfair.rounds.transitions import list_version_records
@@ -42,6 +45,16 @@ class Renumbering:
     values: dict[str, bytes]
     """All metadata of the restored deployment."""
     new_objects: dict[ObjectReference, bytes]
+
+
+def compute_min_first_version(snapshot: Snapshot) -> int:
+    """Return the lowest `first_version` that shifts no pending update's base onto an old number.
+
+    The aggregator could not tell there whether that base was discarded.
+    """
+    version = get_record(snapshot, keys.PUBLISHED, Published).version
+    updates = list_records(snapshot, keys.ADMISSIONS, Update)
+    return version + 1 + max((version - update.base_version for update in updates), default=0)
 
 
 def renumber_rounds(
@@ -122,6 +135,8 @@ def _shift_records(
 
 
 def _shift_fields(prefix: str, value: bytes, version: int, offset: int) -> bytes:
+    if prefix == keys.VERSIONS:
+        return encode_json(replace(decode_json(RetainedVersion, value), is_from_backup=True))
     if prefix not in (keys.ROUNDS, keys.EVALUATIONS, keys.UPDATES, keys.ADMISSIONS):
         return value
     record = json.loads(value)

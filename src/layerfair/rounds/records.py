@@ -121,6 +121,8 @@ class RetainedVersion:
     model: StoredModel
     published_at: float
     is_pinned: bool = False
+    is_from_backup: Annotated[bool, _OMITTED_IF_EMPTY] = False
+    """Whether it precedes the restore of a backup, which renumbered the aggregator's state."""
 
 
 @dataclass(frozen=True)

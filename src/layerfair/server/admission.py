@@ -79,9 +79,11 @@ def check_admissible(snapshot: Snapshot, submission: Submission) -> Transaction:
 
 
 def _check_final_base(snapshot: Snapshot, base: BoundEvaluation) -> None:
-    """Check a base whose report became final before `max_staleness` was raised."""
+    """Check a base whose report became final in a restore, or at a lower `max_staleness`."""
     retained = find_record(snapshot, keys.build_key(keys.VERSIONS, base.version), RetainedVersion)
-    if retained is None:
+    # The restores of 0.3 did not set `is_from_backup`.
+    is_discarded = get_record(snapshot, keys.PUBLISHED, Published).is_discarded(base.version)
+    if retained is None or retained.is_from_backup or is_discarded:
         raise RequestError(
             "stale_update",
             f"base version {base.version} has expired; fetch the latest model and train again",
