@@ -6,10 +6,12 @@ import re
 import pytest
 from support.cluster import copy_deployment
 from support.commands import run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
     POSTPONE_COMPARISONS,
     connect_to_member,
     prepare_snapshot,
+    read_value,
     retry_until,
     start_servers,
     use_metadata_server,
@@ -20,6 +22,7 @@ from support.metadata_cluster import (
 from layerfair.cluster.local import LocalServer, stop_servers
 from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
+from layerfair.metadata import Transaction
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.peers import Peers
 
@@ -41,11 +44,11 @@ async def stop_third_server(cluster):
     return servers
 
 
-def modify_value(server):
+def modify_value(server, original=ORIGINAL_VALUE, modified=MODIFIED_VALUE):
     """The file stays well-formed, as after etcd has rewritten a damaged page."""
     with get_database_path(server.config).open("r+b") as file:
-        for match in re.finditer(ORIGINAL_VALUE, file.read()):
-            os.pwrite(file.fileno(), MODIFIED_VALUE, match.start())
+        for match in re.finditer(original, file.read()):
+            os.pwrite(file.fileno(), modified, match.start())
 
 
 async def fetch_report(server):
@@ -157,6 +160,56 @@ async def test_copy_adopts_the_dispute_of_its_source(start_metadata_cluster):
         return report.dissenter_names == ("server-2",)
 
     await retry_until(has_decided)
+
+
+async def wait_for_comparisons(servers):
+    """Return each server's `database_state`, once it is verified or in a dispute."""
+
+    async def get_final_states():
+        reports = [await fetch_report(server) for server in servers]
+        is_final = all(r.database_state == "verified" or r.dissenter_names for r in reports)
+        return is_final and [report.database_state for report in reports]
+
+    return await retry_until(get_final_states)
+
+
+async def test_intact_leader_and_its_copy_serve_without_the_third_server(start_metadata_cluster):
+    leader, absent, lagging = await stop_third_server(await start_metadata_cluster(3))
+    stop_servers([leader, absent])
+    leader.start(), lagging.start()
+    assert await wait_for_comparisons([leader, lagging]) == ["verified"] * 2
+    assert (await fetch_report(lagging)).is_database_copy
+
+
+async def test_copy_with_a_corrupt_key_waits_for_the_absent_server(start_metadata_cluster):
+    cluster, puts = await start_metadata_cluster(3), {"checksummed-0": b"1"}
+    async with connect_to_member(cluster.servers[0]) as member:
+        await retry_until(lambda: member.commit(Transaction(puts=puts, checksummed_keys=puts)))
+    damaged, intact, lagging = servers = await stop_third_server(cluster)
+    stop_servers(servers)
+    modify_value(damaged, b"checksummed-0", b"checksummed-1")
+    damaged.start(), lagging.start()
+    assert await wait_for_comparisons([damaged, lagging]) == ["unverified"] * 2
+
+    intact.start()
+    for server in (damaged, lagging):
+        await wait_for_log(server, "promoted to voter")
+    await wait_for_reports(servers, database_state="verified")
+    assert [await read_value(server, "checksummed-0") for server in servers] == [b"1"] * 3
+    assert list_discarded(servers) == [damaged, lagging]
+
+
+@mark_known_issue("no reachable state shows damage that fails no checksum and no structural check")
+async def test_diverged_leader_and_its_copy_give_no_wrong_answer(start_metadata_cluster):
+    damaged, intact, lagging = await stop_third_server(await start_metadata_cluster(3))
+    stop_servers([damaged, intact])
+    modify_value(damaged)
+    damaged.start(), lagging.start()
+    is_serving = "verified" in await wait_for_comparisons([damaged, lagging])
+    check_promise(
+        not is_serving or await read_value(lagging, "receipt") == ORIGINAL_VALUE,
+        "two servers confirm a value that was never written",
+    )
 
 
 async def test_checked_copy_outvotes_a_damaged_database(start_metadata_cluster):

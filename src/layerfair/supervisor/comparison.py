@@ -179,6 +179,9 @@ async def compare_with_peers(
     stored_names = set(provenance.dissenter_names).union(
         *(reports[server.name].dissenter_names for server in similar)
     )
+    # A copy has the corrupt keys of its source, and both would deny that the original ones exist.
+    if similar and count_missing_votes(similar) and await list_corrupt_keys(store):
+        stored_names.update(server.name for server in peers.servers if server not in similar)
     dissenter_names = {server.name for server in differing}.union(
         name
         for name in stored_names - {address.name}
