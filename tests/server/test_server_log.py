@@ -6,6 +6,8 @@ import socket
 import subprocess
 
 from support.cluster import create_small_weights, start_cluster
+from support.etcd_versions import parametrize_etcd
+from support.raw_api import RawApi
 
 from layerfair.cluster.local import LocalCluster
 from layerfair.processes.startup import _JsonFormatter
@@ -20,6 +22,16 @@ def test_start_and_stop_log_only_json_and_no_error(tmp_path):
         entries = [json.loads(line) for line in server.log_path.read_text().splitlines()]
         assert any("listening at" in entry["message"] for entry in entries)
         assert [entry for entry in entries if entry["level"] not in ("info", "warning")] == []
+
+
+@parametrize_etcd
+def test_grpc_warnings_are_not_logged_as_errors(tmp_path, etcd_executable):
+    with start_cluster(tmp_path, server_count=2, etcd_executable=etcd_executable) as cluster:
+        cluster.servers[1].kill()
+        for _ in range(3):  # gRPC warns of each request that times out.
+            assert RawApi(cluster.admin_kit).request("GET", "/v1/status").status == 503
+    entries = map(json.loads, cluster.servers[0].log_path.read_text().splitlines())
+    assert [entry for entry in entries if "WARNING: " in entry["message"]] == []
 
 
 def test_a_port_in_use_is_reported_in_one_line(tmp_path):

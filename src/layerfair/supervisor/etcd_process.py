@@ -75,6 +75,7 @@ _CRASH_PATTERN = re.compile(
 _STORAGE_FRAME_PATTERN = re.compile(
     rb"go\.etcd\.io/(bbolt|etcd/\S*/(wal\.|snap\.|etcdserver\.bootstrap))"
 )
+_GRPC_WARNING_PATTERN = re.compile(rb"([\d/]+ [\d:]+ )?WARNING: ")  # 3.5 starts with the time.
 
 
 @dataclass
@@ -194,7 +195,7 @@ def _forward_output(output: IO[bytes], etcd: EtcdProcess) -> None:
             ):
                 etcd.has_reported_damage = True
             # gRPC ignores etcd's log level, and warns of closed connections at every shutdown.
-            level = logging.DEBUG if line.startswith(b"WARNING: ") else logging.ERROR
+            level = logging.DEBUG if _GRPC_WARNING_PATTERN.match(line) else logging.ERROR
             logger.log(level, "%s", line.decode(errors="replace").rstrip())
 
 
