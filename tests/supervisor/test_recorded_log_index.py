@@ -20,8 +20,10 @@ from support.metadata_cluster import (
     start_servers,
     transfer_leadership,
     wait_for_log,
+    wait_until_recorded,
     write_value,
 )
+from support.volumes import mount_shared_memory, run_in_mount_namespace
 
 from layerfair.cluster.local import stop_servers
 from layerfair.errors import UnavailableError
@@ -152,14 +154,30 @@ async def test_write_is_acknowledged_only_once_two_supervisors_have_recorded_it(
     os.kill(a.pid, signal.SIGSTOP)
     await write_value(a, b"2")
     os.kill(b.pid, signal.SIGSTOP)
+    await assert_write_is_unrecorded(a)
 
+
+async def assert_write_is_unrecorded(server):
     async def is_refused():
         with pytest.raises(UnavailableError) as caught:
             await store.commit(Transaction(puts={"version": b"3"}))
         return "has not recorded revision" in str(caught.value)
 
-    async with connect(a) as store:
+    async with connect(server) as store:
         await retry_until(is_refused)
+
+
+async def test_supervisor_with_an_outdated_read_only_copy_does_not_count(start_metadata_cluster):
+    a, b = (await start_metadata_cluster(2)).servers
+    for server in (a, b):
+        server.stop()
+        mount_shared_memory(server)
+        await start_servers([server])
+        await wait_until_recorded(server, [server])
+    run_in_mount_namespace(a, "mount", "-o", "bind,ro", "/dev/shm", "/dev/shm")
+    await write_value(a, b"2")
+    run_in_mount_namespace(b, "mount", "-o", "bind,ro", "/dev/shm", "/dev/shm")
+    await assert_write_is_unrecorded(a)
 
 
 async def test_rollback_of_all_disks_by_less_than_a_record_can_be_accepted(start_metadata_cluster):

@@ -49,6 +49,20 @@ def mount_volume(server, image_path, size="128M"):
     return Volume(server, image_path, mount)
 
 
+def mount_shared_memory(server, script="true"):
+    """Make the server start in a mount namespace with a private `/dev/shm`, after `script`."""
+    script = f'mount -t tmpfs -o size=16M tmpfs /dev/shm && {script} && exec "$@"'
+    mount = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    if subprocess.run([*mount, "true"], check=False).returncode:
+        pytest.skip("needs permission to mount a file system")
+    server.command = [*mount, *server.command]
+
+
+def run_in_mount_namespace(server, *command):
+    assert os.readlink(f"/proc/{server.pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt")
+    subprocess.run(["nsenter", f"--target={server.pid}", "--mount", *command], check=True)
+
+
 @contextmanager
 def mount_memory_directory(directory, size_bytes):
     if subprocess.run(

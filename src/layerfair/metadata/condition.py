@@ -4,7 +4,7 @@ import ctypes
 
 
 class MetadataCondition(ctypes.Structure):
-    """Lives in shared memory. Workers write only `is_comparison_due`, and have no `problem`."""
+    """Lives in shared memory. Workers write only `is_comparison_due`. No string is shared."""
 
     _fields_ = (
         ("is_blocked", ctypes.c_bool),  # No request may use the local etcd member.
@@ -13,3 +13,7 @@ class MetadataCondition(ctypes.Structure):
     )
     problem = ""
     """Why the local member does not run, may not be used, or would not survive a restart."""
+    memory_problem = ""
+    """Why the proof that the disk is current cannot be stored in `/dev/shm`."""
+    failing_port_name = ""
+    """The port on which too few servers confirmed the local member's latest result."""

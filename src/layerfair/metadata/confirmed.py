@@ -114,9 +114,12 @@ class ConfirmedStore(EtcdStore):
             await self._recorder.record_revision((await asyncio.shield(local_task)).revision)
 
         record_task = asyncio.create_task(record_revision())
+        port_name = "etcd_client_port"
         try:
             await self._peer_requests.wait_for_replies(confirm_on_peer, wait_for_hedge_delay)
+            port_name = "supervisor_port"
             await record_task
+            port_name = ""
         except UnavailableError as error:
             self._condition.is_comparison_due |= has_mismatch
             await local_task  # Its own error is more specific.
@@ -124,6 +127,9 @@ class ConfirmedStore(EtcdStore):
                 f"too few servers have confirmed this server's metadata: {error}"
             ) from error
         finally:
+            # The caller's timeout can cancel this before a request to a blocked port fails.
+            if local_task.done() and not local_task.cancelled():
+                self._condition.failing_port_name = "" if local_task.exception() else port_name
             discard_task(record_task)
             discard_task(local_task)
         return local_task.result()

@@ -117,9 +117,8 @@ class HealthMonitor:
         for code, workers in self.workers.items():
             descriptions = (worker.describe_problem() for worker in workers)
             self._set_problem(code, next(filter(None, descriptions), None))
-        self._set_problem(
-            "metadata_unavailable", None if report.is_ready else self._describe_metadata_outage()
-        )
+        outage = None if report.is_ready else self._describe_metadata_outage(report)
+        self._set_problem("metadata_unavailable", outage)
         report = replace(
             report,
             is_complete=self.maintainer.is_complete,
@@ -147,8 +146,9 @@ class HealthMonitor:
         self._has_been_ready |= is_ready
         if not is_ready:  # Every task fails then, and another problem names the cause.
             self.task_failures.clear_failures()
-        metadata_problem = table.metadata_condition.problem if report.is_ready else ""
-        failures = filter(None, [metadata_problem, *self.task_failures.list_descriptions()])
+        condition = table.metadata_condition
+        metadata_problems = (condition.problem if report.is_ready else "", condition.memory_problem)
+        failures = filter(None, [*metadata_problems, *self.task_failures.list_descriptions()])
         self._set_problem("maintenance_failing", "; ".join(failures) or None)
         return replace(
             table.get_reports(own_index, report)[own_index],
@@ -160,14 +160,22 @@ class HealthMonitor:
     def _list_problems(self) -> tuple[ServerProblem, ...]:
         return tuple(ServerProblem(code=code, detail=text) for code, text in self._details.items())
 
-    def _describe_metadata_outage(self) -> str:
-        if problem := self.node.table.metadata_condition.problem:
-            return problem
+    def _describe_metadata_outage(self, report: ServerHealth) -> str:
+        condition = self.node.table.metadata_condition
+        if condition.problem:
+            return condition.problem
         if self.node.table.server_count == 1:
             return "the metadata database is not ready"
-        if self._is_metadata_responding:
-            return "etcd confirms no reads, because it has no leader or is catching up"
-        return "etcd does not respond"
+        if not self._is_metadata_responding:
+            return "etcd does not respond"
+        if report.leader_index is not None and condition.is_blocked:
+            return (
+                "etcd is catching up, or too few servers answer on supervisor_port, "
+                "etcd_client_port or etcd_peer_port to compare its database"
+            )
+        if report.leader_index is not None and condition.failing_port_name:
+            return f"too few servers confirm its reads on their {condition.failing_port_name}"
+        return "etcd confirms no reads, because it has no leader or is catching up"
 
     def _is_disk_slower_than(self, min_seconds: float) -> bool:
         """Return whether the latency exceeds `min_seconds`, and far exceeds the other servers'."""

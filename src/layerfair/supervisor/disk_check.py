@@ -189,7 +189,10 @@ def _describe_obstacle(
     # With fewer disks no quorum can form, and a peer that arrives later may know of a rollback.
     disk_count = 1 + sum(report.has_usable_disk for report in reports)
     if disk_count <= minority_count:
-        return f"{disk_count} of the {minority_count + 1} needed servers are present"
+        return (
+            f"{disk_count} of the {minority_count + 1} needed servers have a usable disk and "
+            "answer on supervisor_port"
+        )
     # A rollback goes unnoticed only if each server that has recorded it is absent or reverted.
     present_names = {config.address.name, *(report.server_name for report in reports)}
     absent_names = [server.name for server in config.servers if server.name not in present_names]

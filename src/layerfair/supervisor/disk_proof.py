@@ -23,7 +23,7 @@ from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.files import replace_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.deployment_id import read_deployment_id
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.supervisor.disk import DiskRecord, Position, read_record, save_record
 from layerfair.supervisor.etcd_process import get_etcd_directory, has_raft_log
 from layerfair.supervisor.raft_log import LogEnd, read_log_extent
@@ -61,7 +61,8 @@ def _encode_copy(copy: _PositionFile) -> bytes:
     return add_checksum(copy.model_dump_json().encode())
 
 
-def _write_copy(path: Path, copy: _PositionFile) -> None:
+def _write_copy(path: Path, copy: _PositionFile) -> str | None:
+    """Return the cause of a failure, after an attempt to delete the outdated file."""
     try:
         # One write in place needs no free space, and a killed process cannot tear it.
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
@@ -70,6 +71,8 @@ def _write_copy(path: Path, copy: _PositionFile) -> None:
         _warn_unwritable(path, error.strerror)
         with suppress(OSError):
             path.unlink()
+        return error.strerror
+    return None
 
 
 @cache  # Once for each file and cause.
@@ -88,6 +91,7 @@ class PositionCopies:
         self.directory_path = config.directory / "position-v1.json"
         self._latest_copy: _PositionFile | None = None
         self._log_index = self._log_term = 0
+        self._memory_error: str | None = None
         self._memory_lock = threading.Lock()
 
     def resume_recording(self, record: DiskRecord) -> None:
@@ -111,6 +115,17 @@ class PositionCopies:
             self._log_index = max(self._log_index, log_index)
             self._log_term = max(self._log_term, log_term)
             self._write_memory_copy()
+            # An outdated copy that cannot be deleted would prove a disk that lacks this entry.
+            if self._memory_error and self._read_memory_copy():
+                raise UnavailableError(self.describe_memory_problem())
+
+    def describe_memory_problem(self) -> str:
+        if not (reason := self._memory_error):
+            return ""
+        return (
+            f"cannot write to {self.memory_path.parent} ({reason}), which shows after a restart "
+            "that the disk is current"
+        )
 
     def save_confirmation(self, position: Position) -> None:
         """The file is readable by all, since the operator may be another user than the server."""
@@ -146,7 +161,7 @@ class PositionCopies:
         """
         if self.find_rollback(record):
             return False
-        if self.memory_path in self._list_paths() and (copy := self._read_copy(self.memory_path)):
+        if copy := self._read_memory_copy():
             log_extent = read_log_extent(get_etcd_directory(self._config))
             if log_extent >= copy.log_extent and not is_log_suspect:
                 return True
@@ -177,10 +192,15 @@ class PositionCopies:
         _write_copy(self.directory_path, copy)
 
     def _write_memory_copy(self) -> None:
-        if self._latest_copy and self.memory_path in self._list_paths():
+        if self.memory_path not in self._list_paths():
+            self._memory_error = "it cannot be created, or is not this user's directory"
+        elif self._latest_copy:
             self._latest_copy.log_index = self._log_index
             self._latest_copy.log_term = self._log_term
-            _write_copy(self.memory_path, self._latest_copy)
+            self._memory_error = _write_copy(self.memory_path, self._latest_copy)
+
+    def _read_memory_copy(self) -> _PositionFile | None:
+        return self._read_copy(self.memory_path) if self.memory_path in self._list_paths() else None
 
     def _list_paths(self) -> list[Path]:
         """Omit the copy in memory unless its directory is this user's."""

@@ -1,6 +1,8 @@
 """Start-up checks of a server directory. They change nothing."""
 
+import ctypes
 import os
+from multiprocessing.sharedctypes import RawValue
 
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -9,6 +11,15 @@ from layerfair.supervisor.etcd_versions import check_cluster_version, read_disk_
 from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.standalone import check_database
 from layerfair.tls.contexts import check_own_certificate, create_api_context
+
+
+def _check_shared_memory() -> None:
+    try:
+        RawValue(ctypes.c_byte)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot allocate shared memory: {error.strerror}; mount a writable tmpfs at /dev/shm"
+        ) from error
 
 
 def check_server_directory(config: ServerConfig) -> None:
@@ -20,6 +31,7 @@ def check_server_directory(config: ServerConfig) -> None:
             f"{config.directory} must be writable for the first start, "
             f"which deletes {config.bootstrap_marker_path.name}"
         )
+    _check_shared_memory()
     create_api_context(config)
     check_own_certificate(config)
     if len(config.servers) > 1:

@@ -205,6 +205,7 @@ class _Supervisor:
         try:
             while process.poll() is None:
                 await sleep_until_tick(EXIT_POLL_INTERVAL_SECONDS)
+                self._condition.memory_problem = self._disk.copies.describe_memory_problem()
                 if done := [task for task in tasks if task.done()]:
                     return done.pop().result()
         finally:
