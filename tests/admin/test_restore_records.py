@@ -31,7 +31,7 @@ from layerfair.tls.certificates import create_authority, read_serial
 
 @pytest.fixture
 def cluster(tmp_path):
-    """Its rounds are so long that the time that a test takes adds two version numbers."""
+    """Its rounds are so long that the time that a test takes adds few version numbers."""
     with start_cluster(tmp_path / "cluster", round_seconds=10**5) as cluster:
         yield cluster
 
@@ -176,6 +176,24 @@ def test_restore_allows_for_rounds_that_were_shortened_after_the_backup(
     run_command(cluster.admin_kit, "cluster", "set", "round_seconds=1")
     monkeypatch.setattr(restore, "time", SimpleNamespace(time=lambda: time.time() + 1000))
     assert provision(saved, cluster.directory, tmp_path / "restored").first_version > 2100
+
+
+def test_restore_allows_for_any_rounds_that_a_kit_on_another_machine_can_set(
+    cluster, admin, tmp_path, monkeypatch
+):
+    local_kit = add_credential(cluster.admin_kit, "oncall", "administrator")
+    remote_kit = shutil.copytree(local_kit, tmp_path / "remote" / "home" / "oncall")
+    saved = take_backup(cluster, tmp_path / "backup")
+    with monkeypatch.context() as context:
+        context.setenv("XDG_STATE_HOME", str(tmp_path / "remote" / "state"))
+        run_command(remote_kit, "cluster", "set", "round_seconds=30")
+        error = run_command(remote_kit, "cluster", "set", "round_seconds=29", expected_code=1)
+    assert "linked to no deployment directory" in error
+    assert admin.get_status()["settings"]["round_seconds"] == 30
+    monkeypatch.setattr(restore, "time", SimpleNamespace(time=lambda: time.time() + 30 * 1000))
+    assert provision(saved, cluster.directory, tmp_path / "restored").first_version > 1100
+    run_command(local_kit, "cluster", "set", "round_seconds=1")
+    run_command(remote_kit, "cluster", "set", "round_seconds=2")
 
 
 def test_restore_allows_for_shortened_rounds_if_the_reply_was_lost(

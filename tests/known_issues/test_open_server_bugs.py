@@ -40,6 +40,19 @@ def test_revocation_through_the_http_api_survives_a_restore(tmp_path):
     check_promise(status == 401, "the revoked credential is valid again")
 
 
+@mark_known_issue("only commands record round_seconds outside the servers")
+def test_restore_allows_for_very_short_rounds_that_were_set_through_the_http_api(tmp_path):
+    with start_cluster(tmp_path / "source", round_seconds=600, evaluation_timeout=0) as source:
+        run_command(source.admin_kit, "backup", "create", tmp_path / "backup")
+        body = json.dumps({"round_seconds": 0.01}).encode()
+        assert RawApi(source.admin_kit).request("PATCH", "/v1/admin/settings", body).status == 200
+        member = connect_members(source)[0]
+        last_version = [member.complete_round() for _ in range(140)][-1].version
+    with restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1) as restored:
+        version = connect_members(restored)[0].fetch_model().version
+    check_promise(version > last_version, f"version {version} follows version {last_version}")
+
+
 @mark_known_issue("0.1.0 does not handle a newer format, and cannot be changed")
 def test_last_server_of_the_first_release_answers_503(tmp_path):
     cluster, _ = open_released_cluster("0.1.0", tmp_path, 3)

@@ -9,17 +9,20 @@ from layerfair.errors import ConfigurationError
 from layerfair.rounds.releases.transitions import SKIPPED_VERSION_COUNT
 
 _CLOCK_TOLERANCE_SECONDS = 60.0
+MIN_UNRECORDED_ROUND_SECONDS = 30.0
+"""An estimate allows for rounds this short, since `round_seconds` can change without a mark."""
 
 
 def _estimate_last_version(mark: VersionMark, now: float) -> int:
-    """Allow for twice the rounds that fit into the time since `mark`."""
+    """Allow for twice the rounds that fit into the time since `mark`, or more."""
     if (age := now - mark.time) < -_CLOCK_TOLERANCE_SECONDS:
         raise ConfigurationError(
             f"version {mark.version} is dated {format_duration(-age)} in the future, so a clock is "
             "or was wrong, and the number of later versions cannot be estimated. Correct this "
             "machine's clock, or pass the highest version ever published as --last-version"
         )
-    return mark.version + math.ceil(2 * max(0, age) / mark.round_seconds)
+    round_seconds = min(mark.round_seconds / 2, MIN_UNRECORDED_ROUND_SECONDS)
+    return mark.version + math.ceil(max(0, age) / round_seconds)
 
 
 def choose_first_version(
