@@ -255,6 +255,40 @@ def test_restore_revokes_the_certificates_of_an_abandoned_move_and_a_rehearsal(c
         assert serials < set(RawApi(restored.admin_kit).get_json("/v1/status")["revoked_serials"])
 
 
+@pytest.mark.parametrize("history", ["abandoned", "abandoned_without_record", "finished"])
+def test_rehearsal_is_refused_at_an_address_that_members_may_have(cluster, tmp_path, history):
+    take_backup(cluster, backup_directory := tmp_path / "before-move")
+    with ExitStack() as stack:
+        moved = prepare_move(stack, cluster, tmp_path / "moved", 1)
+        if history == "finished":
+            finish_move(moved)
+            production, former = moved, cluster
+        else:
+            run_command(cluster.admin_kit, "move", "abandon")
+            production, former = cluster, moved
+        address = former.servers[0].config.address
+        former.servers[0].stop()
+        shutil.rmtree(former.admin_kit)
+        if history != "abandoned":
+            take_backup(production, backup_directory := tmp_path / "after-move")
+        if history == "abandoned_without_record":
+            (production.admin_kit / "record.json").unlink()
+        arguments = ("backup", "restore", backup_directory, "--from", production.directory)
+        arguments += ("--directory", tmp_path / "new")
+        arguments += ("--server", f"{address.host}:{address.base_port}")
+        assert address.url in run_command(None, *arguments, expected_code=1)
+        assert not (tmp_path / "new").exists()
+        production.servers[0].stop()
+        run_command(None, *arguments)
+
+
+def test_rehearsal_can_be_repeated_at_the_same_address(cluster, tmp_path):
+    take_backup(cluster, tmp_path / "backup")
+    arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)
+    for name in ("first", "second"):
+        run_command(None, *arguments, "--directory", tmp_path / name, "--server", "spare.example")
+
+
 def test_kits_keep_a_reverse_proxy_through_rotation_and_restore(cluster, tmp_path):
     proxy_url, (proxied, mixed, direct) = "https://proxy.example/1", cluster.member_kits.values()
     certificates = (proxied / "ca.pem").read_bytes()

@@ -8,7 +8,7 @@ import logging
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 from urllib.parse import quote, unquote_to_bytes
@@ -46,6 +46,8 @@ class KitRecord:
     predecessors: frozenset[str] = frozenset()
     """Like `successors`, percent-encoded paths of kits, relative to this one."""
     successors: frozenset[str] = frozenset()
+    announced_urls: frozenset[str] = frozenset()
+    """Of earlier servers and of prepared moves. Members may still have them."""
 
     def merge(self, other: "KitRecord") -> "KitRecord":
         return KitRecord(
@@ -54,6 +56,7 @@ class KitRecord:
             issued_serials=self.issued_serials | other.issued_serials,
             predecessors=self.predecessors | other.predecessors,
             successors=self.successors | other.successors,
+            announced_urls=self.announced_urls | other.announced_urls,
         )
 
 
@@ -134,7 +137,8 @@ def repair_links(kit: Kit) -> None:
                     link = encode_link(source.directory, directory)
                     extend_file(source.directory, KitRecord(successors=link))
                 link = encode_link(directory, source.directory)
-                extend_file(directory, KitRecord(predecessors=link))
+                urls = frozenset(source.server_urls)
+                extend_file(directory, KitRecord(predecessors=link, announced_urls=urls))
 
 
 def list_linked_kits(
@@ -170,7 +174,7 @@ def read_record(kit: Kit) -> KitRecord:
     union = _read_file(_get_fallback_directory(kit))
     for linked in list_linked_kits(kit):
         union = union.merge(_read_file(linked.directory))
-    return KitRecord(1, union.revoked_hashes, union.version_marks, union.issued_serials)
+    return replace(union, predecessors=frozenset(), successors=frozenset())
 
 
 def extend_record(kit: Kit, addition: KitRecord) -> None:

@@ -23,12 +23,14 @@ from layerfair.admin.health import fetch_status
 from layerfair.admin.kit_record import (
     MOVE_KIT_NAME,
     MOVE_SOURCE_FILE_NAME,
+    KitRecord,
     extend_file,
+    extend_record,
     get_record_directory,
     read_record,
 )
 from layerfair.admin.session import AdminSession, open_session
-from layerfair.admin.successor import copy_kits, link_successor, write_successor
+from layerfair.admin.successor import copy_kits, link_successor, list_old_urls, write_successor
 from layerfair.backup.manifest import FORMAT_VERSION, Manifest, get_object_name
 from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
@@ -154,8 +156,10 @@ def _write_directory(
     with stage_deployment(deployment) as staged:
         write_successor(staged, source, manifest, servers, model_path, bootstrap)
         copy_kits(staged, source, manifest, session.transport.kit.credential)
-        link_successor(staged, deployment, source)
         urls, certificate = [server.url for server in servers], manifest.ca_certificate.encode()
+        announced_urls = list_old_urls(source, manifest).union(urls)
+        extend_record(session.transport.kit, KitRecord(announced_urls=announced_urls))
+        link_successor(staged, deployment, source)
         write_kit(_get_move_kit(staged), None, urls, certificate, credential)
         source_path = os.path.relpath(source.directory.resolve(), deployment.directory.resolve())
         (_get_move_kit(staged) / MOVE_SOURCE_FILE_NAME).write_bytes(os.fsencode(source_path))

@@ -10,6 +10,7 @@ from pathlib import Path
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.admin.access import ACCESS_LIST_FILE_NAME
+from layerfair.admin.announced_urls import check_announced_urls, list_announced_urls
 from layerfair.admin.kit_record import (
     KitRecord,
     VersionMark,
@@ -152,6 +153,8 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
     manifest, kit, now = backup.manifest, load_kit(plan.source.admin_kit), time.time()
     snapshot, old_servers = manifest.build_snapshot(), find_latest_servers(plan.source, manifest)
     servers = plan.servers or old_servers
+    announced_urls = list_announced_urls(plan.source, manifest, snapshot)
+    check_announced_urls(kit, announced_urls, old_servers, servers)
     access = choose_access(plan.source, snapshot, manifest.published_version)
     first_version = choose_first_version(
         backup_mark := _create_mark(manifest),
@@ -171,7 +174,9 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
         target = staged.servers_directory / servers[0].name / RESTORE_DIRECTORY_NAME
         _write_renumbered_backup(target, backup, snapshot, first_version, access.access_list)
         mark = VersionMark(first_version, now, backup_mark.round_seconds)
-        extend_record(kit, KitRecord(version_marks=frozenset([mark])))
+        extend_record(
+            kit, KitRecord(version_marks=frozenset([mark]), announced_urls=announced_urls)
+        )
         link_successor(staged, deployment, plan.source)
     has_new_addresses = not {server.url for server in servers} & {
         server.url for server in old_servers

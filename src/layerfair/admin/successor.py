@@ -96,6 +96,16 @@ def link_successor(staged: Deployment, deployment: Deployment, source: Deploymen
     extend_file(staged.admin_kit, read_record(kit).merge(KitRecord(predecessors=link)))
 
 
+def list_old_urls(source: Deployment, manifest: Manifest) -> frozenset[str]:
+    """Return the URLs of the source's servers, including those of replaced machines."""
+    old_servers = [server for c in source.load_server_configs() for server in c.configured_servers]
+    old_urls = {server.url for server in (*old_servers, *manifest.servers)}
+    old_urls.update(
+        url for item in read_replacements(source.admin_kit).values() for url in item.urls
+    )
+    return frozenset(old_urls)
+
+
 def copy_kits(
     deployment: Deployment,
     source: Deployment,
@@ -110,11 +120,7 @@ def copy_kits(
     urls = [server.url for server in deployment.load_server_configs()[0].servers]
     certificate = load_authority(deployment.authority_directory).certificate_pem
     write_kit(deployment.admin_kit, None, urls, certificate, admin_credential)
-    old_servers = [server for c in source.load_server_configs() for server in c.configured_servers]
-    old_urls = {server.url for server in (*old_servers, *manifest.servers)}
-    old_urls.update(
-        url for item in read_replacements(source.admin_kit).values() for url in item.urls
-    )
+    old_urls = list_old_urls(source, manifest)
 
     def copy_kit(kit: Kit, parent_directory: Path) -> None:
         kit_urls = [url for url in kit.server_urls if url not in old_urls and url not in urls]
