@@ -90,8 +90,10 @@ def test_a_compiled_module_may_merge_its_adapter(tmp_path, monkeypatch, is_compi
 
 def test_the_fallback_for_a_merged_trainable_weight_is_reported(tmp_path, monkeypatch, caplog):
     model, uploads = LoraLinear(2).requires_grad_().eval(), capture_uploads(monkeypatch)
-    for _ in iterate_rounds(tmp_path, model):
-        train(model.train())
+    # A weight that was already merged and unmerged once may survive the next merge exactly.
+    with create_cluster(tmp_path, LoraLinear(2).requires_grad_()) as cluster:
+        for _ in adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, round_count=3):
+            train(model.train())
     assert [upload.direction for upload in uploads] == ["weights", "gradient", "gradient"]
     assert "'weight' was changed before the first optimizer step" in caplog.text
 
