@@ -42,6 +42,15 @@ def _iterate_deltas(
         yield compute_delta(name, trained[run], base[run], is_frozen)
 
 
+def _check_deltas(
+    trained: Mapping[str, NDArray[Any]], base: Mapping[str, NDArray[Any]], is_frozen: bool = False
+) -> None:
+    for name, array in trained.items():
+        if array is not base[name]:
+            for _ in _iterate_deltas(name, array, base[name], is_frozen=is_frozen):
+                pass
+
+
 class DeltaFile:
     """Holds the `encoded` tensors, and computes those of `trained - base` while they are sent.
 
@@ -130,10 +139,12 @@ def create_delta_file(
     for names in model.tied_groups:  # A local tensor's published one follows its tied partner.
         if shared := [trained[name] for name in names if name not in omitted]:
             trained |= {n: shared[0].reshape(base[n].shape) for n in names if n in omitted}
-    for name in model.frozen_names:
-        if (array := trained.pop(name)) is not base[name]:
-            for _ in _iterate_deltas(name, array, base[name], is_frozen=True):
-                pass
+    frozen = {name: trained.pop(name) for name in model.frozen_names}
+    try:
+        _check_deltas(frozen, base, is_frozen=True)
+    except InvalidUpdateError:
+        _check_deltas(trained, base)  # A diverged adapter also changes the weight it merges into.
+        raise
     encoded: dict[str, NDArray[np.uint8]] = {}
     if model.quantized_names and (upload_dtype == "int4" or upload_dtype == "int8"):
         quantized = {name: trained.pop(name) for name in sorted(model.quantized_names)}

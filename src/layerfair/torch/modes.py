@@ -85,10 +85,44 @@ def _try_train(module: nn.Module, train: Callable[..., Any], *args: Any, **kwarg
         return module
 
 
+def _list_modules(root: nn.Module) -> list[nn.Module]:
+    """Return each submodule after all of its parents."""
+    modules = [module for _, module in root.named_modules(remove_duplicate=False)]
+    return list(dict.fromkeys(reversed(modules)))[::-1]
+
+
+def _list_overrides(root: nn.Module) -> list[nn.Module]:
+    return [module for module in _list_modules(root) if not _has_builtin_train(module)]
+
+
+def _train_overrides(root: nn.Module, overrides: Sequence[nn.Module]) -> None:
+    """Give training mode to each of `overrides`, whichever mode its parent passes to it, if any.
+
+    Requests for evaluation mode are skipped, since reverting a merge leaves rounding errors.
+    """
+    called: set[nn.Module] = set()
+
+    def call_train(module: nn.Module, train: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        if not (args[0] if args else kwargs.get("mode", True)):
+            return module
+        called.add(module)
+        return train(*args, **kwargs)
+
+    with ExitStack() as stack:
+        for module in _list_overrides(root):
+            train = partial(call_train, module, module.train)
+            stack.enter_context(_replace_method(module, "eval", partial(train, False)))
+            update_wrapper(train, module.train, updated=())
+            stack.enter_context(_replace_method(module, "train", train))
+        for module in overrides:
+            if module not in called:
+                _set_mode(module, True, module is root)
+
+
 @contextmanager
-def _use_mode(root: nn.Module, modules: Sequence[nn.Module], is_training: bool) -> Iterator[None]:
-    """Set the mode of `modules` inside the block, then restore that of each submodule of `root`."""
-    modes = [(submodule, _is_training(submodule)) for submodule in root.modules()]
+def _use_mode(root: nn.Module, switch: Callable[[], object], is_training: bool) -> Iterator[None]:
+    """Call `switch` before the block, and restore the mode of each submodule after it."""
+    modes = [(submodule, _is_training(submodule)) for submodule in _list_modules(root)]
     evaluating_overrides = list(filter(_is_evaluating_override, root.modules()))
 
     @contextmanager
@@ -110,48 +144,55 @@ def _use_mode(root: nn.Module, modules: Sequence[nn.Module], is_training: bool) 
 
     try:
         with guard_calls():
-            for module in modules:
-                _set_mode(module, is_training, module is root)
+            switch()
         yield
     finally:
         with guard_calls():
-            for submodule, mode in modes:  # Parents precede their children.
+            for submodule, mode in modes:
                 if _is_training(submodule) != mode:
                     _set_mode(submodule, mode, submodule is root)
-        for submodule, mode in modes:  # An override, or a second parent, may have reset it.
+        for submodule, mode in modes:  # An override may have ignored its mode.
             submodule.training = mode
 
 
 @contextmanager
 def use_evaluating_overrides(module: nn.Module) -> Iterator[None]:
-    """Set evaluation mode inside the block, as `module.eval()` does."""
-    with _keep_flags(module, is_exported), _use_mode(module, [module], False):
+    """Set evaluation mode inside the block, also in overrides that `module.eval()` omits."""
+
+    def switch_modes() -> None:
+        module.eval()
+        for override in _list_overrides(module):
+            if override is not module and _is_training(override):
+                _set_mode(override, False, False)
+
+    with _keep_flags(module, is_exported), _use_mode(module, switch_modes, False):
         yield
 
 
 @contextmanager
 def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
-    """Disable training mode and gradients inside the block."""
-    with use_evaluating_overrides(module), torch.no_grad():
+    """Disable gradients inside the block, and training mode as `module.eval()` does."""
+    with _keep_flags(module, is_exported), _use_mode(module, module.eval, False), torch.no_grad():
         check_evaluation_graphs(module)
         yield
 
 
-def _iterate_modules_to_switch(module: nn.Module) -> Iterator[nn.Module]:
-    """Yield the outermost modules that override `train` and are not wholly in training mode."""
-    if _has_builtin_train(module):
-        for child in module.children():
-            yield from _iterate_modules_to_switch(child)
-    elif not all(map(_is_training, module.modules())):
-        yield module
-
-
 @contextmanager
-def use_training_mode(module: nn.Module) -> Iterator[None]:
-    """Inside the block, the module's tensors are those of a version, and may be read or loaded."""
-    overrides = list(dict.fromkeys(_iterate_modules_to_switch(module)))
-    with _use_mode(module, overrides, True) if overrides else nullcontext():
-        yield
+def use_training_mode(module: nn.Module) -> Iterator[set[int]]:
+    """Inside the block, the module's tensors are those of a version, and may be read or loaded.
+
+    Yield the IDs of the parameters that lack `requires_grad` only because `module` is evaluating.
+    """
+    overrides = [m for m in _list_overrides(module) if not all(map(_is_training, m.modules()))]
+    unfrozen_ids: set[int] = set()
+
+    def switch_modes() -> None:
+        frozen = [p for p in module.parameters() if not (p.requires_grad or _is_training(module))]
+        _train_overrides(module, overrides)
+        unfrozen_ids.update(id(parameter) for parameter in frozen if parameter.requires_grad)
+
+    with _use_mode(module, switch_modes, True) if overrides else nullcontext():
+        yield unfrozen_ids
 
 
 def has_evaluating_override(module: nn.Module) -> bool:

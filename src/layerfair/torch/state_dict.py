@@ -47,12 +47,16 @@ def save_initial_model(
     Both options are glob patterns. `local_tensors` are left out of the file. `frozen` defaults to
     the parameters with `requires_grad=False`; non-finite buffers are always frozen.
     """
-    with use_training_mode(model):
-        _write_initial_model(model, Path(path), local_tensors, frozen)
+    with use_training_mode(model) as unfrozen_ids:
+        _write_initial_model(model, Path(path), local_tensors, frozen, unfrozen_ids)
 
 
 def _write_initial_model(
-    model: nn.Module, path: Path, local_tensors: Sequence[str], frozen: Sequence[str] | None
+    model: nn.Module,
+    path: Path,
+    local_tensors: Sequence[str],
+    frozen: Sequence[str] | None,
+    unfrozen_ids: set[int],
 ) -> None:
     tensors = get_tensors(model)
     _check_parameters_identified(model, tensors)
@@ -62,7 +66,9 @@ def _write_initial_model(
     parameters = find_parameters(model, tensors)
     buffer_names = tensors.keys() - parameters.keys()
     if frozen is None:
-        frozen = [name for name, parameter in parameters.items() if not parameter.requires_grad]
+        frozen = [
+            n for n, p in parameters.items() if not (p.requires_grad or id(p) in unfrozen_ids)
+        ]
     constant_names = {name for name in buffer_names if not np.isfinite(weights[name]).all()}
     frozen_names, tied_names = (
         match_names(tensors, frozen) | constant_names,
