@@ -1,11 +1,14 @@
 """No difference of two anonymous reports may be one member's named score."""
 
+import json
+
 import pytest
 from support.alliance import commit_next_version
-from support.cluster import start_cluster
+from support.cluster import start_cluster, wait_until
 from support.commands import run_command
 from support.known_issues import check_promise, mark_known_issue
 from support.raw_api import RawApi, connect_members
+from support.raw_releases import ReleaseDriver, create_scores, find_notice, start_release_cluster
 
 SCORES = {"metrics": {"auc": 0.8}}
 LAST_SCORES = {"metrics": {"auc": 0.4}}
@@ -67,3 +70,32 @@ def test_two_versions_with_equal_scores_do_not_give_a_new_members_score(cluster)
     sums = [group["mean"] * group["member_count"] for group in groups]
     is_disclosed = len(sums) == 2 and abs(sums[1] - sums[0] - LAST_SCORES["metrics"]["auc"]) < 0.01
     check_promise(not is_disclosed, f"the sums of auc are {sums}")
+
+
+@pytest.mark.parametrize("case", ["average", "interval-1", "rollback", "zero-steps"])
+def test_average_of_one_version_has_no_named_scores(tmp_path, case):
+    interval = 1 if case == "interval-1" else 2
+    with start_release_cluster(tmp_path, member_count=3, release_interval=interval) as cluster:
+        driver = ReleaseDriver(cluster)
+        driver.decide_candidate()
+        if case == "average":  # The average has started once it has given a candidate.
+            driver.decide_candidate()
+        elif case == "rollback":
+            model = driver.complete_round()
+            run_command(cluster.admin_kit, "model", "rollback", model.version - 1)
+            wait_until(lambda: find_notice(driver.member))
+        elif case == "zero-steps":
+            driver.create_delta = lambda model: {n: 0 * a for n, a in model.create_delta().items()}
+        notice = driver.open_candidate()
+        body = {
+            "candidate": create_scores(notice.digest, 0.9) | SCORES,
+            "release": create_scores(notice.release_digest, 0.5) | LAST_SCORES,
+        }
+        path = f"/v1/candidates/{notice.number}"
+        for member in driver.members:
+            response = member.request("PUT", f"{path}/evaluation", json.dumps(body).encode())
+            assert response.status == 204
+        wait_until(lambda: driver.admin.request("GET", path).status == 200)
+        for report_path in (path, "/v1/releases/latest"):
+            assert bool(driver.member.get_json(report_path)["metrics"]) == (case == "average")
+            assert "auc" in driver.admin.get_json(report_path)["metrics"]

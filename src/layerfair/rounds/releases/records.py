@@ -2,6 +2,10 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
+from operator import not_
+from typing import Annotated
+
+from pydantic import Field
 
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
 from layerfair.aggregation.releases import ReleaseState, have_releases_stalled
@@ -30,7 +34,7 @@ class Release:
     reason: str
     candidate_number: int | None = None
     is_single_version: bool = False
-    """Whether its candidate was `version` itself instead of an average."""
+    """Whether its candidate was `version` itself, or an average that `is_single_version`."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +52,8 @@ class Candidate:
     outcome: CandidateOutcome = "open"
     reason: str = "members are evaluating it"
     decided_at: float | None = None
+    is_single_version: Annotated[bool, Field(exclude_if=not_)] = False
+    """Whether the average in `step` hardly differs from one version, or equals the release."""
 
     def is_discarded(self, published: Published) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""

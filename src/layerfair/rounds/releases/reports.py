@@ -141,7 +141,7 @@ class CandidateReporter:
             candidate.model.digest,
             (pair.candidate for pair in pairs),
             results.last_known,
-            is_first_report=candidate.step is not None,
+            is_first_report=candidate.step is not None and not candidate.is_single_version,
         )
         release_digest = candidate.release.model.digest if candidate.release else ""
         self._release_scores = _Scores(

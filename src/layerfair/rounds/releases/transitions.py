@@ -157,7 +157,9 @@ class ReleaseChange:
         release = Release(number, source.model, source.version, self.now, origin, reason)
         if isinstance(source, Candidate):
             release = replace(
-                release, candidate_number=source.number, is_single_version=source.step is None
+                release,
+                candidate_number=source.number,
+                is_single_version=source.step is None or source.is_single_version,
             )
             steps = append_step(steps, source.step, source.model) if source.step else ()
         elif isinstance(source, RetainedVersion):
@@ -227,13 +229,15 @@ def open_candidate(
     version: int,
     published_version: int,
     now: float,
+    is_single_version: bool = False,
 ) -> Transaction:
     """Ask the members to compare `model` with `release`. No candidate may be open."""
     releases = get_releases(snapshot)
     number = releases.next_candidate_number
+    candidate = Candidate(number, model, version, now, published_version, release, step)
     releases = replace(
         releases,
-        open_candidate=Candidate(number, model, version, now, published_version, release, step),
+        open_candidate=replace(candidate, is_single_version=is_single_version),
         next_candidate_number=number + 1,
         decided_version=releases.decided_version or published_version,
         schedule=schedule,
