@@ -35,7 +35,7 @@ def test_local_tensors_follow_rollbacks_and_late_updates(tmp_path, seed):
     client = SimpleNamespace(
         transport=SimpleNamespace(state_directory=tmp_path),
         get_status=lambda: status,
-        get_receipt=lambda _: None,
+        get_receipt=lambda *_: None,
     )
     trainings_by_version, pending, base_version, last_base_version = [set()], set(), None, -1
     prerequisites = {}  # By accepted training: those in the tensors from which it started.

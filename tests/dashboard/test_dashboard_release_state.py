@@ -221,3 +221,15 @@ def test_lower_interval_is_a_stall_only_once_candidates_go_unevaluated(page, clu
         assert not driver.get_status()["is_stalled"]
     driver.complete_round()
     expect(page.locator("#status-bar")).to_contain_text("Releases stalled")
+
+
+def test_version_that_a_second_rollback_recovers_is_not_discarded(page, cluster, driver):
+    version = driver.decide_candidate()["version"]
+    run_command(cluster.admin_kit, "cluster", "set", "release_approval=manual")
+    undone_version = roll_back(driver, cluster, version - 1)
+    card = open_releases(page, cluster)
+    expect(card).to_contain_text("Training has discarded")
+    roll_back(driver, cluster, version)
+    ranges = driver.member.get_json("/v1/status")["discarded_versions"]
+    assert ranges == [[version + 1, undone_version]]
+    expect(card).not_to_contain_text("Training has discarded")

@@ -357,3 +357,27 @@ def test_a_training_is_kept_if_a_restored_backup_applies_its_second_update(tmp_p
         version = client.fetch_model(after_version=base.version, timeout=60).version
         assert train_rounds(kit_directory, [0.75]) == [0.625]
         assert client.get_report(version)["updates"][0]["update_id"].endswith("-2")
+
+
+@pytest.mark.parametrize("later_values", [[], [0.875, 0.9375]])
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_restored_update_keeps_its_training_after_lost_rounds(tmp_path, later_values, is_loaded):
+    with create_cluster(tmp_path, release_approval="manual") as cluster:
+        train_rounds(kit_directory := cluster.member_kits["a"], [0.5])
+        run_command(cluster.admin_kit, "cluster", "pause")
+        train_late(kit_directory, 0.625, lambda: None)
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+        if later_values:
+            run_command(cluster.admin_kit, "cluster", "resume")
+            train_rounds(kit_directory, later_values)
+    with (
+        restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored,
+        Client(kit_directory) as client,
+    ):
+        client.submit_evaluation(base := client.fetch_model(), evaluate(create_model()))
+        run_command(restored.admin_kit, "cluster", "resume")
+        client.fetch_model(after_version=base.version, timeout=60)
+        if is_loaded:
+            adapter.load_latest_model(kit_directory, model := create_model(), **LOCAL)
+            assert evaluate(model).accuracy == 0.625
+        assert train_rounds(kit_directory, [0.75]) == [0.625]

@@ -1,5 +1,6 @@
 """Which of a member's trainings a version descends from, after restores and rollbacks."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
@@ -7,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from layerfair.client.state import StateFile
+from layerfair.protocol.lineage import list_ancestor_ranges
 
 _FILE_NAME = "late-updates.json"
 _MAX_LATE_UPDATE_COUNT = 500
@@ -33,6 +35,10 @@ class Lineage:
     def includes_trained_state(self, version: int) -> bool:
         return self.includes_evaluated_state(version) and self._includes_round(version)
 
+    def is_update_discarded(self, base_version: int) -> bool:
+        """Return whether `base_version` is an ancestor, but the round of its update is not."""
+        return self._is_ancestor(base_version) and not self._includes_round(base_version)
+
     def _is_ancestor(self, version: int) -> bool:
         return any(version in versions for versions in self.ranges)
 
@@ -46,21 +52,17 @@ class Lineage:
         ]
 
 
-def record_update_round(directory: Path, base_version: int, round_number: int) -> None:
+def record_update_round(
+    directory: Path, base_version: int, round_number: int, timeout: float = math.inf
+) -> None:
     if round_number > base_version + 1:
-        with StateFile(directory, _FILE_NAME).edit() as state:
+        with StateFile(directory, _FILE_NAME).edit(timeout) as state:
             entries = [*state.get("rounds", ()), [base_version, round_number]]
             state["rounds"] = entries[-_MAX_LATE_UPDATE_COUNT:]
 
 
 def read_lineage(directory: Path, version: int, status: Mapping[str, Any]) -> Lineage:
-    # Joined ranges hide a rollback to a discarded version, but `restores` has only recent ones.
-    restores = {last + 1: first - 1 for first, last in status.get("discarded_versions", ())}
-    restores.update(status.get("restores", ()))
-    ranges, last_version = [], version
-    for first_version, restored_version in sorted(restores.items(), reverse=True):
-        if first_version <= last_version:
-            ranges.append(range(first_version, last_version + 1))
-            last_version = restored_version
+    discarded_versions, restores = status.get("discarded_versions", ()), status.get("restores", ())
+    ranges = list_ancestor_ranges(version, discarded_versions, restores)
     late_rounds = dict(StateFile(directory, _FILE_NAME).read().get("rounds", ()))
-    return Lineage(version, [*ranges, range(last_version + 1)], late_rounds)
+    return Lineage(version, ranges, late_rounds)

@@ -7,7 +7,7 @@ in `discarded-N`, from which a later rollback can recover it.
 
 import logging
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -38,9 +38,8 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
     if not (current := local_model.get_local_weights()):
         return
     directory, status = client.transport.state_directory, client.get_status()
+    record_applied_updates(client, model.version, status)
     earlier = find_undiscarded_tensors(directory, model.version, status)
-    if earlier and _record_applied_update(client, model.version):
-        earlier = find_undiscarded_tensors(directory, model.version, status)
     if earlier and has_same_layout(earlier, current):
         path = _save_discarded_tensors(directory, current)
         if not _has_same_values(earlier, current):
@@ -55,17 +54,27 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
     _save_version_tensors(directory, model, local_model.get_local_weights(), status)
 
 
-def _record_applied_update(client: Client, version: int) -> bool:
-    """Record the last update's round if it precedes `version`. A backup's restore renumbers it."""
+def record_applied_updates(
+    client: Client,
+    version: int,
+    status: Mapping[str, Any],
+    get_timeout: Callable[[], float | None] = lambda: None,
+) -> None:
+    """Record the rounds of the updates that seem discarded. A backup's restore renumbers them."""
     directory = client.transport.state_directory
-    _, base_version, digest = _list_paths(directory)[-1].stem.split("-")
-    update_ids = (get_update_id(int(base_version), digest, number) for number in count(1))
-    # A member that is revoked and added again replaces its rejected update under the next ID.
-    receipt = next(r for r in map(client.get_receipt, update_ids) if not r or r.state != "rejected")
-    if receipt is None or receipt.round_number > version:
-        return False
-    record_update_round(directory, int(base_version), receipt.round_number)
-    return True
+    lineage = read_lineage(directory, version, status)
+    for path in reversed(_list_paths(directory)):
+        if lineage.includes_trained_state(base_version := _get_version(path)):
+            return
+        if not lineage.is_update_discarded(base_version):
+            continue
+        # A member that is revoked and added again replaces its rejected update under the next ID.
+        update_ids = (get_update_id(base_version, path.stem.split("-")[2], n) for n in count(1))
+        receipts = (client.get_receipt(update_id, get_timeout()) for update_id in update_ids)
+        receipt = next(r for r in receipts if not r or r.state != "rejected")
+        if receipt and receipt.round_number <= version:
+            timeout = get_timeout() or math.inf
+            record_update_round(directory, base_version, receipt.round_number, timeout)
 
 
 def _save_discarded_tensors(directory: Path, local_weights: Arrays) -> Path:

@@ -17,10 +17,12 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import Encoding, StepEncoding
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.lineage import list_ancestor_ranges
 from layerfair.protocol.policy import Strategy
 from layerfair.protocol.report import EvaluationState
 from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
+from layerfair.rounds.discarded_versions import subtract_ranges
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 T = TypeVar("T")
@@ -107,6 +109,11 @@ class Published:
     def append_restore(self, version: int, restored_version: int) -> tuple[tuple[int, int], ...]:
         """Return the `restores` of `version`, which has the weights of `restored_version`."""
         return (*self.restores, (version, restored_version))[-_MAX_RESTORE_COUNT:]
+
+    def list_discarded_ranges(self) -> tuple[tuple[int, int], ...]:
+        """Return `discarded_versions`, except those that a later rollback has recovered."""
+        ancestors = list_ancestor_ranges(self.version, self.discarded_versions, self.restores)
+        return subtract_ranges(self.discarded_versions, ancestors)
 
     def is_discarded(self, version: int) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""

@@ -15,7 +15,7 @@ from layerfair.client.best_versions import find_state_directory, load_best_versi
 from layerfair.client.local_tensors import find_release_tensors
 from layerfair.client.member import MemberOptions, iterate_versions
 from layerfair.client.update_builder import Arrays
-from layerfair.client.version_tensors import find_undiscarded_tensors
+from layerfair.client.version_tensors import find_undiscarded_tensors, record_applied_updates
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import Weights
@@ -215,6 +215,7 @@ def _find_reverted_tensors(
         return None
     status = client.get_status(get_remaining_seconds())
     version = status["published_version"] if version is None else version
+    record_applied_updates(client, version, status, get_remaining_seconds)
     timeout = get_remaining_seconds() or math.inf
     earlier = find_undiscarded_tensors(state.directory, version, status, timeout)
     return earlier if earlier and earlier.keys() == state.local_names else None

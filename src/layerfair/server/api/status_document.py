@@ -112,7 +112,7 @@ def build_status(
         update_count=state.update_count,
         waiting_reason="; ".join(reasons),
         pending_rollback=rollback,
-        discarded_versions=state.published.discarded_versions,
+        discarded_versions=state.published.list_discarded_ranges(),
         restores=state.published.restores,
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),
