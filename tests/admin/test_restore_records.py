@@ -18,7 +18,7 @@ from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi
 from support.released import extract_release
 
-from layerfair.admin import access, backup, restore
+from layerfair.admin import access, backup, kits, restore
 from layerfair.admin.kits import fetch_member_list
 from layerfair.admin.session import AdminSession
 from layerfair.admin.settings import patch_settings
@@ -70,6 +70,29 @@ def test_interrupted_revocations_survive_a_restore(cluster, admin, tmp_path):
     with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
         assert [api.request("GET", "/v1/status").status for api in revoked] == [401, 401]
         assert RawApi(cluster.member_kits["member-002"]).get_json("/v1/status")["member_count"] == 2
+
+
+def test_interrupted_rotations_survive_a_restore(cluster, admin, tmp_path):
+    class InterruptedSession(AdminSession):
+        def apply(self, *arguments):
+            super().apply(*arguments)
+            raise UnavailableError("the response is lost")
+
+    rotated = [RawApi(cluster.admin_kit), RawApi(cluster.member_kits["member-001"])]
+    auditor_kit = add_credential(cluster.admin_kit, "auditor", "auditor")
+    take_backup(cluster, tmp_path / "backup")
+    run_command(auditor_kit, "member", "rotate", "member-002", expected_code=1)
+    run_command(auditor_kit, "cluster", "rotate-admin", expected_code=1)
+    session = InterruptedSession(admin)
+    with pytest.raises(UnavailableError):
+        kits.KitIssuer(session, cluster.directory / "members").rotate_credential("member-001")
+    with pytest.raises(UnavailableError):
+        kits.rotate_administrator_credential(session)
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        assert [api.request("GET", "/v1/status").status for api in rotated] == [401, 401]
+        run_command(restored.admin_kit, "member", "add", "member-001")
+        assert RawApi(auditor_kit).get_json("/v1/status")["member_count"] == 3
 
 
 def test_refused_revocations_are_not_recorded(cluster, tmp_path):
@@ -337,7 +360,7 @@ def test_administrator_rotation_with_a_copied_kit_survives_a_restore(
         run_command(copied_kit, "backup", "create", tmp_path / "2")
         backups.append(open_backup(tmp_path / "2"))
     result = provision(backups[backup_index], cluster.directory, tmp_path / "restored")
-    kits = (copied_kit, result.deployment.admin_kit)
+    directories = (copied_kit, result.deployment.admin_kit)
     assert {item.credential_hash for item in result.access.access_list.credentials} == {
-        hash_credential(load_kit(kit).credential) for kit in kits
+        hash_credential(load_kit(kit).credential) for kit in directories
     }

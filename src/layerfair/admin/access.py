@@ -53,18 +53,22 @@ def save_access_list(session: AdminSession) -> None:
     record_revocations(session, *(member["credential_hash"] for member in revoked))
 
 
-def _revoke(session: AdminSession, credential_hash: str, send_request: Callable[[], None]) -> None:
-    """Record the hash first, because the outcome of an interrupted request is unknown.
+def record_before_request(session: AdminSession, *credential_hashes: str) -> None:
+    """Record the hashes that a request retires, because its outcome may remain unknown.
 
-    Nothing is recorded for a request that the servers are certain to refuse: one without the
-    administrator role, or for the caller's own credential.
+    Nothing is recorded without the administrator role, since the servers refuse that request.
     """
     credentials = session.get(CREDENTIALS_PATH)["credentials"]
     roles = {credential["credential_hash"]: credential["role"] for credential in credentials}
-    own_hash = hash_credential(session.transport.kit.credential)
-    if roles.get(own_hash) == "administrator" and own_hash != credential_hash:
+    if roles.get(hash_credential(session.transport.kit.credential)) == "administrator":
         with suppress(OSError, ConfigurationError):  # A full disk must not prevent a revocation.
-            record_revocations(session, credential_hash)
+            record_revocations(session, *credential_hashes)
+
+
+def _revoke(session: AdminSession, credential_hash: str, send_request: Callable[[], None]) -> None:
+    # The servers refuse to revoke the caller's own credential.
+    if credential_hash != hash_credential(session.transport.kit.credential):
+        record_before_request(session, credential_hash)
     send_request()
     try:
         record_revocations(session, credential_hash)

@@ -13,7 +13,12 @@ from pathlib import Path
 from typing import Any
 
 from layerfair._support.files import delete_file, replace_file, sync_path
-from layerfair.admin.access import CREDENTIALS_PATH, record_revocations, save_access_list
+from layerfair.admin.access import (
+    CREDENTIALS_PATH,
+    record_before_request,
+    record_revocations,
+    save_access_list,
+)
 from layerfair.admin.kit_record import (
     get_record_directory,
     is_in_deployment,
@@ -135,8 +140,10 @@ def rotate_administrator_credential(session: AdminSession) -> None:
         if not pending_path.exists():
             replace_file(pending_path, f"{generate_credential()}\n".encode())
         credential = pending_path.read_text().strip()
+        retired_hashes = {old_hash} - {hash_credential(credential)}
         # The old credential fails if an earlier attempt was applied, so the new one decides.
         with suppress(AuthenticationError):
+            record_before_request(session, *retired_hashes)
             body = {"credential_hash": hash_credential(credential)}
             session.apply("PUT", "/v1/admin/credential", body)
         if not (status := session.transport.execute("GET /v1/status", request_status, None)):
@@ -144,7 +151,7 @@ def rotate_administrator_credential(session: AdminSession) -> None:
         _update_running_successor(old_kit, status.get("deployment_id"), credential)
         pending_path.replace(directory / "credential")
         sync_path(directory)
-        record_revocations(session, *{old_hash} - {hash_credential(credential)})
+        record_revocations(session, *retired_hashes)
         save_access_list(session)  # The transport reloads the kit when its credential is refused.
 
 
@@ -199,9 +206,11 @@ class KitIssuer:
                 member_list[member_id]["credential_hash"],
                 _read_replaced_hash(self.session, self.get_kit_directory(member_id), member_id),
             }
+            retired_hashes = list(filter(None, old_hashes - {new_hash}))
+            record_before_request(self.session, *retired_hashes)
             body = {"member_id": member_id, "credential_hash": new_hash}
             self._register("/v1/admin/members/rotate", body, {member_id: credential})
-            record_revocations(self.session, *filter(None, old_hashes - {new_hash}))
+            record_revocations(self.session, *retired_hashes)
             self._write_kits({member_id: credential}, list(member_list).index(member_id))
 
     def _register(self, path: str, body: object, credentials: dict[str, str]) -> None:
