@@ -83,3 +83,20 @@ def test_restored_backup_skips_more_manual_releases_than_versions(tmp_path):
     with restore_cluster(cluster, tmp_path / "backup", tmp_path / "new", "--last-version", 0):
         run_command(cluster.admin_kit, "model", "release", 0)
         assert admin.get_json("/v1/releases/latest")["number"] > lost["number"] >= 110
+
+
+def test_newer_backup_reuses_no_candidate_number_of_a_restored_older_one(tmp_path):
+    with start_release_cluster(tmp_path) as cluster:
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "older")
+        run_command(cluster.admin_kit, "cluster", "set", "release_interval=1000")
+        driver = ReleaseDriver(cluster)
+        version = [driver.member.complete_round() for _ in range(110)][-1].version
+        run_command(cluster.admin_kit, "cluster", "set", "release_interval=2")
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "newer")
+    numbers = []
+    for name in ("older", "newer"):
+        paths = (tmp_path / name, tmp_path / f"restored-{name}")
+        with restore_cluster(cluster, *paths, "--last-version", version):
+            numbers.append(driver.open_candidate().number)
+            version = driver.member.fetch_model().version
+    assert numbers[0] < numbers[1]

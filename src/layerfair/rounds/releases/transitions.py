@@ -334,7 +334,8 @@ def discard_later_versions(
 def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transaction:
     """Skip the numbers that members may hold, and give the backup's release the next one.
 
-    The restore skips `offset` versions, each of which had at most one candidate.
+    The restore skips `offset` versions. A version has at most one candidate, so the first version
+    also exceeds the candidate numbers of any deployment that was restored from another backup.
     """
     published = get_record(snapshot, keys.PUBLISHED, Published)
     first_version, reason = published.version + offset, "an administrator restored a backup"
@@ -346,7 +347,7 @@ def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transactio
     previous = change.releases = replace(
         change.releases,
         next_release_number=_get_restored_release_number(first_version),
-        next_candidate_number=change.releases.next_candidate_number + offset,
+        next_candidate_number=first_version + 1,
     )
     if current := previous.current:
         change.add_release(current, (), "backup", f"{reason} of release {current.number}")
