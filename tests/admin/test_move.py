@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
-from support.cluster import start_cluster, wait_until
+from support.cluster import edit_file, start_cluster, wait_until
 from support.commands import add_credential, read_json, run_command
 from support.injection import Injector
 from support.members import (
@@ -409,3 +409,23 @@ def test_release_open_candidate_and_named_credentials_move(tmp_path, stack):
         put_pair(member, notice, 0.9, 0.8)
     wait_until(lambda: new.get_status()["current"]["number"] == 2)
     assert new.fetch_release(release).digest == notice.digest
+
+
+def test_move_does_not_seal_while_the_new_servers_lack_their_reserved_disk_space(cluster, tmp_path):
+    def reserve_whole_disk(document):
+        document.setdefault("limits", {})["reserved_disk_bytes"] = 1 << 60
+
+    with ExitStack() as stack:
+        target = prepare_move(stack, cluster, tmp_path / "moved", 1)
+        (server,) = target.servers
+        server.kill()
+        with edit_file(server.config.directory / "layerfair.toml", reserve_whole_disk):
+            server.start()
+            wait_until(
+                lambda: "Free disk space" in finish_move(target, "--timeout", 5, expected_code=1)
+            )
+            server.kill()
+        assert read_json(cluster.admin_kit, "status")["move"]["state"] == "copying"
+        server.start()
+        finish_move(target)
+        connect_members(target)[0].complete_round()

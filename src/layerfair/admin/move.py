@@ -298,8 +298,11 @@ def finish_move(
 
 def _create_timeout_error(error: RequestTimeoutError) -> UnavailableError:
     causes = str(error).replace("; https://", "\n  https://")
+    remedy = "The move needs a majority of the old and of the new servers. Start them"
+    if "disk space" in causes:
+        remedy = "Free disk space on these servers"
     return UnavailableError(
-        f"{causes}\nThe move needs a majority of the old and of the new servers. Start them and "
+        f"{causes}\n{remedy} and "
         "run this command again, or run `layerfair move abandon`. Nothing is lost, but a sealed "
         "deployment accepts no update until then; `layerfair status` shows whether it is sealed."
     )

@@ -113,6 +113,7 @@ async def load_object(
     expected_digest: str,
     metadata: MetadataStore,
     network: ShardNetwork,
+    reserved_bytes: int = 0,
 ) -> None:
     """Verify each byte before it is written, since no later attempt replaces a complete shard."""
     error = UnavailableError(f"the copy of object {reference.object_id} changed on a disk")
@@ -129,7 +130,7 @@ async def load_object(
     # The object keeps its ID across attempts. The collection of an aborted intent could therefore
     # delete a later attempt's shards, so the object is recorded first and has no intent.
     await commit_while_unpublished(metadata, encode_object_records(reference))
-    await write_object(network, reference, read_range)
+    await write_object(network, reference, read_range, reserved_bytes)
     await commit_while_unpublished(metadata, {keys.LOADED_OBJECTS + reference.object_id: b""})
 
 

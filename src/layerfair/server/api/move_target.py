@@ -79,7 +79,10 @@ async def put_object(request: web.Request) -> web.Response:
         file.flush()
         reference = ObjectReference(object_id, file.tell())
         digest = request.query.get("digest") or received_hash.hexdigest()
-        await restoration.load_object(file, reference, digest, node.metadata, node.network)
+        # Without the reserve, the new servers would refuse every upload after the activation.
+        await restoration.load_object(
+            file, reference, digest, node.metadata, node.network, node.reserved_bytes
+        )
     return web.Response(status=204)
 
 
