@@ -160,3 +160,11 @@ def test_cancellation_undoes_a_replacement_that_0_3_prepared(tmp_path, monkeypat
             replace_server(deployment, 2, "--cancel")
     assert {config.servers for config in deployment.load_server_configs()} == {addresses}
     assert load_kit(deployment.admin_kit).server_urls == tuple(item.url for item in addresses)
+
+
+def test_single_server_that_runs_gets_no_replacement_at_another_address(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        arguments = ("server-1", "--host=new.example", "--directory", tmp_path, "--timeout", 120)
+        assert "still runs" in run_command(None, "cluster", "replace", *arguments, expected_code=1)
+    assert load_kit(cluster.admin_kit).server_urls == (cluster.servers[0].url,)
+    assert Deployment(tmp_path).list_addresses()[0].generation == 0

@@ -94,7 +94,7 @@ def replace_server(
         typer.echo(
             "With fewer than three servers, no majority remains to recover from, so an empty "
             "disk cannot join. Use `layerfair move prepare` instead, restore a backup, or for a "
-            "single server copy its data directory too."
+            "single server stop the old one permanently and then copy its data directory too."
         )
     else:
         typer.echo(

@@ -221,6 +221,12 @@ def _replace_machine(
     generation = max(item.generation for item in (address, *known) if item.name == server_name) + 1
     if host is not None:
         address = parse_address(server_name, host, default_port=address.base_port)
+    if status and len(status.servers) == 1 and status.servers[0].url != address.url:
+        raise ConfigurationError(
+            f"the only server still runs at {status.servers[0].url}, and has no peer that could "
+            "retire it, so both machines would acknowledge updates. Use `layerfair move prepare`, "
+            "or stop it permanently first"
+        )
     serials = list_serials(deployment, target).union(*(item.revoked_serials for item in previous))
     if status:  # Another directory may have renewed the certificate.
         others = (list_serials(deployment, config) for config in configs if config is not target)
