@@ -9,8 +9,11 @@ import psutil
 import pytest
 from support.cluster import wait_until
 from support.commands import run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
+    POSTPONE_RECORDS,
     connect_to_member,
+    copy_disk,
     create_metadata_cluster,
     destroy_cluster,
     read_record,
@@ -27,6 +30,7 @@ from support.metadata_cluster import (
 from layerfair._support import files
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.peers import Peers
 from layerfair.supervisor.raft_log import read_log_end
 
 DELAY_ETCD = """
@@ -130,3 +134,97 @@ async def test_confirmed_disk_gives_an_unproven_one_no_quorum(start_metadata_clu
     b.command = command
     b.start()
     assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+def prevent_etcd_start(server):
+    server.command[1:2] = ["-c", DELAY_ETCD.replace("15", "3600")]
+
+
+def reboot_servers(servers):
+    for server in servers:
+        server.pause()
+    for server in servers:
+        server.kill()
+        PositionCopies(server.config).memory_path.unlink()
+    for server in servers:
+        server.start()
+
+
+async def test_rebooted_disk_with_every_recorded_write_starts(start_metadata_cluster):
+    a, b, c = (await start_metadata_cluster(3)).servers
+    b.kill()
+    await write_value(a, b"2")
+    prevent_etcd_start(b)
+    b.start()
+    await retry_until(lambda: is_disk_proven(b))
+    reboot_servers([c])
+    assert await read_value(c) == b"2"
+
+
+async def is_disk_proven(server):
+    peers = Peers(server.config)
+    try:
+        report = await peers._fetch_report(server.config.address)
+    finally:
+        await peers.close()
+    return report and report.is_disk_proven
+
+
+async def test_rebooted_disk_without_a_write_of_a_running_peer_waits(start_metadata_cluster):
+    a, b, c = (await start_metadata_cluster(3)).servers
+    c.kill()
+    await write_value(a, b"1")
+    command = a.command.copy()
+    for server in (a, b):
+        server.kill()
+        server.command[1:2] = ["-c", POSTPONE_RECORDS]
+    await start_servers([a, b])
+    copy_directory = copy_disk(a)
+    await write_value(b, b"2")
+    a.kill()
+    restore_disk(a, copy_directory)
+    prevent_etcd_start(c)
+    c.start()
+    await retry_until(lambda: is_disk_proven(c))
+    PositionCopies(a.config).memory_path.unlink()
+    a.command = command
+    a.start()
+    await wait_for_log(a, "must form a majority first")
+
+
+async def test_rebooted_disks_with_equal_logs_all_start(start_metadata_cluster):
+    async def have_equal_logs():
+        ends = [await read_log_end(get_etcd_directory(s.config), Path.read_bytes) for s in servers]
+        return len({(end.last_term, end.last_index) for end in ends}) == 1
+
+    async def pause_with_equal_logs():
+        for child in children:
+            child.resume()
+        await asyncio.sleep(1)
+        for server in servers:
+            server.pause()
+        return await have_equal_logs()
+
+    a, _, c = servers = (await start_metadata_cluster(3)).servers
+    children = [child for server in servers for child in psutil.Process(server.pid).children()]
+    await retry_until(pause_with_equal_logs)
+    prevent_etcd_start(c)
+    reboot_servers(servers)
+    assert await read_value(a) == b"1"
+
+
+@mark_known_issue("a rebooted disk that lags cannot be told from one that has lost writes")
+async def test_rebooted_lagging_disk_replaces_a_peer_without_etcd(start_metadata_cluster):
+    async def has_quorum():
+        is_waiting = "must form a majority first" in c.log_path.read_text()
+        check_promise(not is_waiting, "two intact servers of three wait for an operator")
+        async with connect_to_member(c) as member:
+            return await member.read("version")
+
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.pause()
+    b.kill(), a.kill()  # The paused server receives no entry of the next term.
+    await start_servers([a, b])
+    prevent_etcd_start(b)
+    reboot_servers(servers)
+    await retry_until(has_quorum)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from support.commands import run_command
 from support.metadata_cluster import (
+    POSTPONE_RECORDS,
     connect,
     connect_to_member,
     copy_disk,
@@ -33,12 +34,6 @@ from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.raft_log import read_log_end
 
-POSTPONE_RECORDS = """
-import asyncio, runpy, sys
-from layerfair.supervisor.service import _Supervisor
-_Supervisor._maintain_member = lambda *arguments: asyncio.Event().wait()
-sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
-"""
 DENY_RECORDS = """
 import runpy, sys
 from layerfair.supervisor import local_disk

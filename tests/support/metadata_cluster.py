@@ -20,6 +20,12 @@ from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.stores import open_local_etcd, open_metadata_store
 
 TIMEOUT_SECONDS = 120
+POSTPONE_RECORDS = """
+import asyncio, runpy, sys
+from layerfair.supervisor.service import _Supervisor
+_Supervisor._maintain_member = lambda *arguments: asyncio.Event().wait()
+sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
 POSTPONE_COMPARISONS = """
 import runpy, sys
 from layerfair.supervisor import scrub

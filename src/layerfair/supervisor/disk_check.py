@@ -124,15 +124,26 @@ def _is_dispensable(config: ServerConfig, disk: LocalDisk, reports: Iterable[Pee
     return not disk.is_proven and count >= get_majority_count(len(config.servers))
 
 
-def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Iterable[PeerReport]) -> bool:
+def _has_latest_log(config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]) -> bool:
+    """Return whether the log has every acknowledged write, each of which f + 1 servers recorded.
+
+    A peer of an earlier release, or one that has not checked its disk, reports entry (0, 0).
+    """
+    count = sum((0, 0) < item.last_entry <= disk.last_entry for item in reports)
+    return count == len(config.servers) - 1
+
+
+def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]) -> bool:
     """Return whether the disk is unproven, and a majority of better ones starts without it.
 
     It may have lost its last entries, and could then elect a leader that lacks them. So unproven
     disks only complete a bare majority, those with the latest logs first. That majority's election
-    needs every vote, including that of the latest log.
+    needs every vote, including that of the latest log. A further disk with that log is harmless.
     """
     record = disk.record
     if disk.is_proven or record is None or record.is_rollback_accepted or not record.is_voter:
+        return False
+    if not disk.database_damage and _has_latest_log(config, disk, reports):
         return False
     own_rank = not disk.database_damage, disk.last_entry, config.address.name
     return _count_better_disks(own_rank, reports) >= get_majority_count(len(config.servers))

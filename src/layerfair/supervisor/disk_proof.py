@@ -119,6 +119,9 @@ class PositionCopies:
             if self._memory_error and self._read_memory_copy():
                 raise UnavailableError(self.describe_memory_problem())
 
+    def get_recorded_entry(self) -> tuple[int, int]:
+        return self._log_term, self._log_index
+
     def describe_memory_problem(self) -> str:
         if not (reason := self._memory_error):
             return ""

@@ -80,7 +80,7 @@ class PeerReport(_PeerMessage):
     is_disk_proven: bool | None = True
     """None until the server has checked its disk."""
     last_entry: tuple[int, int] = (0, 0)
-    """The term and index at which the Raft log ended when the disk was checked."""
+    """The term and index of the log's end in the disk's check, or of a later recorded entry."""
     database_state: DatabaseState = "verified"
     is_database_malformed: bool | None = False
     """None until the running member's current file has been checked."""

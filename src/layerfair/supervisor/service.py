@@ -97,7 +97,7 @@ class _Supervisor:
             is_etcd_running=self._scrubber is not None,
             is_migrated=self._peers.is_migrated(),
             is_disk_proven=self._disk.is_proven,
-            last_entry=self._disk.last_entry,
+            last_entry=max(self._disk.last_entry, self._disk.copies.get_recorded_entry()),
             database_state=self._scrubber.database_state if self._scrubber else "unverified",
             is_database_malformed=is_malformed,
             is_database_copy=scrubber.provenance.is_copy() if scrubber else False,
