@@ -92,6 +92,8 @@ class PeerReport(_PeerMessage):
     """None if the server does not report on shards."""
     etcd_peer_url: str | None = None
     """As the server's own configuration has it."""
+    unreachable_names: tuple[str, ...] = ()
+    """The peers that did not answer the server's latest request for their reports."""
 
     @property
     def has_usable_disk(self) -> bool:
@@ -163,6 +165,7 @@ class Peers:
     def __init__(self, config: ServerConfig) -> None:
         self.servers = config.servers
         self.deployment_id = read_deployment_id(config)
+        self.unreachable_names: tuple[str, ...] = ()
         self._config = config
         self._is_migrated = False
         self._empty_report_times: dict[str, float] = {}
@@ -230,7 +233,9 @@ class Peers:
         replies = await gather_or_cancel(map(self._fetch_report, self.list_others()))
         if not any(replies):  # Every known machine may have been replaced.
             await gather_or_cancel(map(self._fetch_report, self._list_newer_hints()))
-        return {report.server_name: report for report in replies if report is not None}
+        reports = {report.server_name: report for report in replies if report is not None}
+        self.unreachable_names = tuple(s.name for s in self.list_others() if s.name not in reports)
+        return reports
 
     def _list_newer_hints(self) -> list[ServerAddress]:
         return [

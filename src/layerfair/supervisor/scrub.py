@@ -114,11 +114,14 @@ class Scrubber:
 
     async def wait_for_other_quorum(self) -> None:
         """Return once the other servers appear able to continue without this member."""
+        majority_count = get_majority_count(len(self._peers.servers))
         while True:
             with suppress(OSError):
-                voters = self._peers.list_voters(await self._peers.fetch_reports())
-                if len(voters) >= get_majority_count(len(self._peers.servers)):
-                    return
+                reports = await self._peers.fetch_reports()
+                names = {voter.name for voter in self._peers.list_voters(reports)}
+                for name in names:
+                    if len(names.difference(reports[name].unreachable_names)) >= majority_count:
+                        return
             # Two damaged members that stop together must not do so again.
             await asyncio.sleep(random.uniform(0.5, 1.5) * RECHECK_SECONDS)
 

@@ -105,6 +105,7 @@ class _Supervisor:
             replaced_addresses=self._peers.list_replaced_addresses(),
             running_machines=self._list_machines() if self._list_machines else None,
             etcd_peer_url=self._config.address.etcd_peer_url,
+            unreachable_names=self._peers.unreachable_names,
         )
 
     async def record_revision(self, revision: int) -> None:

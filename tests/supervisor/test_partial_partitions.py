@@ -1,0 +1,83 @@
+"""Repairs while a server reaches peers that do not reach each other."""
+
+import asyncio
+from contextlib import ExitStack
+
+from aiohttp import web
+from support.cluster import edit_file
+from support.known_issues import check_promise, mark_known_issue
+from support.metadata_cluster import (
+    read_member_id,
+    read_membership,
+    retry_until,
+    start_servers,
+    wait_for_log,
+    wait_until_recorded,
+    write_value,
+)
+from support.proxies import TcpProxy
+
+from layerfair._support.sockets import listen_on_port
+from layerfair.config import CONFIG_FILE_NAME, Limits
+from layerfair.supervisor.etcd_process import get_etcd_directory
+from layerfair.supervisor.scrub import RECHECK_SECONDS
+from layerfair.tls.contexts import create_peer_server_context
+
+
+def block_supervisor_port(stack, server, peer):
+    target_url = f"https://127.0.0.1:{peer.config.address.supervisor_port}"
+    proxy = stack.enter_context(TcpProxy(target_url, cut_after_bytes=1))
+
+    def use_proxy(document):
+        document["servers"][peer.config.server_index]["supervisor_port"] = proxy.server_address[1]
+
+    stack.enter_context(edit_file(server.config.directory / CONFIG_FILE_NAME, use_proxy))
+    return proxy
+
+
+async def test_damaged_voter_runs_until_the_others_reach_each_other(start_metadata_cluster):
+    a, b, c = (await start_metadata_cluster(3, limits=Limits(scrub_interval_seconds=1))).servers
+    with ExitStack() as stack:
+        proxies = [block_supervisor_port(stack, b, c), block_supervisor_port(stack, c, b)]
+        for server in (b, c):
+            server.stop()
+            await start_servers([server])
+        member_id = await read_member_id(a)
+        await write_value(a, b"original value")
+        await wait_until_recorded(a, [a])
+        (path,) = get_etcd_directory(a.config).glob("member/wal/*.wal")
+        with path.open("r+b") as file:
+            file.seek(file.read().index(b"original value"))
+            file.write(b"modified value")
+        await wait_for_log(a, "the Raft log is damaged")
+        await asyncio.sleep(3 * RECHECK_SECONDS)
+        assert "etcd exited" not in a.log_path.read_text()
+        assert await read_member_id(a) == member_id
+        for proxy in proxies:
+            proxy.cut_after_bytes = None
+        await wait_for_log(a, "promoted to voter")
+
+
+@mark_known_issue("a starting etcd could take its old ID from the member that is cut off")
+async def test_server_rejoins_despite_a_peer_with_an_old_member_list(start_metadata_cluster):
+    async def send_old_members(request):
+        if request.path != "/members":
+            return web.Response(status=503)
+        return web.json_response([{"id": m.member_id, "peerURLs": [m.peer_url]} for m in members])
+
+    async def has_rejoined():
+        log = empty.log_path.read_text()
+        check_promise(log.count("AddLearner") < 3, "each new member is removed again")
+        return "promoted to voter" in log
+
+    *_, empty, isolated = (await start_metadata_cluster(5)).servers
+    members, config = (await read_membership(isolated)).members, isolated.config
+    isolated.kill(), empty.wipe()
+    await (runner := web.ServerRunner(web.Server(send_old_members))).setup()
+    try:
+        listener = listen_on_port(config.listen_host, config.address.etcd_peer_port)
+        await web.SockSite(runner, listener, ssl_context=create_peer_server_context(config)).start()
+        empty.start()
+        await retry_until(has_rejoined)
+    finally:
+        await runner.cleanup()
