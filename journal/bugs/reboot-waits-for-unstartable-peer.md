@@ -15,6 +15,7 @@ Fixed for a server whose log is not behind, and otherwise open.
 - **Cost:** None.
 - **Still open:** A rebooted server whose log is behind. It may have lost a write, and the failing peer may start at any moment and elect a
   leader with it, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible. Otherwise that peer would have
-  to promise durably not to vote, which was not attempted.
+  to promise durably not to vote, which was not attempted. The testers' cases with a full disk and a damaged snapshot file passed once each.
+  That with a blocked port passed in 3 of 5 runs, with equal logs. In the one failure whose logs were read, the blocked server had one more entry.
 - **Tests:** `tests/supervisor/test_disk_proofs_at_start.py`: `test_rebooted_disk_with_every_recorded_write_starts`,
   `test_rebooted_disks_with_equal_logs_all_start`, and the expected failure `test_rebooted_lagging_disk_replaces_a_peer_without_etcd`.
