@@ -111,11 +111,12 @@ export function listMeasures(summary) {
   return measures.length ? measures : [createScoreMeasure("accuracy")];
 }
 
-/** Returns the measure `key` if `summary` has it, and otherwise that of its headline. */
+/** Returns the measure `key`, or else that of the headline, or the first with statistics. */
 export function selectMeasure(summary, key) {
   const measures = listMeasures(summary);
   const findMeasure = (expected) => measures.find((measure) => measure.key === expected);
-  return findMeasure(key) ?? findMeasure(summary.headline?.metric) ?? measures[0];
+  const fallback = measures.find((measure) => measure.getGroups(summary)) ?? measures[0];
+  return findMeasure(key) ?? findMeasure(summary.headline?.metric) ?? fallback;
 }
 
 /** Returns the summary whose measures a page offers: the report's, unless it has no scores. */
