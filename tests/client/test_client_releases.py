@@ -210,6 +210,21 @@ def test_the_best_version_is_never_a_discarded_one(cluster, client, kit_director
     np.testing.assert_equal(best.weights, restored.weights)
 
 
+def test_an_undone_rollback_recovers_the_best_version(cluster, client, kit_directory):
+    losses = iter([0.9, 0.85, 0.8, 0.81, 0.85])
+    model = ArrayModel(lambda weights: Evaluation(next(losses), 0.9, 100))
+    options = {"keep_best_of": 20, "evaluate_candidates": False}
+    for _ in iterate_versions(kit_directory, model, round_count=3, **options):
+        model.add_to_weights(0.01)
+    for latest_version, target, expected_version in ((3, 1, 1), (4, 3, 2)):
+        run_command(cluster.admin_kit, "model", "rollback", target)
+        restored = client.fetch_model(after_version=latest_version, timeout=60)
+        client.submit_evaluation(restored, Evaluation(0.85, 0.9, 100))
+        assert load_best_version(kit_directory).version == expected_version
+    cluster.servers[0].kill()
+    assert load_best_version(kit_directory).version == 2
+
+
 def test_a_candidate_is_held_in_a_new_state_directory(client, kit_directory, tmp_path):
     fetch_next_candidate(client)
     with Client(kit_directory, state_directory=tmp_path / "new") as other:

@@ -5,6 +5,7 @@ Every version of the window is kept, because a rollback can discard any later an
 
 import logging
 import os
+import re
 from collections.abc import Mapping
 from contextlib import nullcontext
 from dataclasses import dataclass, field
@@ -26,6 +27,7 @@ logger = logging.getLogger("layerfair.client")
 
 _FORMAT_VERSION = "2"
 _STATUS_TIMEOUT_SECONDS = 5.0
+_FILE_NAME = re.compile(r"best-(\d+)(\.discarded)?\.safetensors")
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,7 @@ def keep_version(
     with lock_state(state_directory / BEST_LOCK_NAME):
         path = state_directory / f"best-{version}.safetensors"
         save_weights(path, weights, _FORMAT_VERSION, {"version": str(version), "loss": repr(loss)})
-        for kept_version, kept_path in _list_kept_files(state_directory).items():
+        for kept_version, kept_path in _list_kept_files(state_directory):
             if kept_version <= version - window_size:
                 kept_path.unlink()
 
@@ -63,11 +65,15 @@ def _is_discarded(version: int, status: Mapping[str, Any]) -> bool:
 
 
 def delete_discarded_versions(state_directory: Path, status: Mapping[str, Any]) -> None:
-    """Delete the kept versions that a restore, a rollback or a replacement has discarded."""
+    """Exclude the kept versions that a restore, a rollback or a replacement has discarded.
+
+    Their files are renamed until they leave the window, because a rollback can recover them.
+    """
     with lock_state(state_directory / BEST_LOCK_NAME):
-        for version, path in _list_kept_files(state_directory).items():
-            if _is_discarded(version, status):
-                path.unlink()
+        for version, path in _list_kept_files(state_directory):
+            marker = ".discarded" if _is_discarded(version, status) else ""
+            if path.name != (name := f"best-{version}{marker}.safetensors"):
+                path.replace(path.with_name(name))
 
 
 def load_best_version(
@@ -94,7 +100,7 @@ def read_best_version(
     """Return the version with the lowest loss, and of equal ones the latest."""
     is_writable = os.access(state_directory, os.W_OK)
     with lock_state(state_directory / BEST_LOCK_NAME) if is_writable else nullcontext():
-        paths = _list_kept_files(state_directory)
+        paths = dict(_list_kept_files(state_directory, with_discarded=bool(status)))
         losses = {
             version: float(read_saved_weights(path, _FORMAT_VERSION)[1]["loss"])
             for version, path in sorted(paths.items(), reverse=True)
@@ -118,7 +124,11 @@ def find_state_directory(
     return prepare_state_directory(load_kit(kit_directory), parent_directory)
 
 
-def _list_kept_files(directory: Path) -> dict[int, Path]:
-    """Return the paths by version. No file is read, so a damaged one stops no member loop."""
-    paths = {path.stem.removeprefix("best-"): path for path in directory.glob("best-*.safetensors")}
-    return {int(name): path for name, path in paths.items() if name.isdecimal()}
+def _list_kept_files(state_directory: Path, with_discarded: bool = True) -> list[tuple[int, Path]]:
+    """Return the versions and paths. No file is read, so a damaged one stops no member loop."""
+    matches = (_FILE_NAME.fullmatch(path.name) for path in state_directory.glob("best-*"))
+    return sorted(
+        (int(match[1]), state_directory / match[0])
+        for match in matches
+        if match and (with_discarded or not match[2])
+    )
