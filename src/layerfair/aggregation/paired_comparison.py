@@ -4,7 +4,7 @@ Measurements: journal/release-decision.md.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
@@ -50,6 +50,16 @@ class MemberScore:
     missed_count: int = 0
     # The part of `missed_count` that it had missed when the current release won.
     released_missed_count: int = 0
+
+
+@dataclass(frozen=True)
+class Winner:
+    """The values from which later margins are measured, once a winning candidate is released."""
+
+    scores: dict[str, float]
+    # The `missed_count` at the win, of the members that have been absent ever since.
+    missed_counts: dict[str, int]
+    absence_cost: float
 
 
 @dataclass(frozen=True)
@@ -154,11 +164,27 @@ def record_scores(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict
     return recorded
 
 
-def record_release(members: Mapping[str, MemberScore], pairs: ScorePairs) -> dict[str, MemberScore]:
-    members = {key: replace(m, released_missed_count=m.missed_count) for key, m in members.items()}
-    return members | {
-        key: replace(members[key], best_released=max(members[key].best_released, score))
-        for key, score in zip(pairs.member_ids, pairs.candidate.tolist(), strict=True)
+def record_attendance(
+    members: Mapping[str, MemberScore], member_ids: Collection[str], present_ids: Collection[str]
+) -> dict[str, MemberScore]:
+    """Count a missed candidate for the absent members, and drop those not in `member_ids`."""
+    return {
+        key: replace(member, missed_count=0, released_missed_count=0)
+        if key in present_ids
+        else replace(member, missed_count=member.missed_count + 1)
+        for key in sorted(member_ids)
+        if (member := members.get(key))
+    }
+
+
+def record_release(members: Mapping[str, MemberScore], winner: Winner) -> dict[str, MemberScore]:
+    return {
+        key: replace(
+            member,
+            best_released=max(member.best_released, winner.scores.get(key, -math.inf)),
+            released_missed_count=winner.missed_counts.get(key, 0),
+        )
+        for key, member in members.items()
     }
 
 

@@ -25,6 +25,7 @@ from layerfair.aggregation.paired_comparison import (
     MemberScore,
     Metric,
     ScorePairs,
+    Winner,
     compute_clear_change,
     compute_reported_gains,
     convert_absent_members,
@@ -34,6 +35,7 @@ from layerfair.aggregation.paired_comparison import (
     estimate_unserved_gain,
     has_clipped_loss,
     list_score_pairs,
+    record_attendance,
     record_release,
     record_scores,
 )
@@ -72,6 +74,10 @@ class ReleaseState:
     harm_delay_count: int = 0
     # Members with such a loss from the current release. They cannot delay the next one.
     overruled_member_ids: tuple[str, ...] = ()
+    # Members with rows but no score in `metric`. Only their counts of missed candidates are used.
+    unscored_members: dict[str, MemberScore] = field(default_factory=dict)
+    # The latest winner, unless it has been released.
+    winner: Winner | None = None
 
     @property
     def is_decline_confirmed(self) -> bool:
@@ -112,6 +118,34 @@ def reset_comparisons(state: ReleaseState) -> ReleaseState:
     return replace(state, decline_count=0, has_restored=False, delayed_count=0, harm_delay_count=0)
 
 
+def release_winner(state: ReleaseState) -> ReleaseState:
+    """Return the state in which the latest winner is the release."""
+    if (winner := state.winner) is None:
+        return state
+    return replace(
+        state,
+        members=record_release(state.members, winner),
+        unscored_members=record_release(state.unscored_members, winner),
+        absence_cost=winner.absence_cost,
+        winner=None,
+    )
+
+
+def _count_missed_candidate(
+    state: ReleaseState, member_ids: Collection[str], present_ids: Collection[str]
+) -> ReleaseState:
+    if winner := state.winner:
+        absent_ids = set(member_ids).difference(present_ids)
+        counts = {key: count for key, count in winner.missed_counts.items() if key in absent_ids}
+        winner = replace(winner, missed_counts=counts)
+    return replace(
+        state,
+        members=record_attendance(state.members, member_ids, present_ids),
+        unscored_members=record_attendance(state.unscored_members, member_ids, present_ids),
+        winner=winner,
+    )
+
+
 def decide_candidate(
     state: ReleaseState,
     evaluations: Mapping[str, PairedEvaluation],
@@ -121,11 +155,13 @@ def decide_candidate(
     interval: int,
     has_release: bool,
     active_count: int,
+    is_automatic: bool = True,
 ) -> tuple[ReleaseDecision, ReleaseState] | None:
     """Return the decision on the open candidate and the next state, or None to keep waiting.
 
     `member_ids` are the enrolled members, of which `active_count` have recently trained. `age` is
-    the number of versions published since members could first download the candidate.
+    the number of versions published since members could first download the candidate. Unless
+    `is_automatic`, the caller must call `release_winner` when it releases a winner.
     """
     missing_ids = tuple(sorted(set(member_ids) - evaluations.keys()))
     age -= 1  # Members may learn of a candidate only with the next version.
@@ -143,14 +179,7 @@ def decide_candidate(
         if missing_ids and age < max(interval, min(2 * quorum, RECENT_ROUND_COUNT)):
             return None
         return ReleaseDecision("undecided", "too few members evaluated it", missing_ids), state
-    members = {
-        key: replace(member, missed_count=0, released_missed_count=0)
-        if key in evaluations
-        else replace(member, missed_count=member.missed_count + 1)
-        for key in sorted(member_ids)
-        if (member := state.members.get(key))
-    }
-    state = replace(state, members=members)
+    state = _count_missed_candidate(state, member_ids, evaluations)
     result, state = _compare_models(state, measured, has_release, outlier_limit, quorum)
     # A close result waits for returning members, until just before the next candidate is due.
     min_age = interval / 2 if result.is_clear or result.is_strong else interval - 2
@@ -158,6 +187,7 @@ def decide_candidate(
     if missing_ids and age < min_age and not is_certain:
         return None
     if result.has_won:
+        state = release_winner(state) if is_automatic else state
         return ReleaseDecision("won", result.reason, missing_ids), reset_comparisons(state)
     decline_count = state.decline_count + 1 if result.is_clear else int(result.has_declined)
     should_restore = has_release and decline_count > 1 and not state.has_restored
@@ -167,6 +197,21 @@ def decide_candidate(
         has_restored=state.has_restored or should_restore,
         delayed_count=state.delayed_count + result.is_delayed,
     )
+
+
+def _record_pairs(
+    state: ReleaseState, pairs: ScorePairs, measured_ids: Collection[str]
+) -> ReleaseState:
+    if pairs.metric != state.metric:
+        members = convert_absent_members(state.members, state.metric, pairs)
+        winner = state.winner and Winner({}, state.winner.missed_counts, 0.0)
+        state = replace(
+            state, metric=pairs.metric, members=members, absence_cost=0.0, winner=winner
+        )
+    members = record_scores(state.members, pairs)
+    unscored = dict.fromkeys(measured_ids, MemberScore(0.0, 0.0)) | state.unscored_members
+    unscored = {key: member for key, member in unscored.items() if key not in members}
+    return replace(state, members=members, unscored_members=unscored)
 
 
 def _compare_models(
@@ -182,14 +227,15 @@ def _compare_models(
         result = result or _Result(True, "it is the first release of this model", is_strong=True)
     if all_pairs := list_score_pairs(measured, quorum):
         pairs = all_pairs[0]
-        if pairs.metric != state.metric:
-            members = convert_absent_members(state.members, state.metric, pairs)
-            state = replace(state, metric=pairs.metric, members=members, absence_cost=0.0)
-        state = replace(state, members=record_scores(state.members, pairs))
+        state = _record_pairs(state, pairs, measured)
+        known = state.members | state.unscored_members
         clear_change = compute_clear_change(pairs)
         absence_cost = estimate_absence_cost(state.members, outlier_limit)
         margin = max(0.0, absence_cost - state.absence_cost)
-        margin += clear_change * estimate_forgetting(state.members, outlier_limit)
+        # Present members without a score must not dilute the margin for the others.
+        margin += clear_change * max(
+            estimate_forgetting(group, outlier_limit) for group in (state.members, known)
+        )
         # Absent members do not delay a gain that is clear both overall and for the worst-off.
         margin = min(margin, 2 * clear_change)
         margin *= state.delayed_count < MAX_MISSED_COUNT
@@ -210,8 +256,11 @@ def _compare_models(
                     has_declined=has_declined(measured, deciding, outlier_limit)
                 )
         if result and result.has_won:
-            members = record_release(state.members, pairs)
-            state = replace(state, members=members, absence_cost=absence_cost)
+            scores = dict(zip(pairs.member_ids, pairs.candidate.tolist(), strict=True))
+            counts = {key: m.missed_count for key, m in known.items() if m.missed_count}
+            state = replace(state, winner=Winner(scores, counts, absence_cost))
+    elif result and result.has_won:
+        state = replace(state, winner=None)
     return result or _Result(False, "its scores equal the release's"), state
 
 

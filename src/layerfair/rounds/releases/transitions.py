@@ -13,6 +13,7 @@ from layerfair.aggregation.releases import (
     ReleaseDecision,
     ReleaseState,
     decide_candidate,
+    release_winner,
     reset_comparisons,
 )
 from layerfair.errors import RequestError
@@ -162,6 +163,7 @@ class ReleaseChange:
                 is_single_version=source.step is None or source.is_single_version,
             )
             steps = append_step(steps, source.step, source.model) if source.step else ()
+            self.decision_state = release_winner(self.decision_state)
         elif isinstance(source, RetainedVersion):
             steps = ()
         else:  # Members find their local tensors for a restored release by this number.
@@ -281,6 +283,7 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
             entry.member_id in member_ids and entry.version >= candidate.opened_version - interval
             for entry in latest
         ),
+        is_automatic=state.settings.release_approval == "automatic",
     )
     if result is None:
         return None
