@@ -6,8 +6,11 @@
 - **Cause:** Members keep announced URLs, and accept any server of the authority. The restore compared its addresses only with the current ones.
   The old addresses of a finished move, a replacement or a restore had the same effect on absent members.
 - **Fix:** Moves and restores record the announced URLs, and a restore also reads those in the backup's audit log. It refuses them while a
-  server of the deployment completes a TLS handshake.
+  server of the deployment completes a TLS handshake, or one of a later move or restore is ready.
+- **Failed attempt:** The first fix probed only the servers of `--from` and of the backup. A second model tester passed it with the
+  directory from before a move.
 - **Rejected:** Refusing them always. A real restore to earlier addresses is useful, because old kits work there.
-- **Cost:** Such a restore waits up to 10 s for each old server that does not answer. Servers that it cannot reach count as stopped,
+- **Cost:** A running rehearsal must be stopped before a real restore. Such a restore waits up to 10 s for each old server that does not answer. Servers that it cannot reach count as stopped,
   which leaves [that open bug](old-servers-accept-kits-after-restore.md). Addresses are compared as written, so another name of the same host passes.
-- **Test:** `tests/admin/test_restore_records.py::test_rehearsal_is_refused_at_an_address_that_members_may_have`
+- **Test:** `tests/admin/test_restore_records.py::test_rehearsal_is_refused_at_an_address_that_members_may_have` and
+  `test_rehearsal_from_the_directory_before_a_move_is_refused_at_its_address`.

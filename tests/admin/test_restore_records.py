@@ -305,6 +305,17 @@ def test_rehearsal_is_refused_at_an_address_that_members_may_have(cluster, tmp_p
         run_command(None, *arguments)
 
 
+def test_rehearsal_from_the_directory_before_a_move_is_refused_at_its_address(cluster, tmp_path):
+    saved = take_backup(cluster, tmp_path / "backup")
+    with ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        moved.wait_until_ready()
+        cluster.close()
+        with pytest.raises(ConfigurationError, match=f"{moved.servers[0].url} still runs"):
+            provision(saved, cluster.directory, tmp_path / "new")
+    provision(saved, cluster.directory, tmp_path / "new")
+
+
 def test_rehearsal_can_be_repeated_at_the_same_address(cluster, tmp_path):
     take_backup(cluster, tmp_path / "backup")
     arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)

@@ -4,11 +4,13 @@ Members keep such URLs, and accept any server of the authority. A rehearsal ther
 their updates, and serve version numbers after which they refuse the running deployment (P1, P2).
 """
 
-import socket
 import ssl
 from collections.abc import Sequence
+from contextlib import closing
+from http.client import HTTPException, HTTPSConnection
+from urllib.parse import urlsplit
 
-from layerfair.admin.kit_record import read_record
+from layerfair.admin.kit_record import list_linked_kits, read_record
 from layerfair.admin.successor import list_old_urls
 from layerfair.admin_actions.audit import AuditEntry
 from layerfair.backup.manifest import Manifest
@@ -20,7 +22,7 @@ from layerfair.protocol.kit import Kit, load_kit
 from layerfair.rounds import keys
 from layerfair.rounds.records import list_records
 
-_HANDSHAKE_TIMEOUT_SECONDS = 10.0
+_PROBE_TIMEOUT_SECONDS = 10.0
 
 
 def list_announced_urls(
@@ -32,17 +34,20 @@ def list_announced_urls(
     return urls.union(*(entry.details.get("server_urls", ()) for entry in entries))
 
 
-def _is_running(server: ServerAddress, kit: Kit) -> bool:
-    """Return whether `server` presents a certificate of the authority, even without a majority."""
+def _probe_server(url: str, kit: Kit, is_readiness_required: bool) -> bool:
+    """Return whether `url` has a certificate of the authority and, if required, is ready."""
     context = ssl.create_default_context(cafile=kit.ca_path)
-    address = (server.host, server.api_port)
+    connection = HTTPSConnection(
+        urlsplit(url).netloc, timeout=_PROBE_TIMEOUT_SECONDS, context=context
+    )
     try:
-        with (
-            socket.create_connection(address, _HANDSHAKE_TIMEOUT_SECONDS) as connection,
-            context.wrap_socket(connection, server_hostname=server.host),
-        ):
-            return True
-    except OSError:
+        with closing(connection):
+            connection.connect()
+            if not is_readiness_required:
+                return True
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+    except (OSError, HTTPException):
         return False
 
 
@@ -52,15 +57,17 @@ def check_announced_urls(
     old_servers: Sequence[ServerAddress],
     servers: Sequence[ServerAddress],
 ) -> None:
-    """Raise if `servers` reuse an earlier URL while one of `old_servers` runs."""
-    earlier_urls = announced_urls - {server.url for server in old_servers}
-    if not (reused_urls := [server.url for server in servers if server.url in earlier_urls]):
-        return
-    for server in old_servers:
-        if _is_running(server, kit):
-            raise ConfigurationError(
-                f"{server.url} still runs, and its members may have {', '.join(reused_urls)} from "
-                "an earlier server or move, so the restored deployment would receive their "
-                "updates. For a rehearsal, pass another host or base port as --server. Otherwise "
-                "stop every old server first"
-            )
+    """Raise if `servers` reuse an earlier URL while `old_servers` or a successor of `kit` run."""
+    old_urls = tuple(server.url for server in old_servers)
+    successors = list_linked_kits(kit, includes_predecessors=False)[1:]
+    for urls in dict.fromkeys([old_urls, *(successor.server_urls for successor in successors)]):
+        reused_urls = [s.url for s in servers if s.url in announced_urls and s.url not in urls]
+        for url in urls if reused_urls else ():
+            # The empty servers of an unfinished move run too, but are not ready.
+            if _probe_server(url, kit, is_readiness_required=urls != old_urls):
+                raise ConfigurationError(
+                    f"{url} still runs, and its members may have {', '.join(reused_urls)} from an "
+                    "earlier server or move, so the restored deployment would receive their "
+                    "updates. For a rehearsal, pass another host or base port as --server. "
+                    "Otherwise stop every old server first"
+                )
