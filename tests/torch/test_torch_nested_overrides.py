@@ -108,6 +108,14 @@ def test_an_evaluating_part_of_a_training_module_is_saved_as_frozen(tmp_path):
     assert "0.1.weight" in save_and_read(module, tmp_path)[1]
 
 
+@pytest.mark.parametrize("parent_class", PARENT_CLASSES)
+def test_the_saved_frozen_parameters_are_those_of_training_mode(tmp_path, parent_class):
+    for wrap, mode in product(WRAPPERS[::2], [True, False]):
+        module = parent_class(create_module(UnfreezingParent), nn.Linear(2, 2)).train()
+        expected = sorted(name for name, p in module.named_parameters() if not p.requires_grad)
+        assert save_and_read(wrap(module).train(mode), tmp_path)[1] == expected
+
+
 def test_a_loaded_module_has_the_scores_of_the_version(tmp_path):
     expected_loss = evaluate(create_module()).loss
     with create_cluster(tmp_path, create_module()) as cluster:

@@ -178,21 +178,27 @@ def use_evaluation_mode(module: nn.Module) -> Iterator[None]:
 
 
 @contextmanager
-def use_training_mode(module: nn.Module) -> Iterator[set[int]]:
-    """Inside the block, the module's tensors are those of a version, and may be read or loaded.
-
-    Yield the IDs of the parameters that lack `requires_grad` only because `module` is evaluating.
-    """
+def use_training_mode(module: nn.Module) -> Iterator[None]:
+    """Inside the block, the module's tensors are those of a version, and may be read or loaded."""
     overrides = [m for m in _list_overrides(module) if not all(map(_is_training, m.modules()))]
+    switch = partial(_train_overrides, module, overrides)
+    with _use_mode(module, switch, True) if overrides else nullcontext():
+        yield
+
+
+def find_unfrozen_ids(module: nn.Module) -> set[int]:
+    """Return the IDs of the parameters that `train()` of an evaluating `module` unfreezes."""
+    frozen = [parameter for parameter in module.parameters() if not parameter.requires_grad]
     unfrozen_ids: set[int] = set()
+    if _is_training(module) or not frozen or not has_evaluating_override(module):
+        return unfrozen_ids
 
     def switch_modes() -> None:
-        frozen = [p for p in module.parameters() if not (p.requires_grad or _is_training(module))]
-        _train_overrides(module, overrides)
+        _set_mode(module, True, True)
         unfrozen_ids.update(id(parameter) for parameter in frozen if parameter.requires_grad)
 
-    with _use_mode(module, switch_modes, True) if overrides else nullcontext():
-        yield unfrozen_ids
+    with _use_mode(module, switch_modes, True):
+        return unfrozen_ids
 
 
 def has_evaluating_override(module: nn.Module) -> bool:

@@ -26,7 +26,7 @@ from layerfair.tensors.model_file import (
 )
 from layerfair.tensors.schema import DTYPE_BY_CODE
 from layerfair.torch.checksums import compute_checksum, get_layout, view_as_array
-from layerfair.torch.modes import use_training_mode
+from layerfair.torch.modes import find_unfrozen_ids, use_training_mode
 
 # torch.compile and Opacus insert these components into the names of the module that they wrap.
 _WRAPPER_COMPONENT = re.compile(r"(?<![^.])(_orig_mod|_module)\.")
@@ -47,7 +47,8 @@ def save_initial_model(
     Both options are glob patterns. `local_tensors` are left out of the file. `frozen` defaults to
     the parameters with `requires_grad=False`; non-finite buffers are always frozen.
     """
-    with use_training_mode(model) as unfrozen_ids:
+    unfrozen_ids = find_unfrozen_ids(model)
+    with use_training_mode(model):
         _write_initial_model(model, Path(path), local_tensors, frozen, unfrozen_ids)
 
 
