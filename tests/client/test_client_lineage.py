@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 
 from layerfair.client import Model
-from layerfair.client.lineage import record_update_round
+from layerfair.client.lineage import read_lineage, record_update_round
 from layerfair.client.member import LocalModel
+from layerfair.client.outbox import get_update_id
 from layerfair.client.version_tensors import track_local_tensors
 from layerfair.rounds.discarded_versions import join_ranges
 
@@ -64,3 +65,31 @@ def test_local_tensors_follow_rollbacks_and_late_updates(tmp_path, seed):
             assert prerequisites.keys() & set(np.flatnonzero(local_model.flags)) == expected
             last_base_version = version
             base_version = version if generator.random() < 0.8 else None
+
+
+@pytest.mark.parametrize("is_resent", [False, True])
+@pytest.mark.parametrize("is_restored_twice", [False, True])
+def test_update_of_a_renumbered_round_is_in_its_first_version(
+    tmp_path, is_resent, is_restored_twice
+):
+    """The backup holds version 2 before its commit, so that round's receipts are renumbered."""
+    status, receipts, local_model = {"restores": []}, {}, TrainingSet()
+    client = SimpleNamespace(
+        transport=SimpleNamespace(state_directory=tmp_path),
+        get_status=lambda: status,
+        get_receipt=lambda update_id, _: receipts.get(update_id),
+    )
+
+    def load_version(version):
+        track_local_tensors(client, local_model, Model(version, f"{version:064}", {}))
+
+    for version in range(3):
+        load_version(version)
+    status["restores"] = [(102, 2), (202, 102)] if is_restored_twice else [(202, 2)]
+    receipts[get_update_id(1, f"{1:064}", 1)] = SimpleNamespace(state="committed", round_number=202)
+    if is_resent:
+        record_update_round(tmp_path, 1, 202)
+    for version, target in ((203, 1), (204, 2)):
+        status["restores"].append((version, target))
+        load_version(version)
+        assert read_lineage(tmp_path, version, status).includes_trained_state(1) == (target == 2)

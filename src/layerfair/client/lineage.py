@@ -55,7 +55,8 @@ class Lineage:
 def record_update_round(
     directory: Path, base_version: int, round_number: int, timeout: float = math.inf
 ) -> None:
-    if round_number > base_version + 1:
+    late_rounds = dict(StateFile(directory, _FILE_NAME).read().get("rounds", ()))
+    if base_version < round_number != late_rounds.get(base_version, base_version + 1):
         with StateFile(directory, _FILE_NAME).edit(timeout) as state:
             entries = [*state.get("rounds", ()), [base_version, round_number]]
             state["rounds"] = entries[-_MAX_LATE_UPDATE_COUNT:]

@@ -73,8 +73,11 @@ def record_applied_updates(
         receipts = (client.get_receipt(update_id, get_timeout()) for update_id in update_ids)
         receipt = next(r for r in receipts if not r or r.state != "rejected")
         if receipt and receipt.round_number <= version:
-            timeout = get_timeout() or math.inf
-            record_update_round(directory, base_version, receipt.round_number, timeout)
+            number, restores = receipt.round_number, dict(status.get("restores", ()))
+            # Only a backup's uncommitted round both restores a version and applies updates.
+            while number in restores:
+                number = restores[number]
+            record_update_round(directory, base_version, number, get_timeout() or math.inf)
 
 
 def _save_discarded_tensors(directory: Path, local_weights: Arrays) -> Path:
