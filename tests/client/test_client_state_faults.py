@@ -107,6 +107,17 @@ def test_the_best_version_survives_the_rollback_of_a_better_one(tmp_path):
     assert read_best_version(tmp_path).version == 1
 
 
+@pytest.mark.parametrize("cause", [{"replacement_version": 1}, {"discarded_versions": [[0, 0]]}])
+def test_a_pending_replacement_recovers_no_best_version(tmp_path, cause):
+    for version, loss in enumerate([0.5, 0.9]):
+        keep_version(tmp_path, version, loss, MODEL.weights, 10)
+    delete_discarded_versions(tmp_path, {"published_version": 1, **cause})
+    status = {"published_version": 2, "replacement_version": 3}
+    assert read_best_version(tmp_path, status).version == 1
+    delete_discarded_versions(tmp_path, status)
+    assert read_best_version(tmp_path).version == 1
+
+
 def test_the_best_version_is_read_from_a_read_only_volume(kit_directory, tmp_path, monkeypatch):
     with Client(kit_directory, state_directory=tmp_path) as client:
         directory = client.transport.state_directory

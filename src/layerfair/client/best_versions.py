@@ -55,6 +55,11 @@ def keep_version(
                 kept_path.unlink()
 
 
+def _has_complete_lineage(status: Mapping[str, Any] | None) -> bool:
+    """A pending replacement's `replacement_version` hides the previous replacement."""
+    return bool(status and (status.get("replacement_version") or 0) <= status["published_version"])
+
+
 def _is_discarded(version: int, status: Mapping[str, Any]) -> bool:
     ranges = list(status.get("discarded_versions", ()))
     if rollback := status.get("pending_rollback"):
@@ -70,7 +75,7 @@ def delete_discarded_versions(state_directory: Path, status: Mapping[str, Any]) 
     Their files are renamed until they leave the window, because a rollback can recover them.
     """
     with lock_state(state_directory / BEST_LOCK_NAME):
-        for version, path in _list_kept_files(state_directory):
+        for version, path in _list_kept_files(state_directory, _has_complete_lineage(status)):
             marker = ".discarded" if _is_discarded(version, status) else ""
             if path.name != (name := f"best-{version}{marker}.safetensors"):
                 path.replace(path.with_name(name))
@@ -100,7 +105,7 @@ def read_best_version(
     """Return the version with the lowest loss, and of equal ones the latest."""
     is_writable = os.access(state_directory, os.W_OK)
     with lock_state(state_directory / BEST_LOCK_NAME) if is_writable else nullcontext():
-        paths = dict(_list_kept_files(state_directory, with_discarded=bool(status)))
+        paths = dict(_list_kept_files(state_directory, _has_complete_lineage(status)))
         losses = {
             version: float(read_saved_weights(path, _FORMAT_VERSION)[1]["loss"])
             for version, path in sorted(paths.items(), reverse=True)
