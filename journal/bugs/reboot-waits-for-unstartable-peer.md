@@ -12,6 +12,9 @@ Fixed for a server whose log is not behind, and otherwise open.
   are present and none reports a later entry. f + 1 servers record each acknowledged write, so one with an intact disk reports it.
 - **Rejected:** Comparing only the ends of the logs at each server's start. A running peer's is outdated, so a reverted disk started:
   `test_rebooted_disk_without_a_write_of_a_running_peer_waits`.
+- **Failed attempt:** The first version relied on the recorded entry alone, which omits later reads. A model tester of the fix reverted a
+  disk by ten reads. It elected a leader without those committed entries, and the intact server could not follow. A starting server now
+  also asks each running etcd for its commit index. The same test covers that.
 - **Cost:** None.
 - **Still open:** A rebooted server whose log is behind. It may have lost a write, and the failing peer may start at any moment and elect a
   leader with it, so a timeout is unsafe. If only the failing peer has the later entries, no fix is possible. Otherwise that peer would have

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -170,7 +171,10 @@ async def is_disk_proven(server):
     return report and report.is_disk_proven
 
 
-async def test_rebooted_disk_without_a_write_of_a_running_peer_waits(start_metadata_cluster):
+@pytest.mark.parametrize("entry_kind", ["write", "read"])
+async def test_rebooted_disk_without_a_write_of_a_running_peer_waits(
+    start_metadata_cluster, entry_kind
+):
     a, b, c = (await start_metadata_cluster(3)).servers
     c.kill()
     await write_value(a, b"1")
@@ -180,7 +184,7 @@ async def test_rebooted_disk_without_a_write_of_a_running_peer_waits(start_metad
         server.command[1:2] = ["-c", POSTPONE_RECORDS]
     await start_servers([a, b])
     copy_directory = copy_disk(a)
-    await write_value(b, b"2")
+    await (write_value(b, b"2") if entry_kind == "write" else read_value(b))
     a.kill()
     restore_disk(a, copy_directory)
     prevent_etcd_start(c)
@@ -228,3 +232,33 @@ async def test_rebooted_lagging_disk_replaces_a_peer_without_etcd(start_metadata
     prevent_etcd_start(b)
     reboot_servers(servers)
     await retry_until(has_quorum)
+
+
+@pytest.mark.parametrize("is_destroyed", [False, True], ids=["resumed", "destroyed"])
+async def test_confirmed_disk_waits_for_an_absent_unproven_voter(
+    start_metadata_cluster, is_destroyed
+):
+    a, b, c = servers = (cluster := await start_metadata_cluster(3)).servers
+    restore_disk(a, await write_unrecorded_value(cluster, b"2"))
+    command = b.command.copy()
+    prevent_etcd_start(b)
+    for server in servers:
+        PositionCopies(server.config).memory_path.unlink()
+        server.start()
+    await wait_for_log(c, "must form a majority first")
+    await asyncio.to_thread(wait_until, lambda: psutil.Process(a.pid).children())  # Its etcd.
+    a.pause()
+    b.kill(), c.kill()
+    b.command = command
+    for server in (b, c):
+        run_command(None, "server", server.config.directory, "--confirm-disk")
+        server.start()
+    for server in (b, c):
+        await wait_for_log(server, "server-1 no longer answers")
+    if is_destroyed:
+        a.wipe()
+        for server in (b, c):
+            os.unlink(re.search(r"this machine: rm (\S+)", server.log_path.read_text())[1])
+    else:
+        a.resume()
+    assert [await read_value(server) for server in (b, c)] == [b"2"] * 2

@@ -25,6 +25,7 @@ from layerfair.supervisor.file_scrub import find_database_damage
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
 from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.unproven_peers import describe_absent_unproven_peers, save_unproven_peers
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
 ABSENT_PEER_TIMEOUT_SECONDS = 2.0
@@ -124,13 +125,26 @@ def _is_dispensable(config: ServerConfig, disk: LocalDisk, reports: Iterable[Pee
     return not disk.is_proven and count >= get_majority_count(len(config.servers))
 
 
-def _has_latest_log(config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]) -> bool:
-    """Return whether the log has every acknowledged write, each of which f + 1 servers recorded.
+async def _has_latest_log(disk: LocalDisk, peers: Peers, reports: Mapping[str, PeerReport]) -> bool:
+    """Return whether the log has every entry that any server knows to be committed.
 
     A peer of an earlier release, or one that has not checked its disk, reports entry (0, 0).
     """
-    count = sum((0, 0) < item.last_entry <= disk.last_entry for item in reports)
-    return count == len(config.servers) - 1
+    count = sum((0, 0) < item.last_entry <= disk.last_entry for item in reports.values())
+    if disk.database_damage or count < len(peers.servers) - 1:
+        return False
+    # A report covers the acknowledged writes, but not the entries of later reads.
+    for voter in peers.list_voters(reports):
+        try:
+            async with peers.connect_to_server(voter) as store:
+                status = await store.gateway.call("maintenance/status", {})
+        except UnavailableError:
+            if reports[voter.name].database_state == "unverified":
+                continue  # etcd answers only after its first quorum.
+            return False
+        if (int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0))) > disk.last_entry:
+            return False
+    return True
 
 
 def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Collection[PeerReport]) -> bool:
@@ -138,12 +152,10 @@ def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Collection[Pee
 
     It may have lost its last entries, and could then elect a leader that lacks them. So unproven
     disks only complete a bare majority, those with the latest logs first. That majority's election
-    needs every vote, including that of the latest log. A further disk with that log is harmless.
+    needs every vote, including that of the latest log.
     """
     record = disk.record
     if disk.is_proven or record is None or record.is_rollback_accepted or not record.is_voter:
-        return False
-    if not disk.database_damage and _has_latest_log(config, disk, reports):
         return False
     own_rank = not disk.database_damage, disk.last_entry, config.address.name
     return _count_better_disks(own_rank, reports) >= get_majority_count(len(config.servers))
@@ -180,6 +192,19 @@ def _describe_unproven_voters(config: ServerConfig, reports: Collection[PeerRepo
         f"this disk is confirmed, but etcd runs on {', '.join(names)} with a disk that may have "
         "lost writes. Confirm that disk too, or stop that server"
     )
+
+
+def _describe_unaware_peers(config: ServerConfig, reports: Iterable[PeerReport]) -> str:
+    """Each waiting peer must have seen this unproven disk. See `unproven_peers`."""
+    for report in reports:
+        is_waiting = report.is_disk_proven is False and not report.is_etcd_running
+        if (
+            is_waiting
+            and report.has_usable_disk
+            and config.address.name in report.unreachable_names
+        ):
+            return f"{report.server_name} does not reach this server's supervisor_port"
+    return ""
 
 
 async def _has_committed_barrier(peers: Peers, reports: Mapping[str, PeerReport]) -> bool:
@@ -259,6 +284,8 @@ async def find_disk_fault(
             await disk.save_fault(find_rollback(record, verified))
             has_cluster_run = any(r.record and not r.record.is_founding for r in reports.values())
             disk.is_proven = disk.copies.is_proven(record, is_log_suspect, has_cluster_run)
+            if not disk.is_proven or disk.copies.is_confirmed(record):
+                await asyncio.to_thread(save_unproven_peers, config, record, reports)
         fault = disk.get_fault()
         suspicion = fault or (record and find_rollback(record, reports.values()))
         may_have_quorum = len(peers.list_voters(reports)) >= get_majority_count(len(peers.servers))
@@ -278,7 +305,7 @@ async def find_disk_fault(
             has_barrier = has_barrier or (
                 may_have_quorum and await _has_committed_barrier(peers, reports)
             )
-            if not has_barrier:
+            if not (has_barrier or await _has_latest_log(disk, peers, reports)):
                 obstacle = (
                     "this disk may have lost its last writes, so the other servers must form a "
                     "majority first. If they cannot, and this disk was neither damaged nor "
@@ -287,6 +314,11 @@ async def find_disk_fault(
                 )
         if not obstacle and record and not has_barrier and disk.copies.is_confirmed(record):
             obstacle = _describe_unproven_voters(config, reports.values())
+            obstacle = obstacle or describe_absent_unproven_peers(config, record, reports)
+            if obstacle and await _has_latest_log(disk, peers, reports):
+                obstacle = ""
+        if not (obstacle or disk.is_proven or has_barrier):
+            obstacle = _describe_unaware_peers(config, reports.values())
         if obstacle:
             wait_log.report(obstacle)
             ready_time = time.monotonic()
