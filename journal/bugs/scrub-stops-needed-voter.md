@@ -6,7 +6,9 @@
 - **Cause:** The damaged server counted the voters that it reached, and not whether they reached each other.
 - **Fix:** A report lists the peers whose supervisors did not answer its server. The damaged server stops etcd only once one voter reaches
   a majority of voters without it.
-- **Cost:** One optional field in the report. A repair can start up to 5 s later.
-- **Limit:** The list is up to 5 s old, and covers only `supervisor_port`. If only `etcd_peer_port` is blocked between the others, the server
-  still stops. It counts as failed then, and the other two are no connected majority.
-- **Test:** `tests/supervisor/test_partial_partitions.py`, `test_damaged_voter_runs_until_the_others_reach_each_other`.
+- **Follow-up:** A model tester of the fix stopped the rounds again with a blocked `etcd_peer_port`, and with a peer whose etcd kept exiting
+  on a full disk. Reports now include the probes of that port, and only peers with a verified database count.
+- **Cost:** Two optional fields in the report. A repair can start up to 5 s later.
+- **Limit:** The reports are up to 5 s old.
+- **Tests:** `tests/supervisor/test_partial_partitions.py`, `test_damaged_voter_runs_until_the_others_reach_each_other` and
+  `test_damaged_voter_runs_while_a_peer_has_no_usable_etcd`.

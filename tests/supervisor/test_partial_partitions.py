@@ -1,12 +1,16 @@
 """Repairs while a server reaches peers that do not reach each other."""
 
 import asyncio
+import socket
 from contextlib import ExitStack
+from functools import partial
 
+import pytest
 from aiohttp import web
-from support.cluster import edit_file
+from support.cluster import edit_file, start_cluster
 from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import (
+    connect_to_member,
     read_member_id,
     read_membership,
     retry_until,
@@ -35,6 +39,45 @@ def block_supervisor_port(stack, server, peer):
     return proxy
 
 
+async def assert_runs_after_log_damage(server):
+    await write_value(server, b"original value")
+    await wait_until_recorded(server, [server])
+    (path,) = get_etcd_directory(server.config).glob("member/wal/*.wal")
+    with path.open("r+b") as file:
+        file.seek(file.read().index(b"original value"))
+        file.write(b"modified value")
+    await wait_for_log(server, "the Raft log is damaged")
+    await asyncio.sleep(3 * RECHECK_SECONDS)
+    assert "etcd exited" not in server.log_path.read_text()
+
+
+@pytest.mark.parametrize(
+    ("port_name", "links"),
+    [("etcd_peer_port", [(1, 2), (2, 1)]), ("etcd_client_port", [(2, 0), (2, 1)])],
+    ids=["blocked peers", "unverified peer"],
+)
+async def test_damaged_voter_runs_while_a_peer_has_no_usable_etcd(tmp_path, port_name, links):
+    cluster = start_cluster(tmp_path, server_count=3, limits=Limits(scrub_interval_seconds=1))
+    with ExitStack() as stack:
+        stack.enter_context(cluster)
+
+        def use_closed_port(peer_index, document):
+            (closed_socket := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+            document["servers"][peer_index][port_name] = closed_socket.getsockname()[1]
+
+        for index, peer_index in links:
+            path = cluster.servers[index].config.directory / CONFIG_FILE_NAME
+            stack.enter_context(edit_file(path, partial(use_closed_port, peer_index)))
+        for server in (cluster.servers[index] for index in dict(links)):
+            server.stop()
+            server.log_path.unlink()
+            server.start()
+            await wait_for_log(server, "listening at")
+            async with connect_to_member(server) as member:
+                await retry_until(member.read)
+        await assert_runs_after_log_damage(cluster.servers[0])
+
+
 async def test_damaged_voter_runs_until_the_others_reach_each_other(start_metadata_cluster):
     a, b, c = (await start_metadata_cluster(3, limits=Limits(scrub_interval_seconds=1))).servers
     with ExitStack() as stack:
@@ -43,15 +86,7 @@ async def test_damaged_voter_runs_until_the_others_reach_each_other(start_metada
             server.stop()
             await start_servers([server])
         member_id = await read_member_id(a)
-        await write_value(a, b"original value")
-        await wait_until_recorded(a, [a])
-        (path,) = get_etcd_directory(a.config).glob("member/wal/*.wal")
-        with path.open("r+b") as file:
-            file.seek(file.read().index(b"original value"))
-            file.write(b"modified value")
-        await wait_for_log(a, "the Raft log is damaged")
-        await asyncio.sleep(3 * RECHECK_SECONDS)
-        assert "etcd exited" not in a.log_path.read_text()
+        await assert_runs_after_log_damage(a)
         assert await read_member_id(a) == member_id
         for proxy in proxies:
             proxy.cut_after_bytes = None

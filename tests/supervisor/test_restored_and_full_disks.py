@@ -1,6 +1,8 @@
 """The disks of all servers are restored together, a disk is full, or SQLite's log is damaged."""
 
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 from support.cluster import start_cluster, wait_until
@@ -23,7 +25,10 @@ from layerfair.errors import ConfigurationError
 from layerfair.metadata.revision_file import get_revision_path
 from layerfair.supervisor.disk import Position, save_record
 from layerfair.supervisor.disk_proof import accept_disk_rollback, save_disk_confirmation
+from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.local_disk import LocalDisk
+from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.service import MAX_DAMAGE_REPORTS
 from layerfair.supervisor.stores import get_sqlite_path
 
 
@@ -148,6 +153,35 @@ async def test_peers_see_the_position_of_a_full_disk_advance(start_metadata_clus
         full.kill()
         assert shutil.disk_usage(directory).free == 0
     shutil.rmtree(moved_directory)
+
+
+async def test_failed_allocation_despite_free_bytes_is_no_damage(start_metadata_cluster, tmp_path):
+    """As under a quota, the data directory has free bytes, and etcd cannot repair a torn write."""
+
+    async def has_failed_repeatedly():
+        log = server.log_path.read_text()
+        assert "rejoining" not in log
+        return log.count("reported damaged files") > MAX_DAMAGE_REPORTS
+
+    server = (await start_metadata_cluster(3)).servers[0]
+    server.stop()
+    directory = get_etcd_directory(server.config)
+    (path,) = directory.glob("member/wal/*.wal")
+    os.truncate(path, (await read_log_end(directory, Path.read_bytes)).offset + 4)
+    moved_directory = directory.rename(tmp_path / "etcd")
+    directory.mkdir()
+    with mount_memory_directory(directory, 2**28):
+        shutil.copytree(
+            moved_directory, directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.tmp")
+        )
+        with (directory / "filler").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)
+        server.start()
+        await retry_until(has_failed_repeatedly)
+        (directory / "filler").unlink()
+        assert await read_value(server) == b"1"
+        assert "rejoining" not in server.log_path.read_text()
+        server.kill()
 
 
 def test_single_server_refuses_a_database_that_has_lost_commits(tmp_path):

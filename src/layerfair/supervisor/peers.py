@@ -57,6 +57,8 @@ class Machine(BaseModel):
     generation: int
     is_complete: bool
     """It is ready, and holds all of its shards on a disk that works."""
+    is_etcd_blocked: bool = False
+    """The reporting server cannot connect to its `etcd_peer_port`."""
 
 
 class _PeerMessage(BaseModel):
@@ -98,6 +100,10 @@ class PeerReport(_PeerMessage):
     @property
     def has_usable_disk(self) -> bool:
         return self.record is not None and self.record.fault is None
+
+    def can_reach(self, server_name: str) -> bool:
+        machine = (self.running_machines or {}).get(server_name)
+        return not (server_name in self.unreachable_names or (machine and machine.is_etcd_blocked))
 
     @property
     def is_voting(self) -> bool:

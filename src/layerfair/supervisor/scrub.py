@@ -112,15 +112,17 @@ class Scrubber:
             else:
                 await asyncio.sleep(interval)
 
-    async def wait_for_other_quorum(self) -> None:
+    async def wait_for_other_quorum(self, is_verified_required: bool = False) -> None:
         """Return once the other servers appear able to continue without this member."""
         majority_count = get_majority_count(len(self._peers.servers))
         while True:
             with suppress(OSError):
                 reports = await self._peers.fetch_reports()
                 names = {voter.name for voter in self._peers.list_voters(reports)}
+                if is_verified_required:  # An etcd that exits at each start is never verified.
+                    names = {name for name in names if reports[name].database_state == "verified"}
                 for name in names:
-                    if len(names.difference(reports[name].unreachable_names)) >= majority_count:
+                    if sum(map(reports[name].can_reach, names)) >= majority_count:
                         return
             # Two damaged members that stop together must not do so again.
             await asyncio.sleep(random.uniform(0.5, 1.5) * RECHECK_SECONDS)

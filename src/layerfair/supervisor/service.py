@@ -1,9 +1,12 @@
 """Keeps a server's metadata backend running. See docs/metadata-recovery.md."""
 
 import asyncio
+import errno
 import logging
+import os
 import shutil
 import subprocess
+import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -26,6 +29,7 @@ from layerfair.supervisor.disk import DiskRecord, Position
 from layerfair.supervisor.disk_check import find_disk_fault
 from layerfair.supervisor.etcd_process import (
     check_etcd,
+    get_etcd_directory,
     get_peer_listen_port,
     has_raft_log,
     run_etcd,
@@ -63,6 +67,18 @@ MAX_RESTART_DELAY_SECONDS = 5.0
 MIN_FREE_DISK_BYTES = 128 * 2**20  # etcd preallocates two log segments of 64 MB.
 
 logger = logging.getLogger(__name__)
+
+
+def _is_disk_full(config: ServerConfig) -> bool:
+    """Only an allocation shows an exhausted quota, or a lack of inodes."""
+    if shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES:
+        return True
+    try:
+        with tempfile.TemporaryFile(dir=get_etcd_directory(config)) as file:
+            os.posix_fallocate(file.fileno(), 0, MIN_FREE_DISK_BYTES)
+    except OSError as error:
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return False
 
 
 class _Supervisor:
@@ -174,8 +190,7 @@ class _Supervisor:
         await asyncio.to_thread(provenance.save_changes)
         async with run_etcd(config, version, peer_urls, is_new_cluster) as etcd:
             await self._monitor_process(etcd.child, record, provenance)
-        is_disk_full = shutil.disk_usage(config.data_directory).free < MIN_FREE_DISK_BYTES
-        is_damaged = etcd.has_reported_damage and not is_disk_full
+        is_damaged = etcd.has_reported_damage and not await asyncio.to_thread(_is_disk_full, config)
         self._damage_report_count = self._damage_report_count + 1 if is_damaged else 0
         logger.warning(
             "etcd exited with status %s, and reported %s",
@@ -287,7 +302,7 @@ class _Supervisor:
         self._damage = await scrubber.wait_for_damaged_file(
             lambda: self._disk.record.log_index if self._disk.record else 0
         )
-        await scrubber.wait_for_other_quorum()
+        await scrubber.wait_for_other_quorum(is_verified_required=True)
 
     async def _maintain_member(
         self, store: EtcdStore, record: DiskRecord, scrubber: Scrubber
