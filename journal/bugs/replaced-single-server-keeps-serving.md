@@ -7,3 +7,5 @@
   machine again later, as [after a restore](old-servers-accept-kits-after-restore.md).
 - **Cost:** The server must be stopped before the command. A move needs no downtime.
 - **Test:** `tests/cluster/test_replacement_commands.py::test_single_server_that_runs_gets_no_replacement_at_another_address`
+- **Changed test:** `test_cancelled_replacement_leaves_the_running_machine_in_every_file[1]` made the refused request. It now stops the server
+  for that command, and has the same assertions.

@@ -61,7 +61,13 @@ def test_cancelled_replacement_leaves_the_running_machine_in_every_file(tmp_path
         deployment = copy_deployment(cluster, tmp_path / "operator")
         addresses, urls = deployment.list_addresses(), list_kit_urls()
         assert "no replacement to cancel" in replace_server("--cancel", expected_code=1)
-        replace_server("--host", f"{UNUSED_HOST}:{port}")
+        if server_count == 1:  # The command refuses another address while the only server runs.
+            cluster.servers[0].stop()
+            replace_server("--host", f"{UNUSED_HOST}:{port}", "--timeout=0")
+            cluster.servers[0].start()
+            cluster.wait_until_ready()
+        else:
+            replace_server("--host", f"{UNUSED_HOST}:{port}")
         assert list_kit_urls() != urls
         assert UNUSED_HOST in list_certificate_hosts()
         for _ in range(2):
