@@ -158,7 +158,10 @@ def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Collection[Pee
     if disk.is_proven or record is None or record.is_rollback_accepted or not record.is_voter:
         return False
     own_rank = not disk.database_damage, disk.last_entry, config.address.name
-    return _count_better_disks(own_rank, reports) >= get_majority_count(len(config.servers))
+    # A running member is part of that majority, whatever its rank.
+    waiting = [report for report in reports if not report.is_voting]
+    count = len(reports) - len(waiting) + _count_better_disks(own_rank, waiting)
+    return count >= get_majority_count(len(config.servers))
 
 
 def _get_rank(report: PeerReport) -> _Rank:
