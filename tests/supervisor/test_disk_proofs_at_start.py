@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -196,7 +197,7 @@ async def test_rebooted_disk_without_a_write_of_a_running_peer_waits(
     await wait_for_log(a, "must form a majority first")
 
 
-async def test_rebooted_disks_with_equal_logs_all_start(start_metadata_cluster):
+async def pause_at_same_entry(servers):
     async def have_equal_logs():
         ends = [await read_log_end(get_etcd_directory(s.config), Path.read_bytes) for s in servers]
         return len({(end.last_term, end.last_index) for end in ends}) == 1
@@ -209,12 +210,53 @@ async def test_rebooted_disks_with_equal_logs_all_start(start_metadata_cluster):
             server.pause()
         return await have_equal_logs()
 
-    a, _, c = servers = (await start_metadata_cluster(3)).servers
     children = [child for server in servers for child in psutil.Process(server.pid).children()]
     await retry_until(pause_with_equal_logs)
+
+
+async def test_rebooted_disks_with_equal_logs_all_start(start_metadata_cluster):
+    a, _, c = servers = (await start_metadata_cluster(3)).servers
+    await pause_at_same_entry(servers)
     prevent_etcd_start(c)
     reboot_servers(servers)
     assert await read_value(a) == b"1"
+
+
+async def test_reverted_disk_elects_no_leader_with_a_running_unproven_one(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    commands = {server: server.command.copy() for server in (a, b)}
+    await pause_at_same_entry(servers)
+    prevent_etcd_start(a), prevent_etcd_start(b)
+    for server in servers:
+        server.kill()
+    PositionCopies(c.config).memory_path.unlink()
+    for server in servers:
+        server.start()
+    await asyncio.to_thread(wait_until, lambda: has_etcd_member(c))
+    c.pause()
+    for server, command in commands.items():
+        server.kill()
+        server.command = [command[0], "-c", POSTPONE_RECORDS, *command[2:]]
+    await start_servers([a, b])
+    copy_directory = copy_disk(a)
+    await write_value(b, b"2")
+    a.pause(), b.pause()
+    for server, command in commands.items():
+        server.kill()
+        server.command = command
+    restore_disk(a, copy_directory)
+    for server in (a, b):
+        PositionCopies(server.config).memory_path.unlink()
+    b.command[1:2] = ["-c", DELAY_ETCD]
+    c.resume()
+    await start_servers([a, b])
+    assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+def has_etcd_member(server):
+    with suppress(psutil.Error):
+        children = psutil.Process(server.pid).children()
+        return any(child.net_connections() for child in children)
 
 
 @mark_known_issue("a rebooted disk that lags cannot be told from one that has lost writes")

@@ -1,6 +1,7 @@
 """Repairs while a server reaches peers that do not reach each other."""
 
 import asyncio
+import shlex
 import socket
 from contextlib import ExitStack
 from functools import partial
@@ -20,6 +21,7 @@ from support.metadata_cluster import (
     write_value,
 )
 from support.proxies import TcpProxy
+from support.volumes import mount_volume, run_in_mount_namespace
 
 from layerfair._support.sockets import listen_on_port
 from layerfair.config import CONFIG_FILE_NAME, Limits
@@ -91,6 +93,23 @@ async def test_damaged_voter_runs_until_the_others_reach_each_other(start_metada
         for proxy in proxies:
             proxy.cut_after_bytes = None
         await wait_for_log(a, "promoted to voter")
+
+
+async def test_damaged_voter_runs_until_a_peers_disk_resumes(start_metadata_cluster, tmp_path):
+    a, _, c = (await start_metadata_cluster(3, limits=Limits(scrub_interval_seconds=1))).servers
+    c.stop()
+    log_directory = get_etcd_directory(c.config) / "member/wal"
+    moved_directory = log_directory.rename(tmp_path / "wal")
+    volume = mount_volume(c, tmp_path / "wal.ext4", "256M", log_directory)
+    paths = map(str, [*moved_directory.glob("*.wal"), log_directory])
+    volume.run_script(shlex.join(["cp", *paths]))
+    await start_servers([c])
+    run_in_mount_namespace(c, "fsfreeze", "--freeze", log_directory)
+    try:
+        await assert_runs_after_log_damage(a)
+    finally:
+        run_in_mount_namespace(c, "fsfreeze", "--unfreeze", log_directory)
+    await wait_for_log(a, "promoted to voter")
 
 
 @mark_known_issue("a starting etcd could take its old ID from the member that is cut off")

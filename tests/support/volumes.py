@@ -34,15 +34,16 @@ class Volume:
                 image[offset] ^= 1
 
 
-def mount_volume(server, image_path, size="128M"):
+def mount_volume(server, image_path, size="128M", directory=None):
     """Make the server start on an ext4 image. The mount ends with its mount namespace."""
     if not (shutil.which("mkfs.ext4") and os.access("/dev/loop-control", os.W_OK)):
         pytest.skip("needs e2fsprogs and loop devices")
-    server.data_directory.mkdir(parents=True, exist_ok=True)
+    directory = directory or server.data_directory
+    directory.mkdir(parents=True, exist_ok=True)
     subprocess.run(["truncate", f"--size={size}", image_path], check=True)
     subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", image_path], check=True)
     script = 'mount -o loop "$1" "$2" && shift 2 && exec "$@"'
-    mount = ["unshare", "--mount", "sh", "-c", script, "sh", image_path, server.data_directory]
+    mount = ["unshare", "--mount", "sh", "-c", script, "sh", image_path, directory]
     if subprocess.run([*mount, "true"], check=False).returncode:
         pytest.skip("the kernel cannot mount an image")
     server.command = [*mount, *server.command]

@@ -11,12 +11,13 @@ from typing import NoReturn
 
 from layerfair._support.concurrency import sleep_until_tick
 from layerfair._support.quorum import get_majority_count
-from layerfair.config import ServerConfig, list_revoked_serials
+from layerfair.config import ServerAddress, ServerConfig, list_revoked_serials
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor.comparison import Comparison, Outcome, compare_with_peers
+from layerfair.supervisor.etcd_cluster import commit_barrier
 from layerfair.supervisor.file_scrub import DatabaseCheck, find_damaged_file
 from layerfair.supervisor.leadership import EtcdLeadership
 from layerfair.supervisor.peers import DatabaseState, Peers
@@ -118,14 +119,28 @@ class Scrubber:
         while True:
             with suppress(OSError):
                 reports = await self._peers.fetch_reports()
-                names = {voter.name for voter in self._peers.list_voters(reports)}
+                voters = self._peers.list_voters(reports)
                 if is_verified_required:  # An etcd that exits at each start is never verified.
-                    names = {name for name in names if reports[name].database_state == "verified"}
+                    voters = [
+                        voter
+                        for voter in voters
+                        if reports[voter.name].database_state == "verified"
+                        and await self._can_commit(voter)
+                    ]
+                names = {voter.name for voter in voters}
                 for name in names:
                     if sum(map(reports[name].can_reach, names)) >= majority_count:
                         return
             # Two damaged members that stop together must not do so again.
             await asyncio.sleep(random.uniform(0.5, 1.5) * RECHECK_SECONDS)
+
+    async def _can_commit(self, server: ServerAddress) -> bool:
+        """A report does not show that the member's disk has stalled."""
+        with suppress(UnavailableError):
+            async with self._peers.connect_to_server(server) as store:
+                await commit_barrier(store)
+            return True
+        return False
 
     async def avoid_leadership(self, successor_name: str | None) -> NoReturn:
         while True:
