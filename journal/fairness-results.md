@@ -1,5 +1,7 @@
 # Results of policy version 4
 
+These are release 0.3.0's. [fairness-comparison.md](fairness-comparison.md) has those of policy version 6.
+
 Test scores in percent over all members, absent ones included, with the default settings and encodings.
 Each is the mean of the last four checkpoints and of seeds 3000-3004.
 No tuning used those seeds, or the tasks marked as held out. Differences are paired, and ± is the standard

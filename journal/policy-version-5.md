@@ -27,3 +27,4 @@ Figures are points, ± the standard error of the paired difference. The first is
   points, so a small real cost is likely. It is kept, because the limit is a documented guarantee.
 - The measured tree had neither the later reset of smoothed losses after a restore, nor the changes to the release rule.
 - Not run: the full `wabash`, `wabash-adamw`, the real data sets, `min-norm`, and all attacks but those above.
+  [fairness-comparison.md](fairness-comparison.md) has the later comparison on 134 tasks.

@@ -8,4 +8,5 @@
 - **Fix:** From 20 known members up, the limit applies again after the staleness weights, to max(1, 5%) of the live
   members.
 - **Cost:** Within noise on seven tasks, on a prototype.
+  Together with two other fixes, it [lowers the worst 10% of three tasks](../fairness-comparison.md#falls-beyond-noise) by 0.5 to 1.4 points on 20 seeds.
 - **Test:** `tests/aggregation/test_absent_members.py`.

@@ -3,6 +3,9 @@
 **Found by** the project's own benchmarks, on release 0.3.0. Each has had one more attempt, and none was adopted. Figures are paired changes of the
 release's worst 10% in points, ± the standard error, on seeds from 7000 unless stated.
 
+With [policy 6 on seeds 9200-9204](../fairness-comparison.md#against-the-baselines), no `strikes` run ends on its first release, `wages` is 2.4 ± 1.4 behind 0.1.0, and
+`bookings-kinds` 2.6 ± 5.7 behind 0.2.0. That is no fix: on those seeds, none of the three is better than 0.3.0. `large` was not rerun.
+
 ## Short runs end on their first release
 
 - **How it shows:** At round 30, four of five `strikes` runs (seeds 3000-3004) still have their first release. Three have replaced it by round 31.

@@ -8,4 +8,5 @@
 - **Fix:** Divide by their count. Each bound, and the total, now halves with each half-life, in both strategies.
 - **Cost:** Measured on a prototype, as the change of the release's worst 10%: `wabash` -0.04 ± 0.17, `long-absence`
   +1.1 ± 0.8, `drift` -1.0 ± 0.5. A placebo change moves such tasks by up to 2 points.
+  Together with two other fixes, it [lowers the worst 10% of three tasks](../fairness-comparison.md#falls-beyond-noise) by 0.5 to 1.4 points on 20 seeds.
 - **Test:** `tests/aggregation/test_absent_members.py`.

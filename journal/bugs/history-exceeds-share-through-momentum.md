@@ -16,6 +16,7 @@
   -0.6 ± 0.5 in `long-absence`, and the release's by -0.8 ± 1.7, -0.1 ± 0.6 and -0.5 ± 0.4. Limiting it by the mean's component along the direction
   leaves the open case at 48%.
 - **Cost:** On a prototype, the worst 10% of `wabash` changed by -0.29 ± 0.10, and other tasks within noise.
+  In the [final comparison](../fairness-comparison.md#falls-beyond-noise), it costs the latest version's worst 10% 1.2 ± 0.4 in `multiclass`, and is part of two smaller falls.
 - **Test:** `tests/aggregation/test_absent_members.py`.
   The open case is `test_accumulated_history_share_is_bounded_if_live_updates_alternate` in
   `tests/known_issues/test_open_policy_bugs.py`, an expected failure.

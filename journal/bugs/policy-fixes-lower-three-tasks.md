@@ -1,6 +1,6 @@
 # Fixes of the policy lowered the scores of three tasks
 
-**Found by** the project's [comparison with release 0.3.0](../fairness-comparison.md). Each task's worst seed was then run on every commit that
+**Found by** the project's [comparison with release 0.3.0](../fairness-comparison.md#the-earlier-run). Each task's worst seed was then run on every commit that
 changed `aggregation`. Two were bugs, and the third is noise. Figures are paired changes of the release's worst 10% in points,
 ± the standard error, on seeds from 7100 and with exact encodings unless they say otherwise.
 

@@ -15,4 +15,5 @@
 - **Cost:** An honest member that leaves after a discarded round has no history until it returns, because nothing tells
   its update from the faulty one. State of format 3 does not say when an update was applied, so a restore to a version
   before the upgrade drops all history from before it.
+  Restarting the smoothed loss [costs the late member](../fairness-comparison.md#falls-beyond-noise) of `digits-5-join-300` about 0.5 points.
 - **Test:** `tests/aggregation/test_discarded_updates.py`.
