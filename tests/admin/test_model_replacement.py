@@ -218,3 +218,23 @@ def test_best_version_of_the_old_model_is_kept_and_no_longer_competes(tmp_path, 
             publish_version(accuracy)
         wait_until(lambda: 2 not in read_best_flags())
         assert read_best_flags().items() >= {(1, False), (4, True)}
+
+
+DELAY_WORKER_RESTART = """
+import asyncio
+from layerfair.server import identity_checks
+
+async def read_schema_after_delay(*arguments, read_schema=identity_checks.read_schema):
+    await asyncio.sleep(3)
+    return await read_schema(*arguments)
+
+identity_checks.read_schema = read_schema_after_delay
+"""
+
+
+def test_new_model_is_served_when_the_command_returns(tmp_path, new_model_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(DELAY_WORKER_RESTART)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with start_cluster(tmp_path / "cluster") as cluster:
+        run_command(cluster.admin_kit, "model", "replace", new_model_path)
+        assert RawApi(cluster.admin_kit).fetch_model().version == 1

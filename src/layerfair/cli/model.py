@@ -226,6 +226,8 @@ def replace_model(
             if time.monotonic() - printed_at > _PROGRESS_SECONDS:
                 typer.echo(f"Waiting: {status['waiting_reason']}.")
                 printed_at = time.monotonic()
+        # The server answers this only after it has restarted its workers with the new schema.
+        session.transport.request_bytes("HEAD", "/v1/model")
     typer.echo(
         f"Version {version} is published (SHA-256 {result['digest']}). "
         "Members need the new model definition, and keep their kits."
