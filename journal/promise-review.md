@@ -43,7 +43,7 @@ A **limit** is one that no fix can remove. A **choice** could be changed by a fe
 | 7 | Overlapping downloads are not ordered. | [Fixed](bugs/older-download-returns-last.md) in the Python client. A server cannot order arrivals. |
 | 8 | A restore can reuse version numbers. | Bug, [fixed](bugs/second-restore-lowers-versions.md). Limit where no input of the restore records the numbers. |
 | 9 | Repair and scrubs take time, and old weights expire. | The first is a limit, and the others are settings. |
-| 10 | Copies of server directories can form a second cluster, and old servers accept kits after a restore. | Limit: isolated copies look like a first start. The second is [open](bugs/old-servers-accept-kits-after-restore.md). |
+| 10 | Copies of server directories can form a second cluster, and old servers accept kits after a restore. | Limit: [isolated copies](bugs/unused-copies-form-second-cluster.md) look like a first start. The second is [open](bugs/old-servers-accept-kits-after-restore.md). |
 | 11 | A round can commit without scores. | Bug; contradiction 4. |
 | 12 | Scores cover only those who evaluated. | Limit. Headlines that [omitted members](bugs/release-headline-omits-absent-members.md) were bugs, and are fixed. |
 | 13 | Accuracies are self-reported. | Limit: the data never moves. |

@@ -7,4 +7,5 @@
   without scores, or never roll back. A late evaluation still revises the report.
 - **Cost:** A rollback within 10 s of a publication takes up to 10 s longer, or 20 s if another round has already closed.
 - **Test:** `test_rollback_waits_only_briefly_for_a_first_evaluation` in `tests/rounds/test_schedule.py` replaces a test that
-  required no wait. `test_rollback_completes_although_nobody_evaluates` shows the remaining case.
+  required no wait. `test_rollback_completes_although_nobody_evaluates` shows the remaining case, and
+  `test_round_before_a_rollback_has_scores` in `tests/coordinator/test_broken_versions.py` is its expected failure.

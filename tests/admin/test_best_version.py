@@ -6,6 +6,7 @@ import pytest
 from support.alliance import commit_next_version, create_alliance, create_evaluation
 from support.cluster import wait_until
 from support.commands import read_json, run_command
+from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.rounds.ranking import find_best_version
 from layerfair.rounds.records import (
@@ -49,6 +50,21 @@ def test_best_recent_version_is_exported_without_a_release(tmp_path):
         run_command(kit, "model", "rollback", best.version)
         wait_until(lambda: read_json(kit, "status")["published_version"] == 10)
         assert [v["version"] for v in read_json(kit, "model", "list") if v["is_best"]] == [4]
+
+
+@mark_known_issue("versions are ranked by their worst 10%, whatever those scores' sampling errors")
+def test_one_positive_row_does_not_decide_the_best_version(tmp_path):
+    with create_alliance(tmp_path) as cluster:
+        *large_ids, small_id = cluster.member_kits
+        for large_recall, small_recall in [(0.8, 0), (0.72, 1)]:
+            large = dict.fromkeys(large_ids, create_evaluation(100_000, 0.9, large_recall, 0.95))
+            small = {small_id: create_evaluation(100, 0.9, small_recall, 0.95)}
+            latest = commit_next_version(cluster, large | small)
+        versions = read_json(cluster.admin_kit, "model", "list")
+    (best_version,) = (entry["version"] for entry in versions if entry["is_best"])
+    check_promise(
+        best_version != latest.version, "one row outweighs 8 points of recall at seven members"
+    )
 
 
 def summarize_version(version, results, restored_version=None):

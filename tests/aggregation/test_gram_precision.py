@@ -2,9 +2,10 @@
 
 import numpy as np
 from support.aggregation import compute_cosines
+from support.known_issues import check_promise, mark_known_issue
 from support.member_rounds import run_round
 
-from layerfair import Encodings, FairAggregator
+from layerfair import Encodings, Evaluation, FairAggregator, MemberUpdate
 
 
 def test_cancelling_sign_compressed_updates_keep_the_cosine_bound():
@@ -28,3 +29,30 @@ def test_sketched_step_has_the_length_of_the_exact_step():
         lengths[encoding] = [np.linalg.norm(run_round(aggregator, deltas)) for deltas in rounds]
     error = np.abs(np.divide(lengths["int8"], lengths["float32"]) - 1).max()
     assert error < 0.005, f"the lengths differ by {error:.1%}"
+
+
+def measure_steps_with_late_updates(step_encoding):
+    """Return the lengths of ten steps. Of 64 members, all but six are two rounds late."""
+    size, generator, lengths = 131_072, np.random.default_rng(2), []
+    scales = np.float32(1e-3 / (1 + np.arange(size) / 20_000))
+    encodings = Encodings("float32", step_encoding)
+    aggregator = FairAggregator({"w": np.zeros(size)}, encodings=encodings)
+    for version in range(10):
+        deltas = scales * generator.standard_normal((64, size), np.float32)
+        updates = [
+            MemberUpdate(f"m{index}", {"w": delta}, 0.5, 100, max(0, version - 2 * (index >= 6)))
+            for index, delta in enumerate(deltas[:6] if version in (1, 2) else deltas)
+        ]
+        evaluations = {update.member_id: Evaluation(0.5, None, 100) for update in updates}
+        previous = aggregator.weights["w"]
+        result = aggregator.aggregate(updates, evaluations)
+        assert not result.ignored_updates
+        lengths.append(np.linalg.norm(result.weights["w"] - previous))
+    return np.array(lengths)
+
+
+@mark_known_issue("with late updates, the correction of the sketched alignment is approximate")
+def test_sketched_step_has_the_length_of_the_exact_step_with_late_updates():
+    ratios = measure_steps_with_late_updates("int8") / measure_steps_with_late_updates("float32")
+    error = np.abs(ratios - 1).max()
+    check_promise(error < 0.005, f"the lengths differ by {error:.1%}")

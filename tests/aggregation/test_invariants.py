@@ -11,6 +11,7 @@ from support.aggregation import (
     compute_cosines,
     generate_matrix,
 )
+from support.known_issues import check_promise, mark_known_issue
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 each_strategy = pytest.mark.parametrize("strategy", STRATEGIES)
@@ -97,12 +98,13 @@ def test_sign_compressed_updates_keep_the_cosine_bound(strategy):
 
 @pytest.mark.parametrize(
     "scale",
-    [1e-17, pytest.param(1e-19, marks=pytest.mark.xfail(strict=True, reason="squares underflow"))],
+    [1e-17, pytest.param(1e-19, marks=mark_known_issue("squares underflow"))],
 )
 def test_tiny_update_is_a_constraint(scale):
     deltas = 1 + 0.5 * np.random.default_rng(0).standard_normal((3, 64))
     deltas[0] *= -scale
-    assert compute_cosines(deltas, RoundRunner([64]).run_round(deltas).direction).min() >= -1e-6
+    cosine = compute_cosines(deltas, RoundRunner([64]).run_round(deltas).direction).min()
+    check_promise(cosine >= -1e-6, f"the lowest cosine is {cosine:.3g}")
 
 
 def test_exactly_opposed_pair_does_not_block_the_other_members():

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from scipy.special import expit
+from support.known_issues import check_promise, mark_known_issue
 from support.tiny_scenario import simulate_tiny_scenario
 
 from layerfair import FairAggregator, MemberUpdate
@@ -16,9 +17,7 @@ def run_round(aggregator, deltas, losses, first_member=0):
     return aggregator.aggregate(updates[first_member:]).layers[0]
 
 
-HIGH_FIRST_LOSS = pytest.mark.xfail(
-    strict=True, reason="from losses far above chance, the objectives look compatible"
-)
+HIGH_FIRST_LOSS = mark_known_issue("from losses far above chance, the objectives look compatible")
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -40,8 +39,11 @@ def test_member_with_inverted_labels_does_not_block_a_logistic_model(
         losses = (np.logaddexp(0, logits) - labels * logits).mean(axis=1)
         deltas = 0.3 / 2000 * ((labels - expit(logits))[:, None] @ features)[:, 0]
         statuses.append(run_round(aggregator, deltas, losses, index < join_round).status)
-    assert statuses.count("blocked") <= 10
-    assert ((logits > 0) == labels)[1:].mean() > 0.93
+    blocked_count, accuracy = statuses.count("blocked"), ((logits > 0) == labels)[1:].mean()
+    check_promise(
+        blocked_count <= 10 and accuracy > 0.93,
+        f"{blocked_count} of 60 rounds are blocked, and the accuracy is {accuracy:.0%}",
+    )
 
 
 def run_opposed_member(irreducible_loss=0, curvature=1):

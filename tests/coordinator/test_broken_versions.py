@@ -7,6 +7,7 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION, perturb_weights
 from support.raw_api import RawApi
 
@@ -87,6 +88,16 @@ def test_rollback_completes_although_nobody_evaluates(cluster, clients, has_clos
     clients[0].submit_evaluation(broken, EVALUATION)
     revised = clients[0].get_report(broken.version)
     assert (revised["revision"], revised["fairness_score"]) == (2, 1)
+
+
+@mark_known_issue("only members can score a version, and a rollback cannot wait without limit")
+def test_round_before_a_rollback_has_scores(cluster, clients):
+    good = train_version(clients, clients[0].fetch_model())
+    broken = train_version(clients, good)
+    run_command(cluster.admin_kit, "model", "rollback", good.version)
+    assert clients[0].fetch_model(broken.version, TIMEOUT_SECONDS).digest == good.digest
+    score = clients[0].get_report(broken.version)["fairness_score"]
+    check_promise(score is not None, "a committed round has no fairness score")
 
 
 def test_last_known_scores_are_never_of_a_discarded_version_or_model(cluster, clients, tmp_path):
