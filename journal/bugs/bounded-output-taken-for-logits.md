@@ -7,6 +7,6 @@
 - **Fix:** Outputs in [0, 1] are logits only if their range exceeds it on both sides. An unknown operation on a parameter is unbounded only
   if it is linear in it, or if all its operands are unbounded. The rest raise `ValueError`, which names `predict`.
 - **Failed or rejected:** Giving `relu` the range [0, inf) would miss `softplus` and squares, and refuse networks whose logits are pooled ReLUs.
-- **Cost:** A model that ends in `tanh`, and has no negative output on the held-out rows, needs `predict`. A parameter times an output
-  of unknown range still counts as logits, as a scaled cosine is.
+- **Cost:** A model that ends in `tanh`, and has no negative output on the held-out rows, needs `predict`.
+  A parameter times such an output was [a separate bug](trained-scale-taken-for-logits.md).
 - **Test:** `tests/torch/test_torch_ambiguous_outputs.py::test_an_output_that_may_never_leave_0_to_1_is_not_taken_for_logits`

@@ -168,6 +168,48 @@ def test_an_output_that_may_never_leave_0_to_1_is_not_taken_for_logits(convert, 
         adapter.evaluate_classifier(model, [(FEATURES, LABELS)])
 
 
+@pytest.mark.parametrize(
+    ("convert", "scale"),
+    [
+        (lambda x: (-x.exp()).exp(), 0.9),
+        (lambda x: 1 / (1 + (-x).exp()), 0.9),
+        (lambda x: torch.from_numpy(x.sigmoid().numpy()), 0.9),
+        (lambda x: x.relu().tanh(), 0.9),
+        (lambda x: x.sigmoid().clamp(1e-6, 1 - 1e-6), 0.9),
+        (lambda x: x.sigmoid().clamp(1e-6, 1 - 1e-6), 5.0),
+        (lambda x: 100 * x.sigmoid(), 0.9),
+        (nn.functional.logsigmoid, 0.9),
+    ],
+)
+@pytest.mark.parametrize("batch_size", [1, 256])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_trained_scale_does_not_turn_an_output_into_logits(convert, scale, batch_size, order):
+    model = Classifier(1, lambda x: torch.mul(*(model.scale, convert(x))[::order]))
+    model.scale = nn.Parameter(torch.tensor([scale]))
+    batches = list(zip(FEATURES.split(batch_size), LABELS.split(batch_size), strict=True))
+    with pytest.raises(ValueError, match=r"probabilities.*; pass predict"):
+        adapter.evaluate_classifier(model, batches)
+
+
+@pytest.mark.parametrize(
+    "convert",
+    [
+        lambda x, m: m.scale * nn.functional.cosine_similarity(FEATURES, m.weight),
+        lambda x, m: 30 * m.scale * nn.functional.cosine_similarity(FEATURES**2, m.weight**2),
+        lambda x, m: m.scale * (0.5 + x / 100),
+        lambda x, m: m.scale * (0.5 + (x / 100).tanh() * 5),
+        lambda x, m: m.scale * x.sigmoid().clamp(0.2, 0.8) + m.bias / 100,
+        lambda x, m: m.scale.clamp(0, 100) * (0.5 + x / 100),
+        lambda x, m: 0.5 + FEATURES @ (m.weight * torch.ones(1, 8)).T / 100,
+        lambda x, m: 0.5 + FEATURES @ (m.weight * m.scale.clamp(0, 100)).T / 100,
+    ],
+)
+def test_logits_with_a_trained_scale_stay_logits(convert):
+    model = Classifier(1, lambda x: convert(x, model))
+    model.scale = nn.Parameter(torch.tensor([0.9]))
+    check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
 def test_a_tanh_with_a_negative_output_in_any_batch_stays_logits():
     logits = (model := Classifier(1, torch.tanh))(FEATURES).detach()
     is_positive = logits[:, 0] > 0

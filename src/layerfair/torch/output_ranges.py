@@ -83,6 +83,23 @@ def _combine_ranges(name: str, first: _Range, second: _Range) -> _Range | None:
     return _Range(min(products), max(products), is_distribution)
 
 
+def _has_one_sign(bounds: _Range) -> bool:
+    """Return True for the range of a multiple or the logarithm of a probability."""
+    return bounds.high <= 0 or (bounds.low >= 0 and bounds.high < math.inf)
+
+
+def _is_logit_range(bounds: _Range) -> bool:
+    """A lower bound may be too low, as for `tanh(relu(x))`, so logits must be able to exceed 1."""
+    return bounds.low < -_MAX_MARGIN and bounds.high > 1 + ROUNDING_TOLERANCE
+
+
+def _scale_range(bounds: _Range | None) -> _Range | None:
+    """Multiply by a parameter. That changes the sign of all rows or none, so it gives no logits."""
+    if bounds and _has_one_sign(bounds):
+        return _SCALED
+    return _UNBOUNDED if bounds and _is_logit_range(bounds) else None
+
+
 def _merge_ranges(ranges: list[_Range | None]) -> _Range | None:
     def merge_pair(first: _Range | None, second: _Range | None) -> _Range | None:
         if first is None or second is None:
@@ -124,6 +141,20 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def _is_independent_divisor(self, value: Any) -> bool:
         """Return True for a temperature or a row count, but not for the sum in `x / x.sum()`."""
         return _has_storage(value) and _get_key(value) not in self._activation_keys
+
+    def _is_trained_scale(self, scale: Any, value: Any) -> bool:
+        """Return True for `parameter * output`, but not for `weight * mask` or `weight * 2`."""
+        return (
+            _has_storage(scale)
+            and _has_storage(value)
+            and self.get_range(scale) == _UNBOUNDED
+            and _get_key(scale) in self._coefficient_keys
+            and _get_key(value) not in self._coefficient_keys
+            and (
+                _get_key(value) in self._activation_keys
+                or (scale.numel(), scale.ndim) < (value.numel(), value.ndim)
+            )
+        )
 
     def _get_operand_range(self, value: Any) -> _Range | None:
         return None if (bounds := self.get_range(value)) is _SCALED else bounds
@@ -177,6 +208,10 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
             second = self._get_operand_range(args[1])
             if name == "div" and first == _UNBOUNDED and self._is_independent_divisor(args[1]):
                 return _UNBOUNDED
+            if name == "mul" and first != second:
+                for scale, value, bounds in ((*args, second), (*args[::-1], first)):
+                    if self._is_trained_scale(scale, value):
+                        return _scale_range(bounds)
             if first and second:
                 if name == "mul" and {first[:2], second[:2]} == {(0, 1), _UNBOUNDED[:2]}:
                     factor = args[0] if first == _UNBOUNDED else args[1]
@@ -224,7 +259,6 @@ def classify_output(
     low, high = bounds[:2]
     if -ROUNDING_TOLERANCE <= low <= _MAX_MARGIN and -_MAX_MARGIN <= high - 1 <= ROUNDING_TOLERANCE:
         return "softmax" if bounds.is_distribution else "sigmoid"
-    if bounds is _SCALED or high <= 0 or (low >= 0 and high < math.inf):
+    if bounds is _SCALED or _has_one_sign(bounds):
         return "transformed"
-    # A lower bound may be too low, as for `tanh(relu(x))`, so logits must also be able to exceed 1.
-    return "logits" if low < -_MAX_MARGIN and high > 1 + ROUNDING_TOLERANCE else "unknown"
+    return "logits" if _is_logit_range(bounds) else "unknown"
