@@ -35,7 +35,7 @@ def evaluate_with_all_members(members, model):
 
 def commit_scaled_update(members, base, scale):
     delta = {name: values * scale for name, values in base.create_delta().items()}
-    assert members[0].put_update("scaled", base, delta).status == 200
+    assert members[0].put_update(f"scaled-{base.version}", base, delta).status == 200
     return evaluate_with_all_members(members, members[0].fetch_model(base.version))
 
 
@@ -59,6 +59,18 @@ def test_round_whose_update_keeps_the_digest_has_no_named_scores(cluster):
     assert (report["digest"], report["update_count"], report["metrics"]) == (base.digest, 1, {})
     assert members[0].get_json("/v1/report-summaries")["summaries"][0]["metrics"] == {}
     assert "auc" in RawApi(cluster.admin_kit).get_json("/v1/reports/1")["metrics"]
+
+
+@pytest.mark.parametrize("scale", [1, -1])
+def test_round_that_repeats_a_discarded_version_has_no_named_scores(cluster, scale):
+    members = connect_members(cluster)
+    first = commit_scaled_update(members, members[0].fetch_model(), 1)
+    run_command(cluster.admin_kit, "model", "rollback", 0)
+    evaluate_with_all_members(members, restored := members[0].fetch_model(1))
+    second = commit_scaled_update(members, restored, scale)
+    assert "auc" in first["metrics"]
+    assert (second["digest"] == first["digest"]) == (scale == 1) == (not second["metrics"])
+    assert "auc" in RawApi(cluster.admin_kit).get_json("/v1/reports/3")["metrics"]
 
 
 @mark_known_issue("without noise, the means of two versions with equal scores differ by one member")

@@ -36,6 +36,7 @@ from layerfair.rounds.records import (
     UpdateInput,
     append_step,
     get_record,
+    list_records,
 )
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import publish_round
@@ -54,6 +55,7 @@ class _ComputedRound:
     base: StoredModel
     step: StepDescription
     step_encoding: StepEncoding
+    earlier_digests: set[str]
 
 
 async def publish_closed_round(
@@ -107,12 +109,13 @@ async def _compute_round(term: Term, job: RoundJob, state: RoundState) -> _Compu
     read_at = time.monotonic()
     plan = plan_closed_round(closed.record, closed.checkpoint, closed.updates)
     base = await _read_base_model(term, state, plan)
+    earlier_digests = {base.digest, *await _read_repeatable_digests(term, state.published)}
     row_ids = list_row_ids(plan, closed.updates, closed.checkpoint, state.published)
     encoding = state.settings.step_encoding
     bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[encoding])
     job.timings |= {"read": read_at - started_at, "plan": time.monotonic() - read_at}
     outcome, step = await job.compute_step(plan, row_ids, bit_counts)
-    return _ComputedRound(closed, plan, outcome, base, step, encoding)
+    return _ComputedRound(closed, plan, outcome, base, step, encoding, earlier_digests)
 
 
 async def _read_base_model(term: Term, state: RoundState, plan: RoundPlan) -> StoredModel:
@@ -122,6 +125,14 @@ async def _read_base_model(term: Term, state: RoundState, plan: RoundPlan) -> St
         return state.published.model
     version_key = keys.build_key(keys.VERSIONS, plan.base_version)
     return get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
+
+
+async def _read_repeatable_digests(term: Term, published: Published) -> list[str]:
+    """After a restore, deterministic training can produce a retained version again."""
+    if not published.lineage_version:
+        return []
+    snapshot = await term.metadata.read(keys.build_range(keys.VERSIONS))
+    return [entry.model.digest for entry in list_records(snapshot, keys.VERSIONS, RetainedVersion)]
 
 
 def _advance_checkpoint(computed: _ComputedRound) -> Checkpoint:
@@ -199,7 +210,7 @@ def _build_publication(
         step_bytes=stored.step.reference.size,
         stored_update_bytes=sum(update.reference.size for update in updates),
         local_buffers=_group_local_buffers(plan),
-        is_step_zero=bool(plan.updates) and stored.model.digest == computed.base.digest,
+        is_step_zero=bool(plan.updates) and stored.model.digest in computed.earlier_digests,
     )
 
 
