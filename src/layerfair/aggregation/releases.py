@@ -131,6 +131,15 @@ def release_winner(state: ReleaseState) -> ReleaseState:
     )
 
 
+def restart_absence_margin(state: ReleaseState) -> ReleaseState:
+    """Return the state in which the release is no older than any candidate that `state` counts."""
+    known = state.members | state.unscored_members
+    counts = {key: member.missed_count for key, member in known.items()}
+    outlier_limit = compute_outlier_limit(len(state.members))
+    absence_cost = estimate_absence_cost(state.members, outlier_limit) if state.members else 0.0
+    return release_winner(replace(state, winner=Winner({}, counts, absence_cost)))
+
+
 def _count_missed_candidate(
     state: ReleaseState, member_ids: Collection[str], present_ids: Collection[str]
 ) -> ReleaseState:

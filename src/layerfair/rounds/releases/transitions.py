@@ -15,6 +15,7 @@ from layerfair.aggregation.releases import (
     decide_candidate,
     release_winner,
     reset_comparisons,
+    restart_absence_margin,
 )
 from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
@@ -154,6 +155,7 @@ class ReleaseChange:
                 f"a restore from a backup could reuse release number {number}; each further "
                 f"version allows {_NUMBERS_PER_VERSION} more releases",
             )
+        last_candidate = self.releases.last_candidate
         self.close_candidate("withdrawn", "an administrator changed the release")
         release = Release(number, source.model, source.version, self.now, origin, reason)
         if isinstance(source, Candidate):
@@ -166,6 +168,8 @@ class ReleaseChange:
             self.decision_state = release_winner(self.decision_state)
         elif isinstance(source, RetainedVersion):
             steps = ()
+            if origin == "administrator":
+                self._advance_absence_margin(source.version, last_candidate)
         else:  # Members find their local tensors for a restored release by this number.
             release = replace(release, candidate_number=source.candidate_number)
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
@@ -189,6 +193,14 @@ class ReleaseChange:
         )
         self.decision_state = reset_comparisons(self.decision_state)
         return release
+
+    def _advance_absence_margin(self, version: int, last_candidate: Candidate | None) -> None:
+        """Measure the margin from the last candidate or winner, unless `version` precedes both."""
+        winner = self.releases.recommended_candidate
+        if winner and winner.version <= version:
+            self.decision_state = release_winner(self.decision_state)
+        if last_candidate and last_candidate.opened_version <= version:
+            self.decision_state = restart_absence_margin(self.decision_state)
 
     def build_transaction(self) -> Transaction:
         is_confirmed = self.decision_state.is_decline_confirmed
