@@ -93,3 +93,11 @@ def test_update_of_a_renumbered_round_is_in_its_first_version(
         status["restores"].append((version, target))
         load_version(version)
         assert read_lineage(tmp_path, version, status).includes_trained_state(1) == (target == 2)
+
+
+def test_repeated_records_of_one_update_evict_no_other(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfair.client.lineage._MAX_LATE_UPDATE_COUNT", 3)
+    record_update_round(tmp_path, 1, 3)
+    for round_number in (7, 107, 7):
+        record_update_round(tmp_path, 5, round_number)
+    assert read_lineage(tmp_path, 107, {}).round_by_base_version == {1: 3, 5: 7}

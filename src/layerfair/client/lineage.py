@@ -58,8 +58,8 @@ def record_update_round(
     late_rounds = dict(StateFile(directory, _FILE_NAME).read().get("rounds", ()))
     if base_version < round_number != late_rounds.get(base_version, base_version + 1):
         with StateFile(directory, _FILE_NAME).edit(timeout) as state:
-            entries = [*state.get("rounds", ()), [base_version, round_number]]
-            state["rounds"] = entries[-_MAX_LATE_UPDATE_COUNT:]
+            entries = [entry for entry in state.get("rounds", ()) if entry[0] != base_version]
+            state["rounds"] = [*entries, [base_version, round_number]][-_MAX_LATE_UPDATE_COUNT:]
 
 
 def read_lineage(directory: Path, version: int, status: Mapping[str, Any]) -> Lineage:
