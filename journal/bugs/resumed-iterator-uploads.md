@@ -16,5 +16,7 @@
   tensors. The first must not upload and the second must, so no rule on calls or tensors is right for both. Sending only the state of a completed
   optimizer step is the leak itself, since the noise follows that step; noise before a step, as with Opacus, is never bypassed. A commit call in
   the body would tell them apart, but no program for 0.3.0 makes it. `run_member` has that signal in the return of `train`.
+  A probe iterator confirmed it: after an exception and after a completed body, `__next__` sees the same instruction, reference counts and `sys.exc_info()`.
+  Refusing only retained wrappers, by their reference count, would also refuse `tqdm(enumerate(rounds))` in the `for` statement, which has more references.
 - **Cost:** [Slices](sliced-rounds-discard-completed-training.md) of one iterator lose their last training.
 - **Test:** `tests/torch/test_torch_module_state.py::test_iterating_again_discards_the_interrupted_training`
