@@ -9,8 +9,8 @@
   its difference from the sketched product, and their sum corrects the alignment. The mean's length and the momentum's norm
   still come from the sketch, and with late updates the correction is approximate.
   In ten runs of twelve rounds, the largest error falls from 4.5% to 0.08% with independent updates, and from 1.0% to 0.8% with correlated ones.
-- **Still open:** With 58 of 64 members two rounds late, the largest error in ten rounds is 2.3%, 1.3% and 4.0% on three seeds with independent
-  updates, and 0.6% to 1.2% with correlated ones. No fix was attempted: it would change the steps behind the published fairness figures.
+- **Still open:** In another ten runs of twelve rounds, the largest error is 1.9% with correlated updates, and 7.2% with independent ones of which 90% are
+  late, where it accumulates in the step size. No fix was attempted: it would change the steps behind the published fairness figures.
 - **Cost:** No additional pass. The messages between servers have two more fields, so the policy version is now 6.
 - **Test:** `test_sketched_step_has_the_length_of_the_exact_step` in `tests/aggregation/test_gram_precision.py`, which
   requires an error under 0.5%. `test_sketched_step_has_the_length_of_the_exact_step_with_late_updates` is expected to fail.
