@@ -147,6 +147,31 @@ def test_a_released_version_loads_with_the_tensors_of_its_evaluation(tmp_path, m
         check_release(kit_directory)
 
 
+def test_an_earlier_version_is_compared_with_the_tensors_of_its_evaluation(tmp_path):
+    with (
+        create_cluster(tmp_path) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.125], evaluate_candidates=False)
+        train_rounds(kit_directory, [0.0625])
+        assert wait_until(client.fetch_release).version == 2
+        assert check_release(kit_directory)["own_result"]["accuracy"] == 0.5
+
+
+def test_a_restored_version_is_compared_with_the_tensors_of_its_evaluation(tmp_path):
+    with (
+        create_cluster(tmp_path) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.125])
+        model, failure = create_model(), Evaluation(None, None, 10_000)
+        list(adapter.iterate_rounds(kit_directory, model, lambda _: failure, once=True, **LOCAL))
+        client.fetch_model(after_version=1, timeout=60)
+        train_rounds(kit_directory, [0.0625])
+        assert wait_until(client.fetch_release).version == 2
+        assert check_release(kit_directory)["own_result"]["accuracy"] == 0.25
+
+
 @pytest.mark.parametrize("later_accuracies", [[0.125], [0.125, 0.0625]])
 def test_a_rollback_reverts_the_tensors_that_its_discarded_rounds_trained(
     tmp_path, later_accuracies

@@ -18,6 +18,7 @@ from layerfair.client.local_tensors import (
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.random_state import preserve_random_state
 from layerfair.client.releases import Candidate, Release
+from layerfair.client.version_tensors import find_version_tensors
 from layerfair.errors import LayerfairError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
 
@@ -38,7 +39,9 @@ def wait_for_due_candidate(client: Client) -> None:
             time.sleep(0.1 + elapsed_seconds / 4)
 
 
-def compare_candidate(client: Client, local_model: LocalModel, reporter: ConsoleReporter) -> bool:
+def compare_candidate(
+    client: Client, local_model: LocalModel, reporter: ConsoleReporter, loaded_version: int
+) -> bool:
     """Evaluate the candidate that awaits this member and the release, or return False."""
     candidate = None
     local_weights = release_tensors = local_model.get_local_weights()
@@ -46,8 +49,12 @@ def compare_candidate(client: Client, local_model: LocalModel, reporter: Console
         if received := client.fetch_candidate():
             if received.release:
                 saved = find_release_tensors(client, received.release, local_weights)
-                if saved and all(a.shape == local_weights[n].shape for n, a in saved.items()):
-                    release_tensors = saved
+                release_tensors = local_model.select_loadable_weights(saved or {}) or local_weights
+            # Later training may have harmed the local tensors, as it did the shared ones.
+            if local_weights and _has_earlier_weights(client, received, loaded_version):
+                directory = client.transport.state_directory
+                saved = find_version_tensors(directory, received.version, received.digest)
+                local_weights = local_model.select_loadable_weights(saved or {}) or local_weights
             save_candidate_tensors(client, received, local_weights)
             candidate = received
     if candidate is None:
@@ -68,6 +75,13 @@ def compare_candidate(client: Client, local_model: LocalModel, reporter: Console
     with _log_failure(client, "the local tensors of older candidates are not deleted yet"):
         delete_unused_tensors(client)
     return True
+
+
+def _has_earlier_weights(client: Client, candidate: Candidate, loaded_version: int) -> bool:
+    """Return whether `candidate` precedes the loaded version, or is a restored version."""
+    if candidate.version < loaded_version:
+        return True
+    return candidate.version in dict(client.get_status().get("restores", ()))
 
 
 @contextmanager

@@ -34,6 +34,10 @@ class LocalModel(Protocol):
         """Return the published names of the tensors that stay with the member."""
         return []
 
+    def select_loadable_weights(self, local_weights: Mapping[str, Any]) -> Mapping[str, Any]:
+        """Return earlier local tensors as the model can load them, or none if they do not fit."""
+        return local_weights
+
     def stage_local_weights(self, local_weights: Mapping[str, Any]) -> None:
         """Replace the local tensors, and write them to `STAGED_FILE_NAME`."""
         return

@@ -183,7 +183,7 @@ class _MemberLoop:
             is_first = is_first and not receipt
             if evaluate_candidates:
                 with self._explain_replacement(math.inf):
-                    compare_candidate(self.client, self.local_model, self.reporter)
+                    compare_candidate(self.client, self.local_model, self.reporter, version)
             if once:
                 return
 
@@ -201,7 +201,7 @@ class _MemberLoop:
     def _compare_last_candidate(self, last_model: Model) -> None:
         """Let the last version reach a release, and leave it in the member's model."""
         wait_for_due_candidate(self.client)
-        if compare_candidate(self.client, self.local_model, self.reporter):
+        if compare_candidate(self.client, self.local_model, self.reporter, last_model.version):
             self.local_model.load_weights(last_model)
             self.local_model.evaluate_weights()  # A Flower client receives weights only in a call.
 

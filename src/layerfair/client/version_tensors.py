@@ -39,8 +39,8 @@ def track_local_tensors(client: Client, local_model: LocalModel, model: Model) -
         return
     directory, status = client.transport.state_directory, client.get_status()
     record_applied_updates(client, model.version, status)
-    earlier = find_undiscarded_tensors(directory, model.version, status)
-    if earlier and has_same_layout(earlier, current):
+    saved = find_undiscarded_tensors(directory, model.version, status)
+    if saved and (earlier := local_model.select_loadable_weights(saved)):
         path = _save_discarded_tensors(directory, current)
         if not _has_same_values(earlier, current):
             logger.warning(
@@ -145,10 +145,6 @@ def find_undiscarded_tensors(
             yield from evaluated.values()
 
         return _read_first(filter(None, iterate_paths()))
-
-
-def has_same_layout(first: Arrays, second: Arrays) -> bool:
-    return {n: a.shape for n, a in first.items()} == {n: a.shape for n, a in second.items()}
 
 
 def _has_same_values(first: Arrays, second: Arrays) -> bool:

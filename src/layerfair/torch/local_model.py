@@ -172,6 +172,33 @@ class ModuleState:
                 write_model(self.get_local_weights(), path, CHECKSUM_PLACEHOLDER)
                 write_checksum(path)
 
+    def find_resized_buffers(self, arrays: Arrays) -> set[str]:
+        """Return the buffers with another shape in `arrays`, as observers have before training."""
+        tensors = get_tensors(self.module)
+        names = (arrays.keys() & tensors.keys()) - find_parameters(self.module, tensors).keys()
+        return {name for name in names if tensors[name].shape != arrays[name].shape}
+
+    def select_loadable_weights(self, arrays: Arrays) -> Arrays:
+        """Return earlier local `arrays`, or none if they belong to another model definition.
+
+        Buffers that cannot return to their earlier shapes keep their current values.
+        """
+        if arrays.keys() != self.local_names:
+            return {}
+        current = self.get_local_weights()
+        resized = {n: array for n, array in current.items() if array.shape != arrays[n].shape}
+        if not resized:
+            return arrays
+        if resized.keys() != self.find_resized_buffers(arrays):
+            return {}
+        try:
+            load_arrays(self.module, {name: arrays[name] for name in resized})
+        except (InvalidModelError, RuntimeError):
+            return {**arrays, **resized}
+        finally:
+            self.restore_tensors(current)
+        return arrays
+
     def load_local_weights(self, arrays: Arrays) -> None:
         try:
             load_arrays(self.module, arrays)
@@ -278,6 +305,9 @@ class TorchModel:
 
     def list_local_names(self) -> list[str]:
         return [n for n in self._published_weights if normalize_name(n) in self.state.local_names]
+
+    def select_loadable_weights(self, local_weights: Arrays) -> Arrays:
+        return self.state.select_loadable_weights(local_weights)
 
     def stage_local_weights(self, local_weights: Arrays) -> None:
         with use_training_mode(self.state.module):

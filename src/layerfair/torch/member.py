@@ -230,7 +230,11 @@ def load_best_model(
     """Load the version that `keep_best_of` kept, with its local tensors, and return its number."""
     best = load_best_version(kit_directory, state_directory)
     state = ModuleState(model, (), find_state_directory(kit_directory, state_directory))
-    _load_for_inference(state, best.weights, None)
+    state.local_names = state.find_resized_buffers(best.weights)
+    resized = {name: best.weights[name] for name in state.local_names}
+    if state.find_resized_buffers(state.select_loadable_weights(resized)) != resized.keys():
+        state.local_names, resized = set(), {}  # The check of the layout then names the tensor.
+    _load_for_inference(state, best.weights, resized)
     return best.version
 
 
