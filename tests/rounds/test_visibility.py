@@ -181,3 +181,27 @@ def test_late_evaluations_enter_class_scores_only_in_groups(initial_count, expec
                 counts.get(name, set()).add(groups["all_members"]["member_count"])
     assert sorted(counts["recall"]) == expected_counts
     assert set(np.diff(sorted(counts["auc"]))) == {3}
+
+
+@pytest.mark.parametrize("member_count", [5, 6, 7, 8])
+def test_mean_minus_the_five_largest_does_not_give_the_smallest_members_score(member_count):
+    report = build_report(create_round_with_recalls([0.9] * member_count, member_count), {})
+    for statistics in anonymize_report(report, "m0")["metrics"]["auc"].values():
+        assert statistics["mean"] == 0.9
+        assert statistics["largest_members"] == (None if member_count in (6, 7) else 0.9)
+    assert report["metrics"]["auc"]["all_members"]["largest_members"] == 0.9
+
+
+@pytest.mark.parametrize("omitted_field", ["metrics", "recall"])
+@pytest.mark.parametrize(("omitted_count", "is_disclosed"), [(0, True), (1, False), (11, True)])
+def test_named_recall_minus_recall_does_not_give_a_members_recall(
+    omitted_field, omitted_count, is_disclosed
+):
+    committed = create_round_with_recalls([0.9] * 24, 24)
+    evaluations = [
+        replace(entry, **{omitted_field: None}) if index < omitted_count else entry
+        for index, entry in enumerate(committed.evaluations)
+    ]
+    report = anonymize_report(build_report(replace(committed, evaluations=evaluations), {}), "m23")
+    assert "recall" in report["scores"]
+    assert ("val_Recall" in report["metrics"]) == is_disclosed

@@ -52,7 +52,7 @@ class MetricStatistics(TypedDict):
     lowest_decile: float
     mean: float
     highest_decile: float
-    largest_members: float
+    largest_members: float | None
 
 
 class Metric(TypedDict):

@@ -22,7 +22,7 @@ from layerfair.protocol.report import (
 from layerfair.rounds.last_known import LastKnown, complete_evaluation, has_confusion_matrix
 from layerfair.rounds.records import LastKnownScores, StoredEvaluation
 
-_LARGEST_MEMBER_COUNT = 5
+LARGEST_MEMBER_COUNT = 5
 # Members choose the names, and a summary must not grow with the members.
 MAX_SUMMARIZED_METRIC_COUNT = 32
 
@@ -59,17 +59,19 @@ def _compute_metric_statistics(values: Sequence[float]) -> MetricStatistics:
         "lowest_decile": statistics.fmean(ordered[:decile_count]),
         "mean": statistics.fmean(ordered),
         "highest_decile": statistics.fmean(ordered[-decile_count:]),
-        "largest_members": statistics.fmean(values[:_LARGEST_MEMBER_COUNT]),
+        "largest_members": statistics.fmean(values[:LARGEST_MEMBER_COUNT]),
     }
 
 
 def _convert_to_score(metric: MetricStatistics) -> ScoreStatistics:
+    largest_mean = metric["largest_members"]
+    assert largest_mean is not None  # Only anonymous reports omit it.
     return {
         "member_count": metric["member_count"],
         "worst_decile": metric["lowest_decile"],
         "mean": metric["mean"],
-        "largest_members": metric["largest_members"],
-        "gap_points": 100 * (metric["largest_members"] - metric["lowest_decile"]),
+        "largest_members": largest_mean,
+        "gap_points": 100 * (largest_mean - metric["lowest_decile"]),
     }
 
 

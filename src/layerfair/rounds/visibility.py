@@ -12,14 +12,18 @@ from typing import Any, cast
 from layerfair.aggregation.fairness_score import summarize_accuracies
 from layerfair.protocol.releases import ScoreSummary
 from layerfair.protocol.report import SCORE_NAMES, DelayedStatistics, Report, ScoreName, Summary
+from layerfair.rounds.score_table import LARGEST_MEMBER_COUNT
 
 # The worst 10% of at most this many members are a single member.
 _MAX_SMALL_GROUP_SIZE = 10
+# One of this many members may be the reader.
+_MAX_SMALL_NAMED_GROUP_SIZE = 2
 # P5 publishes these.
 PUBLIC_SCORE_NAMES = ("accuracy", "balanced_accuracy")
 _STATISTIC_NAMES = ("mean", "worst_decile", "largest_members")
 # Together with the accuracy, these give a member's share of positive rows.
 _CLASS_SCORE_NAME = re.compile("recall|precision", re.IGNORECASE)
+_REPEATED_SCORE_NAME = re.compile(r"(?:(?:eval|test|val\w*)[\W_])?(recall|precision)")
 # Only the first report of some weights has statistics of recall, precision and named scores.
 # Another one can cover other members, so the difference of the two could be one member's score.
 NO_PRIVATE_STATISTICS: DelayedStatistics = {"scores": {}, "metrics": {}}
@@ -60,7 +64,7 @@ def _round_groups(
 
 def get_small_group_size(name: str) -> int:
     """Return the size of the largest group whose statistics of the score `name` are omitted."""
-    return _MAX_SMALL_GROUP_SIZE if _CLASS_SCORE_NAME.search(name) else 2
+    return _MAX_SMALL_GROUP_SIZE if _CLASS_SCORE_NAME.search(name) else _MAX_SMALL_NAMED_GROUP_SIZE
 
 
 def _omit_small_groups(
@@ -79,6 +83,20 @@ def _omit_small_groups(
         elif count != known["member_count"]:
             scores[name]["evaluated"] = None
     return scores
+
+
+def _omit_small_differences(metrics: dict[str, Any], scores: Mapping[str, Any]) -> None:
+    """Omit the statistics of named scores whose group nearly equals that of another statistic."""
+    for name, groups in list(metrics.items()):
+        count, max_difference = groups["all_members"]["member_count"], get_small_group_size(name)
+        if 0 < count - LARGEST_MEMBER_COUNT <= _MAX_SMALL_NAMED_GROUP_SIZE:
+            for statistics in filter(None, groups.values()):
+                statistics["largest_members"] = None
+        match = _REPEATED_SCORE_NAME.fullmatch(name.lower())
+        if match and (score := scores.get(match[1])):
+            other_count = score["all_members"]["member_count"]
+            if 0 < abs(count - other_count) <= max_difference < min(count, other_count):
+                del metrics[name]
 
 
 def _list_exclusive_names(scores: Mapping[Any, Any], own_names: Collection[str]) -> list[str]:
@@ -121,6 +139,7 @@ def _anonymize_groups(
             metrics, _list_exclusive_names(summary["metrics"], own_metric_names)
         ),
     }
+    _omit_small_differences(fields["metrics"], fields["scores"])
     if headline := summary["headline"]:
         fields["headline"] = _round_groups(headline, headline["metric"], exact_count)
         if headline["fairness_score"] != summary["fairness_score"]:
