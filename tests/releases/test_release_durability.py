@@ -55,6 +55,17 @@ def test_restored_backup_reuses_no_number(tmp_path):
         assert driver.fetch_release(saved).digest == winner["digest"]
 
 
+def test_restored_status_has_the_latest_own_evaluation_of_the_release(tmp_path):
+    with start_release_cluster(tmp_path) as cluster:
+        driver = ReleaseDriver(cluster)
+        driver.decide_candidate()
+        assert driver.decide_candidate(0.54, 0.55)["outcome"] == "lost"
+        run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        driver = ReleaseDriver(restored)
+        assert driver.get_status(driver.member)["current"]["own_result"]["accuracy"] == 0.55
+
+
 def test_old_releases_keep_only_their_reports(driver, cluster):
     run_command(cluster.admin_kit, "cluster", "set", "release_interval=1", "retained_versions=1")
     digests = [driver.decide_candidate()["digest"] for _ in range(26)]

@@ -32,6 +32,7 @@ from layerfair.rounds.records import (
     get_record,
     list_records,
 )
+from layerfair.rounds.releases.records import ReleaseEvaluation, Releases, get_releases
 from layerfair.rounds.releases.transitions import renumber_releases
 from layerfair.rounds.transitions import list_version_records
 from layerfair.storage.layout import ObjectReference, create_reference
@@ -111,7 +112,19 @@ def renumber_rounds(
     deleted_prefixes = tuple(releases.delete_prefixes)
     values = {key: value for key, value in values.items() if not key.startswith(deleted_prefixes)}
     values |= releases.puts
+    values |= _renumber_release_evaluations(snapshot, decode_json(Releases, values[keys.RELEASES]))
     return Renumbering(values, {segment.reference: frames, checkpoint_reference: encoded})
+
+
+def _renumber_release_evaluations(snapshot: Snapshot, restored: Releases) -> dict[str, bytes]:
+    """Give the members' latest evaluations of the backup's release its new number."""
+    if not (previous := get_releases(snapshot).current) or not restored.current:
+        return {}
+    return {
+        entry.key: encode_json(replace(record, number=restored.current.number))
+        for entry in snapshot.list(keys.RELEASE_EVALUATIONS)
+        if (record := decode_json(ReleaseEvaluation, entry.value)).number == previous.number
+    }
 
 
 def _shift_records(
