@@ -150,3 +150,17 @@ def test_strategy_restores_a_version_on_which_training_fails(accept_failures, ma
     )
     flwr.server.Server(client_manager=manager, strategy=strategy).fit(len(steps), None)
     assert weights == pytest.approx([0, 0.1, 0.2, 0.2, 0.3, 1000.3, 0.3])
+
+
+@pytest.mark.parametrize("message_type", ["train", "evaluate"])
+def test_message_strategy_logs_the_error_of_a_node(monkeypatch, caplog, message_type):
+    create_valid_reply = InProcessGrid.create_reply
+
+    def create_reply(grid, message):
+        if (message.metadata.dst_node_id, message.metadata.message_type) == (101, message_type):
+            return flwr.app.Message(flwr.app.Error(2, "the rows are missing"), reply_to=message)
+        return create_valid_reply(grid, message)
+
+    monkeypatch.setattr(InProcessGrid, "create_reply", create_reply)
+    list(run_message_strategy(TIED_WEIGHTS, [{0: NoisingClient(), 1: NoisingClient()}]))
+    assert f"client 101 failed in {message_type}: the rows are missing" in caplog.text

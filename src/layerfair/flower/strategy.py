@@ -329,4 +329,13 @@ class FairMessageStrategy(MessageFedAvg):
 
 
 def _get_contents(replies: Iterable[Message]) -> dict[str, RecordDict]:
-    return {str(r.metadata.src_node_id): r.content for r in replies if not r.has_error()}
+    """Return the contents by client ID, and log the replies that are errors."""
+    contents = {}
+    for reply in replies:
+        client_id, message_type = str(reply.metadata.src_node_id), reply.metadata.message_type
+        if reply.has_error():
+            reason = reply.error.reason
+            logger.warning("client %s failed in %s: %s", client_id, message_type, reason)
+        else:
+            contents[client_id] = reply.content
+    return contents
