@@ -14,8 +14,10 @@ from support.raw_api import RawApi, assert_no_unexpected_errors
 
 from layerfair import Client
 from layerfair.client import StaleUpdateError, UpdateIdConflictError
+from layerfair.client.best_versions import keep_version, load_best_version
 from layerfair.client.member import iterate_versions
 from layerfair.cluster.local import LocalCluster
+from layerfair.errors import ConfigurationError
 
 SETTINGS = {"round_seconds": 0.05, "evaluation_timeout": 0.2, "step_encoding": "float32"}
 
@@ -238,3 +240,17 @@ def test_new_model_is_served_when_the_command_returns(tmp_path, new_model_path, 
     with start_cluster(tmp_path / "cluster") as cluster:
         run_command(cluster.admin_kit, "model", "replace", new_model_path)
         assert RawApi(cluster.admin_kit).fetch_model().version == 1
+
+
+def test_second_replacement_revives_no_best_version_of_an_absent_member(tmp_path, new_model_path):
+    with (
+        start_cluster(tmp_path / "cluster", round_seconds=0.05, evaluation_timeout=600) as cluster,
+        Client(kit := cluster.member_kits["member-002"], state_directory=tmp_path) as absent,
+    ):
+        keep_version(absent.transport.state_directory, 0, 0.5, create_small_weights(), 10)
+        run_command(cluster.admin_kit, "model", "replace", new_model_path)
+        # The second replacement stays pending, because no member evaluates version 1.
+        request = ("PUT", "/v1/admin/model?request_id=second", new_model_path.read_bytes())
+        assert RawApi(cluster.admin_kit).request(*request).json["new_version"] == 2
+        with pytest.raises(ConfigurationError, match="no evaluated version"):
+            load_best_version(kit, tmp_path)

@@ -375,3 +375,59 @@ def test_administrator_rotation_with_a_copied_kit_survives_a_restore(
     assert {item.credential_hash for item in result.access.access_list.credentials} == {
         hash_credential(load_kit(kit).credential) for kit in directories
     }
+
+
+def list_restore_arguments(cluster, tmp_path, name, host, base_port):
+    arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)
+    return (*arguments, "--directory", tmp_path / name, "--server", f"{host}:{base_port}")
+
+
+@pytest.mark.parametrize("variant", ["loopback_alias", "paused_server"])
+def test_rehearsal_check_finds_an_alias_and_a_paused_server(cluster, tmp_path, variant):
+    take_backup(cluster, tmp_path / "backup")
+    with ExitStack() as stack:
+        address = prepare_move(stack, cluster, tmp_path / "moved", 1).servers[0].config.address
+        run_command(cluster.admin_kit, "move", "abandon")
+        if variant == "paused_server":
+            cluster.servers[0].pause()
+            stack.callback(cluster.servers[0].resume)
+        host = "localhost" if variant == "loopback_alias" else address.host
+        arguments = list_restore_arguments(cluster, tmp_path, "new", host, address.base_port)
+        assert address.url in run_command(None, *arguments, expected_code=1)
+
+
+def test_rehearsal_is_refused_at_the_address_of_an_earlier_restore(cluster, tmp_path):
+    take_backup(cluster, saved := tmp_path / "backup")
+    cluster.servers[0].stop()
+    with restore_cluster(cluster, saved, tmp_path / "first", server_count=1) as first:
+        address = first.servers[0].config.address
+    shutil.rmtree(first.directory)
+    with restore_cluster(cluster, saved, tmp_path / "second", server_count=1) as second:
+        arguments = list_restore_arguments(second, tmp_path, "new", address.host, address.base_port)
+        assert address.url in run_command(None, *arguments, expected_code=1)
+
+
+def test_restore_reads_unrecorded_revocations_from_running_servers(cluster, tmp_path):
+    revoked_kits = [add_credential(cluster.admin_kit, "former", "auditor")]
+    revoked_kits.append(cluster.member_kits["member-001"])
+    take_backup(cluster, saved := tmp_path / "backup")
+    api, body = RawApi(cluster.admin_kit), json.dumps({"member_id": "member-001"}).encode()
+    assert api.request("POST", "/v1/admin/members/revoke", body).status < 300
+    assert api.request("DELETE", "/v1/admin/credentials/former").status < 300
+    with restore_cluster(cluster, saved, tmp_path / "new", server_count=1) as restored:
+        api, statuses = RawApi(restored.admin_kit), []
+        for directory in (*revoked_kits, cluster.member_kits["member-002"]):
+            api.kit = load_kit(directory)
+            statuses.append(api.request("GET", "/v1/status").status)
+    assert statuses == [401, 401, 200]
+
+
+def test_restore_does_not_revive_the_kit_that_running_servers_refuse(cluster, tmp_path):
+    api = RawApi(add_credential(cluster.admin_kit, "alice", "administrator"))
+    take_backup(cluster, saved := tmp_path / "backup")
+    assert api.request("DELETE", "/v1/admin/credentials/admin").status < 300
+    with restore_cluster(cluster, saved, tmp_path / "new", server_count=1) as restored:
+        api = RawApi(restored.admin_kit)
+        assert api.request("GET", "/v1/status").status == 200
+        api.kit = load_kit(cluster.admin_kit)
+        assert api.request("GET", "/v1/status").status == 401

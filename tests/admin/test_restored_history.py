@@ -186,3 +186,15 @@ def test_restore_rejects_a_pending_update_of_a_long_discarded_version(cluster, t
         member.wait_for_report(model.version + 1)
         states = [late.get_receipt("pending")["state"] for late in late_members]
     assert states == ["committed", "rejected"]
+
+
+def test_recovered_version_is_not_discarded_after_many_rollbacks(tmp_path):
+    with start_cluster(tmp_path, round_seconds=0.01, evaluation_timeout=0) as cluster:
+        member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+        version = [member.complete_round() for _ in range(3)][-1].version
+        for target in (1, 3, *range(5, 106)):
+            body = json.dumps({"version": target}).encode()
+            path = f"/v1/admin/rollback?request_id=to-{target}"
+            assert admin.request("POST", path, body).status < 300
+            version = member.fetch_model(version).version
+        assert admin.get_json("/v1/status")["discarded_versions"] == [[4, 4]]

@@ -168,3 +168,14 @@ def test_single_server_that_runs_gets_no_replacement_at_another_address(tmp_path
         assert "still runs" in run_command(None, "cluster", "replace", *arguments, expected_code=1)
     assert load_kit(cluster.admin_kit).server_urls == (cluster.servers[0].url,)
     assert Deployment(tmp_path).list_addresses()[0].generation == 0
+
+
+def test_single_server_that_refuses_the_kit_gets_no_replacement_at_another_address(tmp_path):
+    with start_cluster(directory := tmp_path / "deployment") as cluster:
+        named_kit = add_credential(cluster.admin_kit, "alice", "administrator")
+        run_command(named_kit, "credential", "revoke", "admin")
+        arguments = ("cluster", "replace", "server-1", "--host=127.0.0.2", "--directory", directory)
+        assert "still runs" in run_command(None, *arguments, "--timeout", 120, expected_code=1)
+        assert Deployment(directory).list_addresses()[0].generation == 0
+        cluster.servers[0].stop()
+        run_command(None, *arguments, "--timeout", 0)

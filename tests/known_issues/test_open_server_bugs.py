@@ -1,15 +1,20 @@
 """Open bugs of restores, upgrades and clocks. README.md lists them under "Known issues"."""
 
 import json
-from contextlib import closing
+import subprocess
+import sys
+from contextlib import ExitStack, closing
 
 import psutil
 from support.backups import restore_cluster
 from support.cluster import start_cluster
 from support.commands import run_command
 from support.known_issues import check_promise, mark_known_issue
+from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi, connect_members
 from support.released import extract_release, open_released_cluster
+
+from layerfair.cluster.local import LocalCluster
 
 
 @mark_known_issue("nothing tells a running deployment that its backup was restored")
@@ -21,6 +26,26 @@ def test_old_servers_acknowledge_no_update_after_a_restore(tmp_path):
         with restore_cluster(source, tmp_path / "backup", tmp_path / "new", server_count=1):
             status = member.put_update("after-restore", model).status
     check_promise(status != 200, "the old server acknowledged an update")
+
+
+@mark_known_issue("a restore cannot distinguish an absent server from a lost one")
+def test_rehearsal_that_is_prepared_during_an_outage_receives_no_update(tmp_path):
+    with start_cluster(tmp_path / "source") as source, ExitStack() as stack:
+        member = connect_members(source)[0]  # It misses the move.
+        finish_move(moved := prepare_move(stack, source, tmp_path / "moved", 1))
+        run_command(moved.admin_kit, "backup", "create", tmp_path / "backup")
+        moved.servers[0].stop()
+        address, status = source.servers[0].config.address, None
+        command = [sys.executable, "-m", "layerfair.cli", "backup", "restore", tmp_path / "backup"]
+        command += ["--from", moved.directory, "--directory", tmp_path / "rehearsal"]
+        command += ["--server", f"{address.host}:{address.base_port}"]
+        if subprocess.run(command, capture_output=True).returncode == 0:
+            moved.servers[0].start()
+            moved.wait_until_ready()
+            source.close()
+            with LocalCluster.open(tmp_path / "rehearsal"):
+                status = member.put_update("in-rehearsal", member.fetch_model()).status
+    check_promise(status != 200, "the rehearsal acknowledged an update")
 
 
 @mark_known_issue("only commands record a revocation outside the servers")

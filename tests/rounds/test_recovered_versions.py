@@ -9,7 +9,7 @@ from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import Published
 
 
-@pytest.mark.parametrize(("round_count", "can_undo"), [(100, True), (600, False)])
+@pytest.mark.parametrize(("round_count", "can_undo"), [(100, True), (600, False), (600, True)])
 def test_discarded_ranges_are_the_complement_of_the_ancestors(round_count, can_undo):
     for generator in map(random.Random, range(10)):
         published, ancestors = Published(0, None, 0.0), [{0}]

@@ -4,25 +4,21 @@ Members keep such URLs, and accept any server of the authority. A rehearsal ther
 their updates, and serve version numbers after which they refuse the running deployment (P1, P2).
 """
 
-import ssl
 from collections.abc import Sequence
-from contextlib import closing
-from http.client import HTTPException, HTTPSConnection
-from urllib.parse import urlsplit
 
 from layerfair.admin.kit_record import list_linked_kits, read_record
+from layerfair.admin.probes import find_running_server
 from layerfair.admin.successor import list_old_urls
 from layerfair.admin_actions.audit import AuditEntry
 from layerfair.backup.manifest import Manifest
 from layerfair.cluster.provisioning import Deployment
-from layerfair.config import ServerAddress
+from layerfair.config import ServerAddress, format_url
 from layerfair.errors import ConfigurationError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.kit import Kit, load_kit
 from layerfair.rounds import keys
 from layerfair.rounds.records import list_records
-
-_PROBE_TIMEOUT_SECONDS = 10.0
+from layerfair.tls.certificates import LOOPBACK_NAMES
 
 
 def list_announced_urls(
@@ -34,21 +30,9 @@ def list_announced_urls(
     return urls.union(*(entry.details.get("server_urls", ()) for entry in entries))
 
 
-def _probe_server(url: str, kit: Kit, is_readiness_required: bool) -> bool:
-    """Return whether `url` has a certificate of the authority and, if required, is ready."""
-    context = ssl.create_default_context(cafile=kit.ca_path)
-    connection = HTTPSConnection(
-        urlsplit(url).netloc, timeout=_PROBE_TIMEOUT_SECONDS, context=context
-    )
-    try:
-        with closing(connection):
-            connection.connect()
-            if not is_readiness_required:
-                return True
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
-    except (OSError, HTTPException):
-        return False
+def _list_certified_urls(server: ServerAddress) -> set[str]:
+    """Return the URLs at which a member accepts the certificate of `server`."""
+    return {format_url(host, server.api_port) for host in (server.host, *LOOPBACK_NAMES)}
 
 
 def check_announced_urls(
@@ -61,13 +45,15 @@ def check_announced_urls(
     old_urls = tuple(server.url for server in old_servers)
     successors = list_linked_kits(kit, includes_predecessors=False)[1:]
     for urls in dict.fromkeys([old_urls, *(successor.server_urls for successor in successors)]):
-        reused_urls = [s.url for s in servers if s.url in announced_urls and s.url not in urls]
-        for url in urls if reused_urls else ():
-            # The empty servers of an unfinished move run too, but are not ready.
-            if _probe_server(url, kit, is_readiness_required=urls != old_urls):
-                raise ConfigurationError(
-                    f"{url} still runs, and its members may have {', '.join(reused_urls)} from an "
-                    "earlier server or move, so the restored deployment would receive their "
-                    "updates. For a rehearsal, pass another host or base port as --server. "
-                    "Otherwise stop every old server first"
-                )
+        new_urls = {url for s in servers if s.url not in urls for url in _list_certified_urls(s)}
+        reused_urls = sorted(new_urls.intersection(announced_urls).difference(urls))
+        # The empty servers of an unfinished move run too, but are not ready.
+        if reused_urls and (
+            url := find_running_server(urls, kit.ca_path, is_readiness_required=urls != old_urls)
+        ):
+            raise ConfigurationError(
+                f"{url} still runs, and its members may have {', '.join(reused_urls)} from an "
+                "earlier server, move or restore, so the restored deployment would receive their "
+                "updates. For a rehearsal, pass --server with another base port. "
+                "Otherwise stop every old server first"
+            )

@@ -1,5 +1,6 @@
 """Provision a new deployment that starts from a backup, with the old authority and credentials."""
 
+import logging
 import time
 import uuid
 from collections.abc import Sequence
@@ -9,16 +10,18 @@ from pathlib import Path
 
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin.access import ACCESS_LIST_FILE_NAME
+from layerfair.admin.access import ACCESS_LIST_FILE_NAME, save_access_list
 from layerfair.admin.announced_urls import check_announced_urls, list_announced_urls
 from layerfair.admin.kit_record import (
     KitRecord,
     VersionMark,
     extend_record,
     get_record_directory,
+    list_linked_kits,
     read_record,
     repair_links,
 )
+from layerfair.admin.probes import find_running_server
 from layerfair.admin.restored_access import (
     AccessList,
     RestoredAccess,
@@ -26,6 +29,7 @@ from layerfair.admin.restored_access import (
     choose_access,
     find_latest_servers,
 )
+from layerfair.admin.session import open_session
 from layerfair.admin.successor import copy_kits, link_successor, write_successor
 from layerfair.admin.version_estimate import choose_first_version
 from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
@@ -40,6 +44,7 @@ from layerfair.backup.manifest import (
 )
 from layerfair.backup.renumbering import compute_min_first_version, renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
+from layerfair.client.errors import ApiError
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import (
     Deployment,
@@ -48,9 +53,9 @@ from layerfair.cluster.provisioning import (
 )
 from layerfair.config import RoundSettings, ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
-from layerfair.errors import ConfigurationError
+from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.metadata import Snapshot, Transaction
-from layerfair.protocol.kit import Kit, is_same_certificate, load_kit
+from layerfair.protocol.kit import Kit, hash_credential, is_same_certificate, load_kit
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -59,6 +64,10 @@ from layerfair.rounds.records import (
     get_record,
 )
 from layerfair.tls.certificates import load_authority
+
+logger = logging.getLogger(__name__)
+
+_ACCESS_LIST_TIMEOUT_SECONDS = 30.0
 
 
 @dataclass(frozen=True)
@@ -69,6 +78,8 @@ class RestorePlan:
     """By default, the source's."""
     last_version: int | None = None
     """The highest version that was ever published, if it is known."""
+    is_source_stopped: bool = False
+    """No server of the deployment is ready, so this is no rehearsal, and members get the URLs."""
 
 
 @dataclass(frozen=True)
@@ -132,7 +143,7 @@ def _write_renumbered_backup(
     complete_backup(directory, encode_json(renumbered), digests)
 
 
-def _check_source(source: Deployment, backup: Backup) -> None:
+def check_source(source: Deployment, backup: Backup) -> None:
     certificate = load_authority(source.authority_directory).certificate_pem
     if not is_same_certificate(certificate, backup.manifest.ca_certificate.encode()):
         raise ConfigurationError(
@@ -140,9 +151,40 @@ def _check_source(source: Deployment, backup: Backup) -> None:
         )
 
 
+def refresh_access_list(source: Deployment) -> bool:
+    """Record who has access to the running `source` or its successor. Return whether one is ready.
+
+    Only the servers know of changes through the HTTP API, or with a kit on another machine.
+    """
+    repair_links(source_kit := load_kit(source.admin_kit))
+    ready_urls: dict[tuple[str, ...], str | None] = {}
+    for kit in list_linked_kits(source_kit, includes_predecessors=False):
+        if (urls := kit.server_urls) not in ready_urls:
+            ready_urls[urls] = find_running_server(urls, kit.ca_path, is_readiness_required=True)
+        if not ready_urls[urls]:
+            continue
+        try:
+            with open_session(kit.directory, _ACCESS_LIST_TIMEOUT_SECONDS) as session:
+                save_access_list(session)
+            break
+        except LayerfairError as error:
+            is_refused = isinstance(error, ApiError) and error.code == "unauthenticated"
+            if is_refused and kit is source_kit:
+                revoked_hashes = frozenset([hash_credential(kit.credential)])
+                extend_record(kit, KitRecord(revoked_hashes=revoked_hashes))
+            logger.warning(
+                "%s runs, but %s cannot read who has access: %s. After the restore, repeat any "
+                "revocation through the HTTP API or on another machine that followed the backup.",
+                ready_urls[urls],
+                kit.directory,
+                str(error).splitlines()[0],
+            )
+    return any(ready_urls.values())
+
+
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
     """Write a deployment that starts from the verified `backup`. An error leaves no files."""
-    _check_source(plan.source, backup)
+    check_source(plan.source, backup)
     repair_links(kit := load_kit(plan.source.admin_kit))
     # Overlapping restores would choose the same version numbers.
     with lock_directory(get_record_directory(kit)):
@@ -155,6 +197,8 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
     servers = plan.servers or old_servers
     announced_urls = list_announced_urls(plan.source, manifest, snapshot)
     check_announced_urls(kit, announced_urls, old_servers, servers)
+    if plan.is_source_stopped:
+        announced_urls |= {server.url for server in servers}
     access = choose_access(plan.source, snapshot, manifest.published_version)
     first_version = choose_first_version(
         backup_mark := _create_mark(manifest),

@@ -103,9 +103,11 @@ def restore_backup(
     from layerfair.cluster.provisioning import Deployment
 
     addresses = options.parse_servers(servers or [])
-    plan = restore.RestorePlan(Deployment(source_directory), addresses, last_version)
     with show_progress("Verifying") as on_progress:
         verified = backup.verify_backup(backup_directory, on_progress)
+    restore.check_source(source := Deployment(source_directory), verified)
+    is_running = restore.refresh_access_list(source)
+    plan = restore.RestorePlan(source, addresses, last_version, is_source_stopped=not is_running)
     result = restore.provision_restore(directory, verified, plan)
     typer.echo(
         f"The backup of {_describe_backup(verified.manifest)}, continues as version "

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfair.cli.session_options import READ_TIMEOUT_SECONDS, Timeout, connect
-from layerfair.errors import LayerfairError
+from layerfair.errors import ConfigurationError, LayerfairError
 
 if TYPE_CHECKING:
     from layerfair.config import ServerConfig
@@ -49,6 +49,27 @@ def _cancel_replacement(name: str, directory: Path, timeout: float) -> None:
     )
 
 
+def _check_single_server_is_stopped(
+    configs: "Sequence[ServerConfig]", directory: Path, host: str | None
+) -> None:
+    """Raise if the only server runs at another address than `host`, although it gave no status."""
+    from layerfair.admin.probes import find_running_server
+    from layerfair.cluster.provisioning import Deployment, parse_address
+    from layerfair.cluster.replacements import read_replacements
+
+    if len(configs[0].servers) > 1:
+        return
+    old = configs[0].address
+    new = old if host is None else parse_address(old.name, host, default_port=old.base_port)
+    replacement = read_replacements(Deployment(directory).admin_kit).get(old.name)
+    old_urls = {old.url, *(replacement.urls if replacement else ())} - {new.url}
+    if url := find_running_server(sorted(old_urls), configs[0].ca_path):
+        raise ConfigurationError(
+            f"the only server still runs at {url}, and has no peer that could retire it, so both "
+            "machines would acknowledge updates. Stop it permanently first"
+        )
+
+
 def replace_server(
     name: Annotated[str, typer.Argument(help="The server to replace, such as server-3.")],
     host: Annotated[
@@ -64,11 +85,12 @@ def replace_server(
     """Prepare a server directory for a new machine. Starting it retires the old one for good."""
     from layerfair.admin.health import fetch_status
     from layerfair.admin.settings import fetch_configured_settings
+    from layerfair.client.errors import AuthenticationError
     from layerfair.cluster.maintenance import replace_machine
     from layerfair.cluster.provisioning import Deployment
 
     deployment, status, round_settings = Deployment(directory), None, None
-    deployment.load_server_configs()  # Names a mistyped directory, instead of its missing kit.
+    configs = deployment.load_server_configs()  # Names a mistyped directory, not its missing kit.
     if cancel:
         if host is not None:
             raise typer.BadParameter("--cancel takes no --host")
@@ -79,8 +101,10 @@ def replace_server(
             status = fetch_status(session)
             round_settings = fetch_configured_settings(session)
     except LayerfairError as error:
+        _check_single_server_is_stopped(configs, directory, host)
+        problem = "refuses the kit" if isinstance(error, AuthenticationError) else "does not answer"
         typer.echo(
-            "The deployment does not answer, so compare [rounds] and [[servers]] in the new "
+            f"The deployment {problem}, so compare [rounds] and [[servers]] in the new "
             f"directory's layerfair.toml with the machines' files: {str(error).splitlines()[0]}",
             err=True,
         )

@@ -66,6 +66,7 @@ def _is_discarded(version: int, status: Mapping[str, Any]) -> bool:
         ranges.append((rollback["version"] + 1, rollback["new_version"] - 1))
     if (first_version := status.get("replacement_version") or 0) <= status["published_version"]:
         ranges.append((0, first_version - 1))
+    ranges.append((0, (status.get("published_replacement_version") or 0) - 1))
     return any(first <= version <= last for first, last in ranges)
 
 

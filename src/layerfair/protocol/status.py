@@ -123,6 +123,8 @@ class Status(_Document):
     """The SHA-256 of the published version's safetensors file."""
     replacement_version: int | None = None
     """The latest version, published or pending, with which an administrator replaced the model."""
+    published_replacement_version: int | None = None
+    """The latest such version that is published. Absent from servers before 0.4."""
     committed_version: int
     open_round: int
     update_count: int
@@ -133,7 +135,7 @@ class Status(_Document):
     discarded_versions: tuple[tuple[int, int], ...] = ()
     """Inclusive ranges of the current model's versions that restores and rollbacks discarded."""
     restores: tuple[tuple[int, int], ...] = ()
-    """(version, restored version) of the last 100 restores and rollbacks, oldest first."""
+    """(version, restored version) of the restores and rollbacks, oldest first."""
     move: Move | None = None
     """A move in progress. Its state is "activated" if an old server forwarded this request."""
     lost_rounds: tuple[tuple[int, int], ...] = ()

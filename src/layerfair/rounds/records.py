@@ -28,7 +28,6 @@ from layerfair.storage.layout import ObjectReference, StoredModel
 T = TypeVar("T")
 # Bounds the records that every download reads, for models that are nearly all frozen.
 _MAX_STEP_COUNT = 64
-_MAX_RESTORE_COUNT = 100
 # A server refuses an unknown field, so one that is added within a format is written only if set.
 _OMITTED_IF_EMPTY = Field(exclude_if=not_)
 
@@ -104,11 +103,11 @@ class Published:
     blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3
     restores: Annotated[tuple[tuple[int, int], ...], _OMITTED_IF_EMPTY] = ()
-    """(version, restored version) of the latest restores and rollbacks, oldest first."""
+    """(version, restored version) of the restores and rollbacks, oldest first."""
 
     def append_restore(self, version: int, restored_version: int) -> tuple[tuple[int, int], ...]:
         """Return the `restores` of `version`, which has the weights of `restored_version`."""
-        return (*self.restores, (version, restored_version))[-_MAX_RESTORE_COUNT:]
+        return (*self.restores, (version, restored_version))
 
     def list_discarded_ranges(self) -> tuple[tuple[int, int], ...]:
         """Return `discarded_versions`, except those that a later rollback has recovered."""

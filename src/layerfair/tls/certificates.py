@@ -21,6 +21,7 @@ from layerfair._support.files import replace_file
 from layerfair.errors import ConfigurationError
 
 AUTHORITY_VALIDITY_DAYS = 30 * 365
+LOOPBACK_NAMES = ("localhost", "127.0.0.1", "::1")
 SERVER_VALIDITY_DAYS = 825  # The longest that macOS and iOS accept from a private CA.
 CLOCK_SKEW_ALLOWANCE = timedelta(days=7)
 EXPIRY_WARNING_PERIOD = timedelta(days=60)
@@ -110,7 +111,7 @@ def _build_alternative_name(host: str) -> x509.GeneralName:
 def issue_identity(authority: Authority, host: str) -> bytes:
     """Return a new certificate for `host` followed by its private key, in PEM format."""
     key = ec.generate_private_key(ec.SECP256R1())
-    hosts = dict.fromkeys([host, "localhost", "127.0.0.1", "::1"])
+    hosts = dict.fromkeys([host, *LOOPBACK_NAMES])
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     issuer_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(
         authority.private_key.public_key()

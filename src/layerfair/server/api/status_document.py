@@ -115,6 +115,7 @@ def build_status(
         discarded_versions=state.published.list_discarded_ranges(),
         restores=state.published.restores,
         replacement_version=state.replacement_version or state.open_round.schema_version or None,
+        published_replacement_version=state.published.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),
         lost_rounds=get_archive(snapshot).lost_rounds,
         is_accepting_updates=not storage_reasons and not state.is_sealed,
