@@ -23,6 +23,8 @@ from layerfair.admin.kits import fetch_member_list
 from layerfair.admin.session import AdminSession
 from layerfair.admin.settings import patch_settings
 from layerfair.backup.manifest import open_backup
+from layerfair.client import Transport
+from layerfair.client.state import StateFile, get_state_directory, get_user_state_directory
 from layerfair.cluster.provisioning import Deployment
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.protocol.kit import hash_credential, load_kit
@@ -431,3 +433,30 @@ def test_restore_does_not_revive_the_kit_that_running_servers_refuse(cluster, tm
         assert api.request("GET", "/v1/status").status == 200
         api.kit = load_kit(cluster.admin_kit)
         assert api.request("GET", "/v1/status").status == 401
+
+
+def test_rehearsal_is_refused_at_the_old_address_after_the_moved_directory_is_renamed(
+    cluster, tmp_path
+):
+    saved = take_backup(cluster, tmp_path / "backup")
+    with ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        moved.wait_until_ready()
+        cluster.close()
+        moved.admin_kit.rename(tmp_path / "renamed")
+        with pytest.raises(ConfigurationError, match=f"{moved.servers[0].url} still runs"):
+            provision(saved, cluster.directory, tmp_path / "new")
+
+
+def test_rehearsal_revokes_no_server_for_kits_that_share_its_state(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    directory = get_state_directory(load_kit(cluster.admin_kit), get_user_state_directory())
+    with StateFile(directory).edit(120) as state:  # As a read-only kit leaves it after a move.
+        state["revoked_serials"] = ["1"]
+    take_backup(cluster, saved := tmp_path / "backup")
+    with restore_cluster(cluster, saved, tmp_path / "rehearsal", server_count=1) as rehearsal:
+        run_command(rehearsal.admin_kit, "cluster", "wait")
+        with Transport(rehearsal.admin_kit) as transport:
+            serial = read_serial(cluster.servers[0].config.identity_path)
+            assert transport.pool.revoked_serials == {"1", f"{serial:x}"}
+    run_command(cluster.admin_kit, "member", "revoke", "member-001")

@@ -198,3 +198,19 @@ def test_recovered_version_is_not_discarded_after_many_rollbacks(tmp_path):
             assert admin.request("POST", path, body).status < 300
             version = member.fetch_model(version).version
         assert admin.get_json("/v1/status")["discarded_versions"] == [[4, 4]]
+
+
+def test_undoing_a_rollback_after_a_restore_replaces_its_release(cluster, tmp_path):
+    member = connect_members(cluster)[0]
+    good = [member.complete_round() for _ in range(2)][-1]
+    for arguments in (("pin", 2), ("release", 2), ("rollback", 1)):
+        run_command(cluster.admin_kit, "model", *arguments)
+    member.put_evaluation(member.fetch_model(2))
+    member.wait_for_report(3)
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored") as restored:
+        member.put_evaluation(model := member.fetch_model())
+        run_command(restored.admin_kit, "model", "rollback", 2)
+        member.fetch_model(model.version)
+        assert member.get_json("/v1/releases/latest")["digest"] == good.digest

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 import psutil
 from support.backups import restore_cluster
-from support.cluster import start_cluster
+from support.cluster import copy_deployment, start_cluster
 from support.commands import run_command
 from support.known_issues import check_promise, mark_known_issue
 from support.moves import finish_move, prepare_move
@@ -15,6 +15,7 @@ from support.raw_api import RawApi, connect_members
 from support.released import extract_release, open_released_cluster
 
 from layerfair.cluster.local import LocalCluster
+from layerfair.tls.certificates import read_serial
 
 
 @mark_known_issue("nothing tells a running deployment that its backup was restored")
@@ -120,3 +121,15 @@ def test_last_server_of_the_previous_release_answers_503_before_it_exits(tmp_pat
             process.resume()
     assert statuses <= {500, 503}
     check_promise(statuses == {503}, f"the old server answered {statuses}")
+
+
+@mark_known_issue("only the servers and the newer directory know of that certificate")
+def test_offline_replacement_from_an_older_copy_revokes_the_previous_machine(tmp_path):
+    with closing(start_cluster(tmp_path / "stopped", server_count=3)) as cluster:
+        copies = [copy_deployment(cluster, tmp_path / name) for name in ("current", "older")]
+        for deployment in copies:
+            arguments = ("server-3", "--directory", deployment.directory, "--timeout", 0)
+            run_command(None, "cluster", "replace", *arguments)
+    previous, latest = (deployment.load_server_configs()[2] for deployment in copies)
+    serial = f"{read_serial(previous.identity_path):x}"
+    check_promise(serial in latest.address.revoked_serials, f"certificate {serial} stays valid")

@@ -4,11 +4,14 @@ import errno
 import os
 import shutil
 import uuid
+from contextlib import ExitStack
 
 import pytest
+from safetensors.numpy import save_file
 from support.cluster import create_small_weights, start_cluster, wait_until
 from support.commands import run_command
 from support.members import create_large_weights
+from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi, connect_members
 from support.volumes import mount_volume
 
@@ -145,3 +148,17 @@ def test_single_server_that_starts_on_a_full_disk_waits_for_space(tmp_path):
         (volume.get_directory() / "filler").unlink()
         cluster.wait_until_ready()
         assert member.complete_round().version == version + 1
+
+
+def test_move_keeps_the_reserve_of_a_replaced_model_free(tmp_path):
+    limits = Limits(reserved_disk_bytes=RESERVED_BYTES)
+    save_file(create_large_weights(2_000_000), tmp_path / "large.safetensors")
+    with start_cluster(tmp_path / "cluster", limits=limits) as cluster, ExitStack() as stack:
+        run_command(cluster.admin_kit, "model", "replace", tmp_path / "large.safetensors")
+        (server,) = (target := prepare_move(stack, cluster, tmp_path / "moved", 1)).servers
+        server.wipe()
+        mount_volume(server, tmp_path / "image", size="64M")  # The reserve is 72 MB.
+        server.start()
+        wait_until(
+            lambda: "Free disk space" in finish_move(target, "--timeout", 5, expected_code=1), 180
+        )

@@ -8,7 +8,7 @@ from support.cluster import copy_deployment, start_cluster, wait_until
 from support.commands import run_command
 from support.metadata_cluster import read_value, start_servers, use_metadata_server
 
-from layerfair.admin.health import _find_problem
+from layerfair.admin.health import _find_pending_replacement, _find_problem, fetch_status
 from layerfair.admin.session import open_session
 from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import replace_machine
@@ -89,3 +89,29 @@ def test_wait_names_the_server_that_a_replacement_waits_for(tmp_path):
             url = cluster.servers[0].url
             wait_until(lambda: "server-2 is " in (_find_problem(session, url) or ""), 120)
             wait_until(lambda: "If it runs, its log" in (_find_problem(session, url) or ""), 120)
+
+
+def test_replacement_from_an_older_copy_does_not_join_with_a_used_generation(tmp_path):
+    with start_cluster(tmp_path / "running", server_count=3) as cluster, ExitStack() as stack:
+        current, older = (copy_deployment(cluster, tmp_path / name) for name in ("new", "old"))
+        reservations = reserve_free_blocks(2)
+        for deployment, port in zip((current, older), reservations, strict=True):
+            stack.enter_context(reservations[port])
+            config = replace_machine(deployment, "server-3", f"127.0.0.1:{port}")
+            cluster.servers.append(LocalServer(config, tmp_path / f"{port}.log"))
+        original, first, second = cluster.servers[2:]
+        original.kill()
+        first.start()
+        first.wait_until_ready(180)
+        with open_session(older.admin_kit, 120) as session:
+            wait_until(lambda: fetch_status(session).servers[2].url == first.url, 120)
+            assert second.url in (_find_pending_replacement(session, fetch_status(session)) or "")
+        second.start()
+        wait_until(lambda: not second.is_running(), 180)
+        assert "Prepare this directory again" in second.log_path.read_text()
+
+        arguments = ("server-3", "--directory", older.directory, "--timeout", 120)
+        run_command(None, "cluster", "replace", *arguments)
+        second.start()
+        second.wait_until_ready(180)
+        wait_until(lambda: not first.is_running(), 180)

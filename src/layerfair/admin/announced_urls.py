@@ -44,7 +44,10 @@ def check_announced_urls(
     """Raise if `servers` reuse an earlier URL while `old_servers` or a successor of `kit` run."""
     old_urls = tuple(server.url for server in old_servers)
     successors = list_linked_kits(kit, includes_predecessors=False)[1:]
-    for urls in dict.fromkeys([old_urls, *(successor.server_urls for successor in successors)]):
+    url_lists = [old_urls, *(successor.server_urls for successor in successors)]
+    # No link reaches a successor whose directory was renamed.
+    url_lists.append(tuple(sorted(announced_urls.difference(*url_lists))))
+    for urls in dict.fromkeys(url_lists):
         new_urls = {url for s in servers if s.url not in urls for url in _list_certified_urls(s)}
         reused_urls = sorted(new_urls.intersection(announced_urls).difference(urls))
         # The empty servers of an unfinished move run too, but are not ready.

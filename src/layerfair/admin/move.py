@@ -13,6 +13,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
 
 from layerfair._support.files import create_directory
 from layerfair._support.quorum import get_minority_count
@@ -39,14 +40,17 @@ from layerfair.client.transport import Transport
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.maintenance import check_deployment_id
 from layerfair.cluster.provisioning import Deployment, stage_deployment
+from layerfair.compute.disk_reserve import get_round_bytes
 from layerfair.config import ServerAddress
 from layerfair.coordinator.bootstrap import BootstrapFile
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.protocol.kit import Kit, generate_credential, hash_credential, load_kit, write_kit
 from layerfair.protocol.moves import Move, MoveState, derive_move_id
-from layerfair.rounds.records import get_archive
+from layerfair.rounds import keys
+from layerfair.rounds.records import get_archive, list_records
 from layerfair.storage.layout import ObjectReference
+from layerfair.tensors import ModelSchema
 from layerfair.tls.certificates import read_serial
 
 _SOURCE_ID_FILE_NAME = "source-id"  # The old deployment's ID. 0.3 did not write it.
@@ -216,16 +220,19 @@ class _Copier:
 
     def _copy_objects(self) -> tuple[CopiedSnapshot, int]:
         """Copy what the new servers lack of a new snapshot. Also return the number of bytes."""
-        sizes = []
+        sizes, query = [], {}
 
         def select_objects(manifest: Manifest) -> list[ObjectReference]:
+            if schemas := list_records(manifest.build_snapshot(), keys.SCHEMAS, ModelSchema):
+                query["round_bytes"] = str(get_round_bytes(schemas[-1]))
             loaded_ids = set(self.target.get("/move/progress")["object_ids"])
             return [r for r in manifest.objects if r.object_id not in loaded_ids]
 
         def copy_object(reference: ObjectReference) -> None:
             path = self.spool_directory / Path(get_object_name(reference)).name
             digest = self.snapshots.download_object(reference, path)
-            self._upload_body(f"/move/objects/{reference.object_id}?digest={digest}", path)
+            parameters = urlencode({"digest": digest, **query})
+            self._upload_body(f"/move/objects/{reference.object_id}?{parameters}", path)
             path.unlink()
             sizes.append(reference.size)
 

@@ -67,7 +67,15 @@ class Transport:
         is_same_kit = state.get("kit_urls") == list(self.kit.server_urls)
         urls = list(filter(is_server_url, state.get("server_urls", ()))) if is_same_kit else []
         self.pool = ServerPool(urls or self.kit.server_urls, context, self.kit.member_index)
-        self.pool.revoked_serials = frozenset(state.get("revoked_serials", ()))
+        self._serials_key = "revoked_serials"
+        if self.kit.member_id is None and not self.state_directory.is_relative_to(
+            self.kit.directory
+        ):
+            # The operator's kits share this state, and a rehearsal revokes the running servers.
+            self._serials_key += f" {' '.join(sorted(self.kit.server_urls))}"
+        self.pool.revoked_serials = frozenset(
+            [*state.get("revoked_serials", ()), *state.get(self._serials_key, ())]
+        )
         # Servers close a connection that has presented no credential after one response.
         self.pool.probe_headers = {"Authorization": f"Bearer {self.kit.credential}"}
         # The administrator's commands must keep addressing the old deployment during a move.
@@ -216,7 +224,7 @@ class Transport:
                 urls = sorted(self.pool.urls)
                 state.update(kit_urls=list(self.kit.server_urls), server_urls=urls)
             if serials := self.pool.revoked_serials:
-                state["revoked_serials"] = sorted(serials.union(state.get("revoked_serials", ())))
+                state[self._serials_key] = sorted(serials.union(state.get(self._serials_key, ())))
         self._has_unsaved_urls = self._has_unsaved_serials = False
 
     def close(self) -> None:

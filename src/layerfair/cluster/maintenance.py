@@ -272,7 +272,8 @@ def record_joined_machines(deployment: Deployment, status: Status) -> None:
         if any(item.configured_servers[index].generation < server.generation for item in configs):
             with _lock_deployment(deployment):
                 configs = deployment.load_server_configs()
-                if (address := configs[index].address).generation == server.generation:
+                address = configs[index].address
+                if (address.generation, address.url) == (server.generation, server.url):
                     _write_confirmed_address(configs, address)
 
 

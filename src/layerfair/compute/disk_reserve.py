@@ -15,16 +15,21 @@ def get_reserved_bytes(config: ServerConfig, schema: ModelSchema) -> int:
     A round writes a model, a step and a direction as up to k shards, and the first two as files.
     It also writes the step's payloads, and may have to rebuild its base model.
     """
-    return _compute_reserve(config, _get_model_size(schema), get_row_size(schema, "float32"))
+    return config.limits.reserved_disk_bytes + get_round_bytes(schema)
+
+
+def get_round_bytes(schema: ModelSchema) -> int:
+    """Return the part of the reserve that depends on the model."""
+    return _compute_round_bytes(_get_model_size(schema), get_row_size(schema, "float32"))
 
 
 def estimate_reserved_bytes(config: ServerConfig, file_size: int) -> int:
     """Return the reserve of a float32 model file whose schema is not known yet."""
-    return _compute_reserve(config, file_size, file_size)
+    return config.limits.reserved_disk_bytes + _compute_round_bytes(file_size, file_size)
 
 
-def _compute_reserve(config: ServerConfig, model_size: int, row_size: int) -> int:
-    return config.limits.reserved_disk_bytes + 3 * model_size + 5 * row_size
+def _compute_round_bytes(model_size: int, row_size: int) -> int:
+    return 3 * model_size + 5 * row_size
 
 
 def get_candidate_bytes(schema: ModelSchema) -> int:

@@ -1,7 +1,7 @@
 """Commits a replacement machine's generation, which retires its predecessor for good."""
 
 import shlex
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from layerfair._support.files import replace_file
@@ -76,6 +76,18 @@ def _check_other_generations(peers: Peers, committed: Mapping[str, int]) -> None
             )
 
 
+def _check_generation_is_unique(address: ServerAddress, committed: Iterable[ServerAddress]) -> None:
+    """Two machines with one generation would remove each other's etcd member in turn."""
+    for other in committed:
+        is_same_generation = (other.name, other.generation) == (address.name, address.generation)
+        if is_same_generation and other.url != address.url:
+            raise ConfigurationError(
+                f"generation {address.generation} of {address.name} is the machine at {other.url}. "
+                f"Prepare this directory again with `layerfair cluster replace {address.name}`, "
+                "while the deployment answers that command"
+            )
+
+
 async def announce_machine(
     config: ServerConfig, peers: Peers, store: EtcdStore, has_previous_disk: bool
 ) -> None:
@@ -85,6 +97,8 @@ async def announce_machine(
         return
     state = await etcd_cluster.read_cluster_state(store)
     peers.learn_addresses(state.addresses)
+    if not has_previous_disk:
+        _check_generation_is_unique(address, state.addresses)
     committed = {item.name: item.generation for item in state.addresses}
     if address.generation > committed.get(address.name, 0):
         if not has_previous_disk:

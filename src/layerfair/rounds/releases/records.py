@@ -35,6 +35,12 @@ class Release:
     candidate_number: int | None = None
     is_single_version: bool = False
     """Whether its candidate was `version` itself, or an average that `is_single_version`."""
+    is_restored_rollback: Annotated[bool, Field(exclude_if=not_)] = False
+    """Whether its origin was "rollback" before the restore of a backup renumbered it."""
+
+    @property
+    def is_from_rollback(self) -> bool:
+        return self.origin == "rollback" or self.is_restored_rollback
 
 
 @dataclass(frozen=True)

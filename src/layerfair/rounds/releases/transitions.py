@@ -171,7 +171,11 @@ class ReleaseChange:
             if origin == "administrator":
                 self._advance_absence_margin(source.version, last_candidate)
         else:  # Members find their local tensors for a restored release by this number.
-            release = replace(release, candidate_number=source.candidate_number)
+            release = replace(
+                release,
+                candidate_number=source.candidate_number,
+                is_restored_rollback=origin == "backup" and source.is_from_rollback,
+            )
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(release, tuple(evaluations), missing_ids)
         if last_known is not None:
@@ -336,9 +340,7 @@ def discard_later_versions(
     current = change.releases.current
     published = get_record(change.snapshot, keys.PUBLISHED, Published)
     # A rollback to a discarded version undoes the rollback that made the release.
-    is_undone = (
-        current and current.origin == "rollback" and published.is_discarded(retained.version)
-    )
+    is_undone = current and current.is_from_rollback and published.is_discarded(retained.version)
     if is_automatic and current and (current.version > retained.version or is_undone):
         return change.add_release(retained, evaluations, "rollback", reason)
     change.releases = replace(change.releases, recommended_candidate=None, restore_round=None)

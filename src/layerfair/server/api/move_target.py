@@ -71,6 +71,9 @@ async def get_progress(request: web.Request) -> web.Response:
 async def put_object(request: web.Request) -> web.Response:
     node, _ = _authenticate_request(request)
     object_id = parse_token("object_id", request.match_info["object_id"])
+    reserved_bytes = node.reserved_bytes  # Until it opens, this server has version 0's schema.
+    if (round_bytes := request.query.get("round_bytes", "")).isdecimal():
+        reserved_bytes = node.config.limits.reserved_disk_bytes + int(round_bytes)
     received_hash = hashlib.sha256()  # The command of 0.3 sends no digest.
     with tempfile.TemporaryFile(dir=node.scratch.root) as file:
         while block := await asyncio.wait_for(request.content.readany(), BODY_TIMEOUT_SECONDS):
@@ -81,7 +84,7 @@ async def put_object(request: web.Request) -> web.Response:
         digest = request.query.get("digest") or received_hash.hexdigest()
         # Without the reserve, the new servers would refuse every upload after the activation.
         await restoration.load_object(
-            file, reference, digest, node.metadata, node.network, node.reserved_bytes
+            file, reference, digest, node.metadata, node.network, reserved_bytes
         )
     return web.Response(status=204)
 
