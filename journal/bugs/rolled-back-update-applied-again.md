@@ -13,7 +13,7 @@
 - **Also:** a member's smoothed loss starts again after a loss on a discarded version, which had given it 9 times the
   others' priority. The step size keeps what it adapted in discarded rounds.
 - **Cost:** An honest member that leaves after a discarded round has no history until it returns, because nothing tells
-  its update from the faulty one. State of format 3 does not say when an update was applied, so a restore to a version
-  before the upgrade drops all history from before it.
+  its update from the faulty one. State of format 3 does not say when an update was applied, so an upgrade
+  [recovers that](restore-after-upgrade-drops-all-history.md) from the round records.
   Restarting the smoothed loss [costs the late member](../fairness-comparison.md#falls-beyond-noise) of `digits-5-join-300` about 0.5 points.
 - **Test:** `tests/aggregation/test_discarded_updates.py`.

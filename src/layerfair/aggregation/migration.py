@@ -71,7 +71,7 @@ def _convert_format_2(fields: dict[str, Any]) -> dict[str, Any]:
 
 
 def _convert_format_3(fields: dict[str, Any]) -> dict[str, Any]:
-    # Any version so far may have applied a stored update.
+    # Any version so far may have applied a stored update. Readers lower this bound if they can.
     version = fields.get("version", 0)
     member_ids = sorted({*fields.get("update_norms", {}), *fields.get("losses", {})})
     return _remove_fields(fields, "buffer_norms") | {

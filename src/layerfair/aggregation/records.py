@@ -248,6 +248,11 @@ class AggregatorState:
             )
 
     @property
+    def has_migrated_history(self) -> bool:
+        """Whether each `applied_version` is only an upper bound. Rounds record `version_norms`."""
+        return bool(self.history) and not self.version_norms
+
+    @property
     def stored_member_ids(self) -> tuple[str, ...]:
         """Members whose last committed update must be kept."""
         return tuple(sorted(self.history))

@@ -9,6 +9,7 @@ from layerfair._support.serialization import encode_json
 from layerfair._support.text import format_count
 from layerfair.aggregation import RoundOutcome, RoundPlan
 from layerfair.aggregation.settings import POLICY_VERSION
+from layerfair.archive.lookup import RoundLookup
 from layerfair.compute.assembly import get_step_file_size
 from layerfair.compute.driver import RoundJob
 from layerfair.compute.messages import AssembleResult, RoundObjects, StepDescription
@@ -21,6 +22,7 @@ from layerfair.coordinator.closed_round import (
     read_closed_round,
 )
 from layerfair.coordinator.fenced_term import Term
+from layerfair.coordinator.history_migration import recover_applied_versions
 from layerfair.coordinator.restore_effects import plan_restore_effects
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
@@ -59,13 +61,13 @@ class _ComputedRound:
 
 
 async def publish_closed_round(
-    term: Term, job: RoundJob, state: RoundState, state_snapshot: Snapshot
+    term: Term, lookup: RoundLookup, job: RoundJob, state: RoundState, state_snapshot: Snapshot
 ) -> None:
     """Compute the closed round, store its objects and commit its publication.
 
     Nothing is agreed before the final transaction, so any coordinator may start over.
     """
-    computed = await _compute_round(term, job, state)
+    computed = await _compute_round(term, lookup, job, state)
     closed, checkpoint = computed.closed, _advance_checkpoint(computed)
     encoded, objects = encode_json(checkpoint), _create_objects(term, computed)
     checkpoint_reference = create_reference("checkpoint", len(encoded))
@@ -103,9 +105,15 @@ async def publish_closed_round(
             )
 
 
-async def _compute_round(term: Term, job: RoundJob, state: RoundState) -> _ComputedRound:
+async def _compute_round(
+    term: Term, lookup: RoundLookup, job: RoundJob, state: RoundState
+) -> _ComputedRound:
     started_at = time.monotonic()
     closed = await read_closed_round(term, state)
+    checkpoint = await recover_applied_versions(
+        lookup, term.network, closed.checkpoint, state.published
+    )
+    closed = replace(closed, checkpoint=checkpoint)
     read_at = time.monotonic()
     plan = plan_closed_round(closed.record, closed.checkpoint, closed.updates)
     base = await _read_base_model(term, state, plan)

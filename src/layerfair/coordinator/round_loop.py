@@ -211,7 +211,7 @@ class Coordinator:
         job.timings["precompute"] = time.monotonic() - started_at
         self.term.is_publishing = True
         try:
-            publication = publish_closed_round(self.term, job, state, state_snapshot)
+            publication = publish_closed_round(self.term, self._lookup, job, state, state_snapshot)
             await get_first_result([publication, self._watch_servers(job)])
             self._attempts.end_series(time.monotonic(), job.server_indexes)
             self.term.loss_counts.clear()

@@ -53,4 +53,17 @@ def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
         raise InvalidModelError(f"cannot load aggregator checkpoint {path}: {error}") from error
     if header.format_version == 1:
         header = replace(header, settings=migrate_settings(header.settings))
+    if header.state.has_migrated_history:
+        header = replace(header, state=_bound_applied_versions(header.state, header.max_staleness))
     return header, arrays
+
+
+def _bound_applied_versions(state: AggregatorState, max_staleness: int) -> AggregatorState:
+    """Lower each `applied_version` by `max_staleness`, which is constant for an aggregator."""
+    history = dict(state.history)
+    for member_id, stored in state.history.items():
+        bound = min(stored.applied_version, stored.base_version + 1 + max_staleness)
+        # Earlier releases kept some updates of discarded rounds. Their bound stays.
+        if not any(stored.base_version < first <= bound for first, _ in state.discarded_versions):
+            history[member_id] = replace(stored, applied_version=bound)
+    return replace(state, history=history)
