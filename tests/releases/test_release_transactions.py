@@ -69,7 +69,7 @@ async def test_decision_omits_no_acknowledged_evaluation(store):
 async def test_no_release_gets_a_number_that_a_restore_would_reuse(store):
     await store.commit(Transaction(puts={keys.OPEN_ROUND: encode_json(OpenRound(10, 0))}))
     backup = await store.read(keys.build_range(""))
-    restore = transitions.renumber_releases(backup, transitions.SKIPPED_VERSION_COUNT, now=0)
+    restore = transitions.renumber_releases(backup, transitions.SKIPPED_VERSION_COUNT, 0, {})
     first_number = decode_json(Releases, restore.puts[keys.RELEASES]).next_release_number
     releases = Releases(next_release_number=first_number - 2)
     await store.commit(Transaction(puts={keys.RELEASES: encode_json(releases)}))

@@ -118,19 +118,26 @@ class Checker:
         assert_equal(actual, dict.fromkeys(actual) | expected, f"metrics at {self.history.version}")
 
     def check_candidate(self, report):
-        """A decision is asynchronous, so its last known scores are those of any recent state."""
+        """Each side has the scores up to its own version."""
+        self.candidates[report["number"]] = self.check_side(report, "candidate", report["version"])
+        if number := report["release_number"]:
+            release = self.admin.get_json(f"/v1/releases/{number}")
+            self.check_side(report, "release", release["version"])
+
+    def check_side(self, report, side, version):
+        """A decision is asynchronous, so it may have seen the late evaluations up to any time."""
         pairs = self.history.candidate_evaluations[report["number"]]
-        attempts = []
-        for earlier in self.history.list_states(since=report["version"]):
-            sides = {
-                side: ReferenceReport({k: p[side] for k, p in pairs.items() if side in p}, earlier)
-                for side in ("candidate", "release")
-            }
-            expected = sides["candidate"].summarize_model()
-            release = {"release": sides["release"].summarize_model()} if report["release"] else {}
-            attempts.append((list_differences(report, expected | release), expected))
-        differences, self.candidates[report["number"]] = min(attempts, key=lambda a: len(a[0]))
-        assert not differences, "\n".join([f"candidate {report['reason']}", *differences])
+        evaluations = {key: pair[side] for key, pair in pairs.items()}
+        actual = report["release"] if side == "release" else report
+        attempts = [
+            ReferenceReport(evaluations, earlier).summarize_model()
+            for earlier in self.history.list_states(version, since=report["version"])
+        ]
+        expected = min(attempts, key=lambda attempt: len(list_differences(actual, attempt)))
+        assert_equal(
+            actual, expected, f"{side} in candidate {report['number']}: {report['reason']}"
+        )
+        return expected
 
     def check_releases(self):
         status = self.admin.get_json("/v1/status")["releases"]

@@ -94,14 +94,14 @@ class ScoreHistory:
             for key in self.members
         }
 
-    def list_states(self, since):
-        """Return each result that `list_evaluations` has had for a version from `since` on."""
+    def list_states(self, version, since):
+        """Return the evaluations of `version` and its ancestors at each time from `since` on."""
         states, arrived = [], set()
+        evaluations = self.list_evaluations(self.list_lineage(version))
         for latest_version, *key in self.arrivals:
             for is_included in (False, True):
                 arrived |= {tuple(key)} if is_included else set()
                 if latest_version >= since:
-                    evaluations = self.list_evaluations(self.list_lineage(latest_version))
                     states.append(
                         {
                             member_id: [e for e in items if (e["version"], member_id) in arrived]

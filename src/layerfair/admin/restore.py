@@ -44,6 +44,7 @@ from layerfair.backup.manifest import (
 )
 from layerfair.backup.renumbering import compute_min_first_version, renumber_rounds
 from layerfair.backup.restoration import RESTORE_DIRECTORY_NAME
+from layerfair.backup.version_scores import collect_version_scores
 from layerfair.client.errors import ApiError
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import (
@@ -63,6 +64,8 @@ from layerfair.rounds.records import (
     apply_overrides,
     get_record,
 )
+from layerfair.rounds.releases.records import get_releases
+from layerfair.storage.layout import ObjectReference
 from layerfair.tls.certificates import load_authority
 
 logger = logging.getLogger(__name__)
@@ -120,7 +123,18 @@ def _write_renumbered_backup(
     if reference := get_record(snapshot, keys.PUBLISHED, Published).checkpoint:
         checkpoint = decode_json(Checkpoint, backup.get_verified_path(reference).read_bytes())
     configured = RoundSettings(**manifest.configured_settings)
-    renumbering = renumber_rounds(snapshot, checkpoint, configured, first_version, time.time())
+
+    def read_segment(reference: ObjectReference) -> bytes | None:
+        is_stored = reference in manifest.objects
+        return backup.get_verified_path(reference).read_bytes() if is_stored else None
+
+    scores = {
+        version: collect_version_scores(snapshot, read_segment, version)
+        for version in get_releases(snapshot).list_compared_versions()
+    }
+    renumbering = renumber_rounds(
+        snapshot, checkpoint, configured, first_version, time.time(), scores
+    )
     details = {"version": manifest.published_version, "new_version": first_version}
     change, origin = Change(Transaction(), details), Origin(uuid.uuid4().hex, None)
     values = {

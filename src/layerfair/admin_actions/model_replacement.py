@@ -11,9 +11,13 @@ from layerfair.admin_actions.round_control import refuse_during_replacement, set
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.last_known import LastKnown
+from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.records import OpenRound, Replacement, get_record, get_revisions
-from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange
+from layerfair.rounds.releases.transitions import (
+    CHANGE_RANGES,
+    ReleaseChange,
+    check_candidate_scores,
+)
 from layerfair.storage.catalog import Intent
 from layerfair.storage.layout import StoredModel
 from layerfair.tensors import ModelSchema
@@ -73,7 +77,7 @@ def request_replacement(
     schema: ModelSchema,
     intent: Intent,
     best_version: int | None,
-    last_known: LastKnown,
+    last_known: LastKnownByVersion,
 ) -> Action:
     """Make the open round close at once and publish `model`, which `intent` has made durable.
 
@@ -108,6 +112,7 @@ def request_replacement(
             "frozen_tensor_count": sum(tensor.is_frozen for tensor in schema.tensors),
             "trainable_layer_count": sum(not layer.is_buffer for layer in schema.layers),
         }
+        check_candidate_scores(snapshot, last_known)
         change = ReleaseChange(snapshot, now, last_known)
         change.close_candidate("withdrawn", "an administrator replaced the model")
         transaction = Transaction(revisions, puts).merge(change.build_transaction())

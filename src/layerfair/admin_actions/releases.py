@@ -8,10 +8,14 @@ from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.last_known import LastKnown
+from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.records import Published, StoredEvaluation, get_record, get_revisions
 from layerfair.rounds.releases.records import CandidateResults, Release
-from layerfair.rounds.releases.transitions import CHANGE_RANGES, ReleaseChange
+from layerfair.rounds.releases.transitions import (
+    CHANGE_RANGES,
+    ReleaseChange,
+    check_candidate_scores,
+)
 
 
 def _describe_release(release: Release) -> dict[str, object]:
@@ -22,7 +26,7 @@ def release_version(
     version: int,
     evaluations: Sequence[StoredEvaluation],
     earlier_scores: LastKnown,
-    last_known: LastKnown,
+    last_known: LastKnownByVersion,
 ) -> Action:
     """Release `version`, with a report of its `evaluations` and the others' `earlier_scores`.
 
@@ -31,6 +35,7 @@ def release_version(
     version_key = keys.build_key(keys.VERSIONS, version)
 
     def plan_change(snapshot: Snapshot) -> Change:
+        check_candidate_scores(snapshot, last_known)
         change, reason = (
             ReleaseChange(snapshot, time.time(), last_known),
             f"an administrator released version {version}",
@@ -43,10 +48,11 @@ def release_version(
     return Action("model.release", {"version": version}, [*CHANGE_RANGES, version_key], plan_change)
 
 
-def release_candidate(number: int, last_known: LastKnown) -> Action:
+def release_candidate(number: int, last_known: LastKnownByVersion) -> Action:
     results_key = keys.build_key(keys.CANDIDATE_RESULTS, number)
 
     def plan_change(snapshot: Snapshot) -> Change:
+        check_candidate_scores(snapshot, last_known)
         change = ReleaseChange(snapshot, time.time(), last_known)
         published = get_record(snapshot, keys.PUBLISHED, Published)
         candidate = change.releases.find_recommended_candidate(published)

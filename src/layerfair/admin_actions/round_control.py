@@ -10,7 +10,7 @@ from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.last_known import LastKnown
+from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
     LiveSettings,
@@ -28,6 +28,7 @@ from layerfair.rounds.records import (
 from layerfair.rounds.releases.transitions import (
     CHANGE_RANGES,
     ReleaseChange,
+    check_candidate_scores,
 )
 
 
@@ -136,7 +137,7 @@ def refuse_during_replacement(snapshot: Snapshot) -> None:
         )
 
 
-def request_rollback(version: int, last_known: LastKnown) -> Action:
+def request_rollback(version: int, last_known: LastKnownByVersion) -> Action:
     """Make the open round close at once and republish the weights of `version`.
 
     The release changes only with the publication, because `reject_round` can still cancel it.
@@ -167,6 +168,7 @@ def request_rollback(version: int, last_known: LastKnown) -> Action:
                 "`layerfair model replace` with that file",
             )
         details = {"version": version, "new_version": open_round.number}
+        check_candidate_scores(snapshot, last_known)
         change = ReleaseChange(snapshot, time.time(), last_known)
         change.close_candidate("withdrawn", "an administrator rolled training back")
         change.cancel_restore()

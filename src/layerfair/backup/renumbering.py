@@ -17,7 +17,7 @@ from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.discarded_versions import join_ranges
-from layerfair.rounds.last_known import collect_last_known, find_lineage_version
+from layerfair.rounds.last_known import LastKnownByVersion, collect_last_known, find_lineage_version
 from layerfair.rounds.records import (
     ArchiveSegment,
     Checkpoint,
@@ -64,6 +64,7 @@ def renumber_rounds(
     configured: RoundSettings,
     first_version: int,
     now: float,
+    last_known: LastKnownByVersion,
 ) -> Renumbering:
     """Make the published weights `first_version`, whose round is published but not committed."""
     published = get_record(snapshot, keys.PUBLISHED, Published)
@@ -108,7 +109,7 @@ def renumber_rounds(
         keys.ARCHIVE: encode_json(replace(archive, segments=(*archive.segments, segment))),
         **list_version_records(restored),
     }
-    releases = renumber_releases(snapshot, offset, now)
+    releases = renumber_releases(snapshot, offset, now, last_known)
     deleted_prefixes = tuple(releases.delete_prefixes)
     values = {key: value for key, value in values.items() if not key.startswith(deleted_prefixes)}
     values |= releases.puts

@@ -6,7 +6,7 @@ import time
 from dataclasses import dataclass
 
 from layerfair._support.task_failures import NextWork
-from layerfair.archive.last_known_lookup import read_last_known
+from layerfair.archive.last_known_lookup import read_candidate_scores
 from layerfair.archive.lookup import RoundLookup
 from layerfair.coordinator.candidates import wait_for_release_change
 from layerfair.coordinator.fenced_term import Term
@@ -50,9 +50,11 @@ class CandidateDecider:
 
     async def _try_decision(self, state: RoundState, state_snapshot: Snapshot) -> bool:
         """Return False if a concurrent change prevented the decision."""
-        last_known = await read_last_known(self.lookup, self.term.network)
+        last_known = await read_candidate_scores(self.lookup, self.term.network)
         details = await self.term.metadata.read(*CHANGE_RANGES)
         change = ReleaseChange(details, time.time(), last_known)
+        if change.releases.list_compared_versions() - last_known.keys():
+            return False
         if (transaction := await asyncio.to_thread(plan_decision, state, change)) is None:
             return True
         revisions = get_revisions(state_snapshot, keys.RELEASES, *keys.SETTINGS_KEYS)

@@ -1,7 +1,7 @@
 """Each member's latest scores of the versions that are neither discarded nor replaced."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import dropwhile, islice
 from operator import attrgetter
 
@@ -24,6 +24,7 @@ from layerfair.rounds.records import (
 )
 
 LastKnown = Mapping[str, LastKnownScores | None]
+LastKnownByVersion = Mapping[int, LastKnown]
 # More than accept evaluations by default. Of older ones, only each member's latest counts late.
 _TRACKED_VERSION_COUNT = 48
 _UNKNOWN_COUNT = -1
@@ -182,18 +183,31 @@ class ScoreLineage:
     """
 
     def __init__(
-        self, snapshot: Snapshot, published: Published, restored: CommittedRound | None = None
+        self,
+        snapshot: Snapshot,
+        published: Published,
+        restored: CommittedRound | None = None,
+        *,
+        last_version: int | None = None,
     ) -> None:
-        """`snapshot` has `list_score_ranges`. `restored` is the round that `published` restores."""
+        """`snapshot` has `list_score_ranges`. `restored` is the round that `published` restores.
+
+        A committed `last_version` selects the scores up to that version instead. The ranges are
+        then those of `last_version + 1`, and `restored` is its round if that is archived.
+        """
+        if last_version is not None:
+            published = replace(published, version=last_version + 1)
         self._snapshot, self._published, version = snapshot, published, published.version
-        record = find_record(snapshot, keys.build_key(keys.ROUNDS, version), RoundRecord)
+        self._last_version, round_key = last_version, keys.build_key(keys.ROUNDS, version)
+        record = find_record(snapshot, round_key, RoundRecord) if last_version is None else None
         publication = record.publication if record else None
         schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
         self._first_version = schema_version if schema_version <= version else 0
         self._min_trusted_version = 0
         self._restored = restored
         parent = publication.restored_version if publication else None
-        if (lineage_version := find_lineage_version(snapshot, version)) < version:
+        lineage_version = find_lineage_version(snapshot, version)
+        if lineage_version < version or last_version is not None:
             parent = version - 1
             if lineage_version > published.lineage_version:  # It may lack what that discarded.
                 self._min_trusted_version = lineage_version
@@ -258,7 +272,15 @@ class ScoreLineage:
         # An evaluation can arrive between the last commit and the archiving of its version.
         watermark = get_archive(self._snapshot).watermark
         tracked = {n for n in (*self._counts, published.version) if not watermark or n > watermark}
-        covered_ids = {e.member_id for e in latest if e.version in tracked} & inherited.keys()
+        covered_ids = {e.member_id for e in latest if e.version in tracked}
+        if self._last_version is not None:
+            # An evaluation that is no longer the latest may have followed the latest failure.
+            covered_ids |= {
+                entry.member_id
+                for entry in list_records(self._snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
+                if entry.version > self._last_version or published.is_discarded(entry.version)
+            }
+        covered_ids &= inherited.keys()
         return [
             e for e in latest if e.version < published.version and e.member_id not in covered_ids
         ]

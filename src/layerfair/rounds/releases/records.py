@@ -113,6 +113,11 @@ class Releases:
         candidate = self.recommended_candidate
         return None if candidate and candidate.is_discarded(published) else candidate
 
+    def list_compared_versions(self) -> set[int]:
+        """Return the versions of the open candidate and of the release that it is compared with."""
+        candidate = self.open_candidate
+        return {item.version for item in (candidate, candidate and candidate.release) if item}
+
     def list_files(self) -> list[StoredModel]:
         """Return the models and steps that must stay stored."""
         candidates = list(filter(None, (self.open_candidate, self.recommended_candidate)))
@@ -144,6 +149,10 @@ class CandidateResults:
     missing_member_ids: tuple[str, ...]
     last_known: dict[str, LastKnownScores | None] | None = None
     """As in a round's `Commitment`. None before format version 4."""
+    release_last_known: Annotated[dict[str, LastKnownScores | None], Field(exclude_if=not_)] = (
+        field(default_factory=dict)
+    )
+    """The entries that replace those of `last_known` in the scores of the candidate's release."""
 
 
 @dataclass(frozen=True)

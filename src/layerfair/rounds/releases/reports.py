@@ -147,7 +147,7 @@ class CandidateReporter:
         self._release_scores = _Scores(
             release_digest,
             (pair.release for pair in pairs),
-            results.last_known,
+            None if results.last_known is None else results.last_known | results.release_last_known,
             is_first_report=False,
         )
 

@@ -23,8 +23,7 @@ from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
 from layerfair.rounds.last_known import (
     LastKnown,
-    apply_evaluations,
-    collect_last_known,
+    LastKnownByVersion,
     select_needed_scores,
 )
 from layerfair.rounds.records import (
@@ -37,7 +36,6 @@ from layerfair.rounds.records import (
     append_step,
     get_record,
     get_revisions,
-    list_evaluations,
     list_records,
 )
 from layerfair.rounds.releases.records import (
@@ -91,14 +89,24 @@ def collect_results(snapshot: Snapshot, candidate: Candidate) -> CandidateResult
     return CandidateResults(candidate, pairs, missing_ids)
 
 
+class CandidateChangedError(Exception):
+    """A candidate has opened since the last known scores were read. The caller must retry."""
+
+
+def check_candidate_scores(snapshot: Snapshot, last_known: LastKnownByVersion) -> None:
+    """Raise CandidateChangedError unless `last_known` has the versions of the open candidate."""
+    if missing_versions := get_releases(snapshot).list_compared_versions() - last_known.keys():
+        raise CandidateChangedError(f"last_known lacks the versions {sorted(missing_versions)}")
+
+
 @dataclass
 class ReleaseChange:
     """Collects edits of a snapshot of `CHANGE_RANGES` into one transaction."""
 
     snapshot: Snapshot
     now: float
-    last_known: LastKnown
-    """The scores up to the latest version, for the report of the open candidate."""
+    last_known: LastKnownByVersion
+    """The scores up to each of `list_compared_versions`, for the report of the open candidate."""
     _results: dict[str, bytes] = field(default_factory=dict)
     _has_closed_candidate: bool = False
 
@@ -119,10 +127,20 @@ class ReleaseChange:
         candidate = replace(candidate, outcome=outcome, reason=reason, decided_at=self.now)
         key = keys.build_key(keys.CANDIDATE_RESULTS, candidate.number)
         results = collect_results(self.snapshot, candidate)
-        last_known = self._select_last_known(self.last_known, [p.candidate for p in results.pairs])
-        if candidate.release:  # An evaluation of the release may lack other scores.
-            evaluations = [pair.release for pair in results.pairs if pair.release]
-            last_known |= self._select_last_known(self.last_known, evaluations)
+        last_known = self._select_last_known(
+            self.last_known.get(candidate.version, {}), [pair.candidate for pair in results.pairs]
+        )
+        if candidate.release:
+            release_scores = dict.fromkeys(last_known) | self._select_last_known(
+                self.last_known.get(candidate.release.version, {}),
+                [pair.release for pair in results.pairs if pair.release],
+            )
+            differences = {
+                member_id: scores
+                for member_id, scores in release_scores.items()
+                if scores != last_known.get(member_id)
+            }
+            results = replace(results, release_last_known=differences)
         self._results[key] = encode_json(replace(results, last_known=last_known))
         self._has_closed_candidate = True
         self.releases = replace(self.releases, open_candidate=None, last_candidate=candidate)
@@ -318,7 +336,8 @@ def _apply_decision(
     if decision.outcome == "won" and is_automatic:
         pairs = collect_results(change.snapshot, candidate).pairs
         evaluations = [pair.candidate for pair in pairs]
-        change.add_release(candidate, evaluations, "comparison", decision.reason, change.last_known)
+        last_known = change.last_known[candidate.version]
+        change.add_release(candidate, evaluations, "comparison", decision.reason, last_known)
     elif decision.outcome == "won":
         change.releases = replace(change.releases, recommended_candidate=candidate)
         change.decision_state = reset_comparisons(change.decision_state)
@@ -348,7 +367,9 @@ def discard_later_versions(
     return None
 
 
-def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transaction:
+def renumber_releases(
+    snapshot: Snapshot, offset: int, now: float, last_known: LastKnownByVersion
+) -> Transaction:
     """Skip the numbers that members may hold, and give the backup's release the next one.
 
     The restore skips `offset` versions. A version has at most one candidate, so the first version
@@ -356,9 +377,6 @@ def renumber_releases(snapshot: Snapshot, offset: int, now: float) -> Transactio
     """
     published = get_record(snapshot, keys.PUBLISHED, Published)
     first_version, reason = published.version + offset, "an administrator restored a backup"
-    last_known = apply_evaluations(
-        collect_last_known(snapshot, published), list_evaluations(snapshot, published.version)
-    )
     change = ReleaseChange(snapshot, now, last_known)
     change.close_candidate("withdrawn", reason)
     previous = change.releases = replace(

@@ -2,6 +2,9 @@
 
 import re
 import uuid
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from operator import attrgetter
 from typing import Any, TypeVar
 
@@ -19,13 +22,13 @@ from layerfair.admin_actions.audit import (
 )
 from layerfair.admin_actions.member_settings import change_member_settings
 from layerfair.admin_actions.releases import release_candidate, release_version
-from layerfair.archive.last_known_lookup import read_last_known
+from layerfair.archive.last_known_lookup import read_candidate_scores, read_last_known
 from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential, list_named_credentials
-from layerfair.rounds.last_known import LastKnown
+from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.ranking import find_best_version, list_recent_versions
 from layerfair.rounds.records import (
@@ -43,6 +46,7 @@ from layerfair.rounds.records import (
     list_records,
 )
 from layerfair.rounds.releases.records import Release, get_releases
+from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER, get_origin
@@ -79,6 +83,16 @@ def _parse_origin(request: web.Request) -> Origin:
 async def _apply_action(request: web.Request, action: Action) -> web.Response:
     await apply_action(request.app[NODE].metadata, action, _parse_origin(request))
     return web.Response(status=204)
+
+
+async def _apply_release_action(
+    node: Node, create_action: Callable[[LastKnownByVersion], Action], origin: Origin
+) -> None:
+    """Apply an action that withdraws the open candidate, with the scores for its report."""
+    while True:
+        action = create_action(await read_candidate_scores(node.lookup, node.network))
+        with suppress(CandidateChangedError):
+            return await apply_action(node.metadata, action, origin)
 
 
 def _get_version(request: web.Request) -> int:
@@ -281,7 +295,7 @@ async def _read_scores(node: Node, version: int) -> tuple[tuple[StoredEvaluation
         return (), {}
     if commitment := source.record.commitment:
         return source.evaluations, commitment.last_known
-    return source.evaluations, await read_last_known(node.lookup, node.network)
+    return source.evaluations, await read_last_known(node.lookup, node.network, version)
 
 
 async def _export_weights(
@@ -301,14 +315,14 @@ async def _export_weights(
 @routes.post("/v1/admin/releases")
 async def add_release(request: web.Request) -> web.Response:
     node, body = request.app[NODE], await _read_body(request, documents.ReleaseRequest)
-    last_known = await read_last_known(node.lookup, node.network)
     if body.version is not None and body.candidate is None:
-        action = release_version(body.version, *await _read_scores(node, body.version), last_known)
+        scores = await _read_scores(node, body.version)
+        create_action = partial(release_version, body.version, *scores)
     elif body.candidate is not None and body.version is None:
-        action = release_candidate(body.candidate, last_known)
+        create_action = partial(release_candidate, body.candidate)
     else:
         raise RequestError("invalid_request", "the body needs either version or candidate")
-    await apply_action(node.metadata, action, origin := _parse_origin(request))
+    await _apply_release_action(node, create_action, origin := _parse_origin(request))
     return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
 
 
@@ -335,8 +349,9 @@ async def request_rollback(request: web.Request) -> web.Response:
             "invalid_request", "request_id is required, so that a retry does not roll back twice"
         )
     body = await _read_body(request, documents.Rollback)
-    last_known = await read_last_known(request.app[NODE].lookup, request.app[NODE].network)
-    return await _apply_action(request, round_control.request_rollback(body.version, last_known))
+    create_action = partial(round_control.request_rollback, body.version)
+    await _apply_release_action(request.app[NODE], create_action, _parse_origin(request))
+    return web.Response(status=204)
 
 
 @routes.post("/v1/admin/rounds/{closed_round}/reject")

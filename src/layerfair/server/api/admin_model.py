@@ -18,12 +18,13 @@ from layerfair.admin_actions.model_replacement import (
     import_replacement,
     request_replacement,
 )
-from layerfair.archive.last_known_lookup import read_last_known
+from layerfair.archive.last_known_lookup import read_candidate_scores
 from layerfair.backup.manifest import compute_file_digest
 from layerfair.compute.disk_reserve import estimate_reserved_bytes, get_reserved_bytes
 from layerfair.errors import RequestError
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
+from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token, read_versions
 from layerfair.server.node import NODE, Node
@@ -97,7 +98,7 @@ async def _store_model(
         arguments = [upload_digest, asdict(options)]
         while True:
             best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
-            last_known = await read_last_known(node.lookup, node.network)
+            last_known = await read_candidate_scores(node.lookup, node.network)
             action = request_replacement(arguments, model, schema, intent, best_version, last_known)
-            with suppress(VersionExpiredError):
+            with suppress(VersionExpiredError, CandidateChangedError):
                 return await apply_action(node.metadata, action, origin)
