@@ -10,5 +10,5 @@
   operator deletes that file. With all servers present, one with the latest log starts, since two confirmed disks otherwise both wait.
 - **Rejected:** Waiting only if a present peer has a later log. That peer can be confirmed too, and need not take part in the election.
 - **Cost:** If a rebooted server appears and is lost before any quorum, `--confirm-disk` needs a second step. So does stopping an unproven voter.
-- **Limit:** The protection needs that file, which a disk without a free inode cannot store.
+- **Later:** The file [could fail to be stored](unproven-peer-marker-not-stored.md).
 - **Test:** `tests/supervisor/test_disk_proofs_at_start.py`, `test_confirmed_disk_waits_for_an_absent_unproven_voter`.

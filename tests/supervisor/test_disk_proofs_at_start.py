@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import shutil
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from support.metadata_cluster import (
     restore_disk,
     retry_until,
     start_servers,
+    use_metadata_server,
     wait_for_log,
     wait_until_recorded,
     write_unrecorded_value,
@@ -30,6 +32,7 @@ from support.metadata_cluster import (
 )
 
 from layerfair._support import files
+from layerfair.supervisor.disk_check import BARRIER_TIMEOUT_SECONDS
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
 from layerfair.supervisor.peers import Peers
@@ -40,6 +43,51 @@ import runpy, sys, time
 from layerfair.supervisor import service
 service.save_disk_version = lambda *arguments: time.sleep(15)
 sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
+"""
+STALL_WRITE = """
+import time
+from layerfair.supervisor import disk_check, service
+save = {function}
+def save_and_stall(config, *arguments):
+    result = save(config, *arguments)
+    if {condition}:
+        print("the write has stalled", flush=True)
+        while not (config.directory / "resume").exists():
+            time.sleep(0.05)
+    return result
+{function} = save_and_stall
+"""
+STALL_BEFORE_DECISION = STALL_WRITE.format(
+    function="disk_check.save_unproven_peers",
+    condition="[report.is_disk_proven for report in arguments[1].values()] == [True, True]",
+)
+STALL_AFTER_DECISION = STALL_WRITE.format(function="service.save_disk_version", condition="True")
+SKIP_BARRIER_TIMEOUT = "disk_check.BARRIER_TIMEOUT_SECONDS = 0"
+STALL_AFTER_PROMOTION = """
+import asyncio
+from layerfair.supervisor.service import _Supervisor
+_Supervisor._record_unverified_positions = lambda *arguments: asyncio.Event().wait()
+"""
+REFUSE_MARKERS = """
+def refuse_marker(event, arguments):
+    if event in {events} and "unproven-peer" in str(arguments):
+        raise OSError(28, "No space left on device")
+sys.addaudithook(refuse_marker)
+"""
+STALL_COMPARISONS = """
+import asyncio
+from layerfair.supervisor import scrub
+async def stall_comparison(*arguments):
+    print("the comparison has stalled", flush=True)
+    await asyncio.Event().wait()
+scrub.compare_with_peers = stall_comparison
+"""
+BLOCK_CLIENT_PORTS = """
+from layerfair.errors import UnavailableError
+from layerfair.supervisor.peers import Peers
+def refuse_connection(*arguments):
+    raise UnavailableError("etcd_client_port is blocked")
+Peers.connect_to_server = refuse_connection
 """
 
 
@@ -163,12 +211,16 @@ async def test_rebooted_disk_with_every_recorded_write_starts(start_metadata_clu
     assert await read_value(c) == b"2"
 
 
-async def is_disk_proven(server):
+async def fetch_report(server):
     peers = Peers(server.config)
     try:
-        report = await peers._fetch_report(server.config.address)
+        return await peers._fetch_report(server.config.address)
     finally:
         await peers.close()
+
+
+async def is_disk_proven(server):
+    report = await fetch_report(server)
     return report and report.is_disk_proven
 
 
@@ -304,3 +356,191 @@ async def test_confirmed_disk_waits_for_an_absent_unproven_voter(
     else:
         a.resume()
     assert [await read_value(server) for server in (b, c)] == [b"2"] * 2
+
+
+def start_with_patch(server, script):
+    """The server's next start is unpatched again."""
+    run_server = "sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')"
+    use_metadata_server(server)
+    server.command[1:2] = ["-c", f"import runpy, sys\n{script}\n{run_server}"]
+    server.start()
+    use_metadata_server(server)
+
+
+async def write_and_revert(reverted, intact):
+    """Both servers acknowledge version 2 and lose power, and only `intact` keeps it."""
+    for server in (servers := [reverted, intact]):
+        server.kill()
+        use_metadata_server(server)
+        server.command[1:2] = ["-c", POSTPONE_RECORDS]
+    await start_servers(servers)
+    copy_directory = copy_disk(reverted)
+    await write_value(intact, b"2")
+    for server in servers:
+        server.kill()
+        use_metadata_server(server)
+        PositionCopies(server.config).memory_path.unlink()
+    restore_disk(reverted, copy_directory)
+
+
+async def assert_waits_without_etcd(server, expected_reason):
+    async def has_logged_reason():
+        report = await fetch_report(server)
+        assert not (report and report.is_etcd_running)
+        return expected_reason in server.log_path.read_text()
+
+    await retry_until(has_logged_reason)
+    deadline = time.monotonic() + BARRIER_TIMEOUT_SECONDS + 1
+    while time.monotonic() < deadline:
+        await has_logged_reason()
+        await asyncio.sleep(0.2)
+
+
+async def start_without_etcd(server):
+    async def has_checked_disk():
+        report = await fetch_report(server)
+        return report and report.is_disk_proven is not None
+
+    prevent_etcd_start(server)
+    server.start()
+    use_metadata_server(server)
+    await retry_until(has_checked_disk)
+
+
+async def assert_restart_recovers_write(intact, servers):
+    intact.kill()
+    intact.start()
+    assert [await read_value(server) for server in servers] == [b"2"] * len(servers)
+
+
+@pytest.mark.parametrize(
+    ("script", "waiting_index"),
+    [(STALL_BEFORE_DECISION, 2), (STALL_AFTER_DECISION, 0)],
+    ids=["before", "after"],
+)
+async def test_disk_that_stalls_around_its_decision_elects_no_reverted_one(
+    start_metadata_cluster, script, waiting_index
+):
+    async def has_decided(server):
+        report = await fetch_report(server)
+        is_waiting = "may have lost its last writes" in server.log_path.read_text()
+        return is_waiting or (report and report.is_etcd_running)
+
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    await pause_at_same_entry(servers)
+    for server in servers:
+        server.kill()
+    PositionCopies(c.config).memory_path.unlink()
+    await asyncio.gather(start_without_etcd(a), start_without_etcd(b))
+    start_with_patch(c, script + SKIP_BARRIER_TIMEOUT)
+    await wait_for_log(c, "the write has stalled")
+    await write_and_revert(a, b)
+    await start_without_etcd(b)
+    a.start()
+    await retry_until(lambda: has_decided(a))
+    (c.config.directory / "resume").touch()
+    await assert_waits_without_etcd(servers[waiting_index], "must form a majority first")
+    await assert_restart_recovers_write(b, servers)
+
+
+async def test_disk_that_was_just_promoted_elects_no_reverted_one(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.wipe()
+    start_with_patch(c, STALL_AFTER_PROMOTION)
+    await wait_for_log(c, "promoted to voter")
+    c.kill()
+    assert not read_record(c).is_voter
+    PositionCopies(c.config).memory_path.unlink()
+    await write_and_revert(a, b)
+    await start_without_etcd(b)
+    a.start(), c.start()
+    await assert_waits_without_etcd(c, "must form a majority first")
+    await assert_restart_recovers_write(b, servers)
+
+
+async def rejoin_as_learner(server):
+    """Return once the learner has caught up. It requests no promotion."""
+    server.wipe()
+    server.command[1:2] = ["-c", POSTPONE_RECORDS]
+    server.start()
+    use_metadata_server(server)
+    async with connect_to_member(server) as member:
+        await retry_until(member.gateway.read_status)
+
+
+async def test_disk_that_is_reverted_to_before_its_promotion_waits(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    await rejoin_as_learner(a)
+    copy_directory = copy_disk(a)
+    a.kill()
+    start_with_patch(a, STALL_AFTER_PROMOTION)
+    await wait_for_log(a, "promoted to voter")
+    await read_value(c)
+    c.kill()
+    await write_value(b, b"2")
+    a.kill(), b.kill()
+    restore_disk(a, copy_directory)
+    copies = PositionCopies(a.config)
+    copies.memory_path.unlink(), copies.directory_path.unlink()
+    await start_without_etcd(b)
+    a.start(), c.start()
+    await assert_waits_without_etcd(a, "must form a majority first")
+    await assert_restart_recovers_write(b, servers)
+
+
+async def test_reboot_of_all_servers_during_a_rejoin_needs_no_operator(start_metadata_cluster):
+    servers = (await start_metadata_cluster(3)).servers
+    await rejoin_as_learner(servers[2])
+    reboot_servers(servers)
+    assert [await read_value(server) for server in servers] == [b"1"] * 3
+
+
+async def test_unproven_peer_is_marked_without_a_free_inode(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.kill()
+    PositionCopies(c.config).memory_path.unlink()
+    await write_and_revert(a, b)
+    await start_without_etcd(b)
+    start_with_patch(c, REFUSE_MARKERS.format(events=["open"]))
+    a.start()
+    await asyncio.to_thread(wait_until, lambda: has_etcd_member(a))
+    a.pause()
+    b.kill(), c.kill()
+    for server in (b, c):
+        run_command(None, "server", server.config.directory, "--confirm-disk")
+        server.start()
+    await assert_waits_without_etcd(c, "server-1 no longer answers")
+    a.resume()
+    assert [await read_value(server) for server in servers] == [b"2"] * 3
+
+
+async def test_reverted_disk_waits_for_a_peer_that_cannot_mark_it(start_metadata_cluster):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.kill()
+    PositionCopies(c.config).memory_path.unlink()
+    await write_and_revert(a, b)
+    start_with_patch(c, REFUSE_MARKERS.format(events=["open", "os.link"]))
+    a.start(), b.start()
+    await assert_waits_without_etcd(a, "server-3 has not stored that fact")
+    await assert_restart_recovers_write(c, servers)
+
+
+async def test_rebooted_disk_waits_for_an_unverified_voter_with_a_blocked_port(
+    start_metadata_cluster,
+):
+    a, b, c = servers = (await start_metadata_cluster(3)).servers
+    for server in reversed(servers):
+        server.kill()
+    start_with_patch(b, STALL_COMPARISONS)
+    a.command[1:2] = ["-c", POSTPONE_RECORDS]
+    a.start()
+    await wait_for_log(b, "the comparison has stalled")
+    copy_directory = copy_disk(a)
+    async with connect_to_member(b) as member:
+        await retry_until(member.read)
+    a.kill()
+    restore_disk(a, copy_directory)
+    PositionCopies(a.config).memory_path.unlink()
+    await start_without_etcd(c)
+    start_with_patch(a, BLOCK_CLIENT_PORTS)
+    await assert_waits_without_etcd(a, "must form a majority first")

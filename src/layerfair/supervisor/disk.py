@@ -64,8 +64,13 @@ class DiskRecord(BaseModel):
         """True until a founding member has reached its first quorum."""
         return self.position == Position()
 
+    @property
+    def may_be_voter(self) -> bool:
+        """A learner advances `position` before it requests its promotion."""
+        return self.is_voter or self.position.sequence > 0
 
-def _get_record_path(config: ServerConfig) -> Path:
+
+def get_record_path(config: ServerConfig) -> Path:
     return config.metadata_directory / "record.json"
 
 
@@ -78,7 +83,7 @@ def save_record(config: ServerConfig, record: DiskRecord) -> None:
 
     A torn write fails the checksum, which makes the server rejoin.
     """
-    path, content = _get_record_path(config), add_checksum(record.model_dump_json().encode())
+    path, content = get_record_path(config), add_checksum(record.model_dump_json().encode())
     try:
         replace_file(path, content)
     except OSError as error:
@@ -95,7 +100,7 @@ def read_record(config: ServerConfig) -> DiskRecord | None:
 
     Raises ConfigurationError if another deployment or a newer release wrote it.
     """
-    if (file := read_json_file(path := _get_record_path(config))) is None:
+    if (file := read_json_file(path := get_record_path(config))) is None:
         return None
     if not file.is_verified and set(json.loads(file.content)) != _FIELDS_BEFORE_CHECKSUMS:
         return None
@@ -131,7 +136,7 @@ def discard_disk(config: ServerConfig) -> None:
     if not config.metadata_directory.exists():
         return
     if _get_discarded_directory(config).exists():
-        delete_file(_get_record_path(config))
+        delete_file(get_record_path(config))
         shutil.rmtree(config.metadata_directory)
     else:
         config.metadata_directory.rename(_get_discarded_directory(config))

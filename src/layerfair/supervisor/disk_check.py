@@ -24,7 +24,7 @@ from layerfair.supervisor.etcd_process import get_database_path, get_etcd_direct
 from layerfair.supervisor.file_scrub import find_database_damage
 from layerfair.supervisor.local_disk import LocalDisk
 from layerfair.supervisor.peers import PeerReport, Peers
-from layerfair.supervisor.raft_log import read_log_end
+from layerfair.supervisor.raft_log import delete_unused_log, read_log_end
 from layerfair.supervisor.unproven_peers import describe_absent_unproven_peers, save_unproven_peers
 from layerfair.supervisor.waiting import RETRY_DELAY_SECONDS, WaitLog
 
@@ -34,6 +34,7 @@ BARRIER_TIMEOUT_SECONDS = 6.0
 """How long enough running peers get to form a quorum without this server."""
 
 _Rank = tuple[bool, tuple[int, int], str]
+_LOWEST_RANK: _Rank = False, (0, 0), ""
 
 
 def find_rollback(record: DiskRecord, reports: Iterable[PeerReport]) -> str | None:
@@ -52,6 +53,9 @@ async def _check_files(
 ) -> tuple[str | None, bool]:
     """Return a fault, and whether the log may have lost entries that are too recent for one."""
     directory, database_path = get_etcd_directory(config), get_database_path(config)
+    if record.is_founding:
+        with suppress(OSError):  # An unreadable log is reported below.
+            await delete_unused_log(directory)
     if not has_raft_log(config):
         return None if record.is_founding else "the Raft log is missing", False
     try:
@@ -139,7 +143,8 @@ async def _has_latest_log(disk: LocalDisk, peers: Peers, reports: Mapping[str, P
             async with peers.connect_to_server(voter) as store:
                 status = await store.gateway.call("maintenance/status", {})
         except UnavailableError:
-            if reports[voter.name].database_state == "unverified":
+            report = reports[voter.name]
+            if report.database_state == "unverified" and not report.has_reached_quorum:
                 continue  # etcd answers only after its first quorum.
             return False
         if (int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0))) > disk.last_entry:
@@ -155,11 +160,13 @@ def _is_outranked(config: ServerConfig, disk: LocalDisk, reports: Collection[Pee
     needs every vote, including that of the latest log.
     """
     record = disk.record
-    if disk.is_proven or record is None or record.is_rollback_accepted or not record.is_voter:
+    if disk.is_proven or record is None or record.is_rollback_accepted:
         return False
     own_rank = not disk.database_damage, disk.last_entry, config.address.name
+    if not record.may_be_voter:  # No quorum needs it, unless it was reverted after its promotion.
+        own_rank = _LOWEST_RANK
     # A running member is part of that majority, whatever its rank.
-    waiting = [report for report in reports if not report.is_voting]
+    waiting = [report for report in reports if not report.may_be_voting]
     count = len(reports) - len(waiting) + _count_better_disks(own_rank, waiting)
     return count >= get_majority_count(len(config.servers))
 
@@ -172,7 +179,7 @@ def _count_better_disks(rank: _Rank, reports: Iterable[PeerReport]) -> int:
     return sum(
         item.is_disk_proven is not False or _get_rank(item) > rank
         for item in reports
-        if item.has_usable_disk and item.record and item.record.is_voter
+        if item.has_usable_disk and item.record and item.record.may_be_voter
     )
 
 
@@ -182,7 +189,7 @@ def _describe_unproven_voters(config: ServerConfig, reports: Collection[PeerRepo
     names = [
         item.server_name
         for item in reports
-        if item.is_voting
+        if item.may_be_voting
         and item.is_disk_proven is False
         and (
             len(reports) < server_count - 1
@@ -197,17 +204,26 @@ def _describe_unproven_voters(config: ServerConfig, reports: Collection[PeerRepo
     )
 
 
-def _describe_unaware_peers(config: ServerConfig, reports: Iterable[PeerReport]) -> str:
-    """Each waiting peer must have seen this unproven disk. See `unproven_peers`."""
-    for report in reports:
-        is_waiting = report.is_disk_proven is False and not report.is_etcd_running
-        if (
-            is_waiting
-            and report.has_usable_disk
-            and config.address.name in report.unreachable_names
-        ):
-            return f"{report.server_name} does not reach this server's supervisor_port"
-    return ""
+async def _describe_unaware_peers(
+    config: ServerConfig, disk: LocalDisk, peers: Peers, reports: Mapping[str, PeerReport]
+) -> str:
+    """Each waiting peer must have a marker for this unproven disk. See `unproven_peers`."""
+    own_name, names = config.address.name, []
+    for report in reports.values():
+        if report.is_disk_proven is False and not report.is_etcd_running and report.has_usable_disk:
+            if own_name in report.unreachable_names:
+                return f"{report.server_name} does not reach this server's supervisor_port"
+            marked_names = report.marked_peer_names
+            if not (report.is_start_announced or marked_names is None or own_name in marked_names):
+                names.append(report.server_name)
+    if not names or await _has_latest_log(disk, peers, reports):
+        return ""
+    return (
+        f"this disk may have lost its last writes, and {', '.join(names)} has not stored that "
+        "fact. Make its data directory writable or, if this disk was neither damaged nor "
+        "restored from a snapshot or copy, run on this machine: "
+        f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
+    )
 
 
 async def _has_committed_barrier(peers: Peers, reports: Mapping[str, PeerReport]) -> bool:
@@ -288,7 +304,9 @@ async def find_disk_fault(
             has_cluster_run = any(r.record and not r.record.is_founding for r in reports.values())
             disk.is_proven = disk.copies.is_proven(record, is_log_suspect, has_cluster_run)
             if not disk.is_proven or disk.copies.is_confirmed(record):
-                await asyncio.to_thread(save_unproven_peers, config, record, reports)
+                disk.marked_peer_names = await asyncio.to_thread(
+                    save_unproven_peers, config, record, reports
+                )
         fault = disk.get_fault()
         suspicion = fault or (record and find_rollback(record, reports.values()))
         may_have_quorum = len(peers.list_voters(reports)) >= get_majority_count(len(peers.servers))
@@ -315,13 +333,18 @@ async def find_disk_fault(
                     "restored from a snapshot or copy, run on this machine: "
                     f"layerfair server {shlex.quote(str(config.directory))} --confirm-disk"
                 )
-        if not obstacle and record and not has_barrier and disk.copies.is_confirmed(record):
+        is_confirmed = record is not None and disk.copies.is_confirmed(record)
+        if not obstacle and record and not has_barrier and is_confirmed:
             obstacle = _describe_unproven_voters(config, reports.values())
             obstacle = obstacle or describe_absent_unproven_peers(config, record, reports)
             if obstacle and await _has_latest_log(disk, peers, reports):
                 obstacle = ""
         if not (obstacle or disk.is_proven or has_barrier):
-            obstacle = _describe_unaware_peers(config, reports.values())
+            obstacle = await _describe_unaware_peers(config, disk, peers, reports)
+        # A pause or a stalled disk can outdate `reports`. So a start that depends on the peers is
+        # announced first, and decided on reports that were requested after the announcement.
+        is_decision_final = disk.is_start_announced or (disk.is_proven and not is_confirmed)
+        disk.is_start_announced = not obstacle
         if obstacle:
             wait_log.report(obstacle)
             ready_time = time.monotonic()
@@ -334,7 +357,7 @@ async def find_disk_fault(
                 or _is_dispensable(config, disk, reports.values())
             ):
                 timeout = BARRIER_TIMEOUT_SECONDS
-            if time.monotonic() - ready_time >= timeout:
+            if is_decision_final and time.monotonic() - ready_time >= timeout:
                 disk.is_proven = disk.is_proven or has_barrier
                 return None
         await asyncio.sleep(RETRY_DELAY_SECONDS)

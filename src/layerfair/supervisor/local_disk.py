@@ -22,6 +22,9 @@ class LocalDisk:
         """The term and index at which the Raft log ended in the latest check."""
         self.database_damage: str | None = None
         """Kept until the files are discarded, since etcd may rewrite the damaged page."""
+        self.is_start_announced = False
+        """See `PeerReport`, also for `marked_peer_names`."""
+        self.marked_peer_names: tuple[str, ...] = ()
         self._write_lock = asyncio.Lock()
 
     def reload_record(self) -> None:

@@ -96,6 +96,12 @@ class PeerReport(_PeerMessage):
     """As the server's own configuration has it."""
     unreachable_names: tuple[str, ...] = ()
     """The peers that did not answer the server's latest request for their reports."""
+    is_start_announced: bool = False
+    """The server may start etcd without requesting the peers' reports again."""
+    marked_peer_names: tuple[str, ...] | None = None
+    """The peers that `save_unproven_peers` has stored durably."""
+    has_reached_quorum: bool = False
+    """The running etcd process has answered a read, even if its database is unverified."""
 
     @property
     def has_usable_disk(self) -> bool:
@@ -108,6 +114,12 @@ class PeerReport(_PeerMessage):
     @property
     def is_voting(self) -> bool:
         return self.is_etcd_running and self.record is not None and self.record.is_voter
+
+    @property
+    def may_be_voting(self) -> bool:
+        """Unlike `is_voting`, this includes a start or a promotion that is in progress."""
+        is_started = self.is_etcd_running or self.is_start_announced
+        return is_started and self.record is not None and self.record.may_be_voter
 
 
 @asynccontextmanager

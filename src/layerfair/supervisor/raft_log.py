@@ -12,8 +12,10 @@ from typing import NamedTuple
 
 import google_crc32c
 
+from layerfair._support.files import delete_file
+
 _FRAME_HEADER = struct.Struct("<Q")
-_ENTRY_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 4, 5
+_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
 _INDEX_FIELD_BY_RECORD = {_ENTRY_RECORD: 3, _SNAPSHOT_RECORD: 1}
 _TERM_FIELD = 2
 _RECORDS_PER_YIELD = 1000
@@ -96,6 +98,11 @@ class _LogReader:
             for record_type in _INDEX_FIELD_BY_RECORD
         )
 
+    def has_only_header(self) -> bool:
+        """A new log's header ends with a snapshot at index 0. A vote would add a state record."""
+        has_header = _SNAPSHOT_RECORD in self._last_records
+        return has_header and _STATE_RECORD not in self._last_records and not self.get_last_index()
+
     async def read_segment(self, content: bytes) -> bool:
         """Return False at the first invalid record."""
         self.offset = offset = record_count = 0
@@ -146,6 +153,18 @@ async def read_log_end(etcd_directory: Path, read_file: Callable[[Path], bytes])
         if not await reader.read_segment(content := await asyncio.to_thread(read_file, path)):
             break
     return LogEnd(reader.get_last_index(), content, reader.offset, reader.get_last_term())
+
+
+async def delete_unused_log(etcd_directory: Path) -> None:
+    """Delete a log that etcd has created, if it was killed before it stored the member list.
+
+    etcd would resume from that log without any peer, and never start an election.
+    """
+    if len(paths := _list_segments(etcd_directory)) == 1:
+        reader, content = _LogReader(), await asyncio.to_thread(paths[0].read_bytes)
+        is_unused = await reader.read_segment(content) and reader.has_only_header()
+        if is_unused and content.count(0, reader.offset) == len(content) - reader.offset:
+            await asyncio.to_thread(delete_file, paths[0])
 
 
 def is_snapshot_intact(content: bytes) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from layerfair.config import CONFIG_FILE_NAME, ServerConfig
@@ -164,7 +165,12 @@ async def announce_address(
             logger.info("changed the etcd member's URL from %s to %s", member.peer_url, peer_url)
 
 
-async def promote_learner(peers: Peers, local_store: EtcdStore, member_id: int) -> bool:
+async def promote_learner(
+    peers: Peers,
+    local_store: EtcdStore,
+    member_id: int,
+    save_promotion_intent: Callable[[], Awaitable[None]],
+) -> bool:
     """Wait until the local member has caught up and is a voter. False if it is not `member_id`."""
     wait_log = WaitLog("become a voter")
     while True:
@@ -173,6 +179,7 @@ async def promote_learner(peers: Peers, local_store: EtcdStore, member_id: int) 
             if local_member_id != member_id or not is_learner:
                 return local_member_id == member_id
             async with peers.connect_to_voter(await peers.fetch_reports()) as store:
+                await save_promotion_intent()
                 await etcd_cluster.promote_member(store, member_id)
         except UnavailableError as error:
             wait_log.report(error)

@@ -60,6 +60,7 @@ class Scrubber:
         self.file_check = file_check
         self.provenance = provenance
         self.first_verified = asyncio.Event()
+        self.has_reached_quorum = False
         condition.is_blocked, condition.problem = True, ""
 
     async def wait_for_corruption(self) -> Comparison:
@@ -168,6 +169,7 @@ class Scrubber:
         check = self.file_check
         try:
             await self._store.read()
+            self.has_reached_quorum = True
             if await check.is_check_due() and await check.check_file():
                 return Comparison(Outcome.CORRUPT)
             inode, is_trusted = self.provenance.read_inode(), self.database_state == "verified"

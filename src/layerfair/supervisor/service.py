@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 import psutil
@@ -122,6 +123,9 @@ class _Supervisor:
             running_machines=self._list_machines() if self._list_machines else None,
             etcd_peer_url=self._config.address.etcd_peer_url,
             unreachable_names=self._peers.unreachable_names,
+            is_start_announced=self._disk.is_start_announced,
+            marked_peer_names=self._disk.marked_peer_names,
+            has_reached_quorum=scrubber.has_reached_quorum if scrubber else False,
         )
 
     async def record_revision(self, revision: int) -> None:
@@ -137,6 +141,7 @@ class _Supervisor:
                 await self._run_member()
             except OSError as error:  # A full disk, for example, which may be freed.
                 logger.error("cannot run etcd: %s", error)
+            self._disk.is_start_announced = False
             is_stable = time.monotonic() - start_time > STABLE_RUN_SECONDS
             restart_count = 0 if is_stable else restart_count + 1
             await asyncio.sleep(
@@ -308,10 +313,13 @@ class _Supervisor:
         self, store: EtcdStore, record: DiskRecord, scrubber: Scrubber
     ) -> None:
         """Promote the member, then record positions for ever. Returns if etcd must be stopped."""
-        if not record.is_voter and record.member_id is not None:
+        if not record.is_voter and (member_id := record.member_id) is not None:
+            position = Position(record.position.join_revision, record.position.sequence + 1)
+            record = record.model_copy(update={"position": position})  # See `may_be_voter`.
+            save_intent = partial(self._disk.save_record, record)
             try:
                 async with asyncio.timeout(self._promotion_timeout):
-                    is_promoted = await promote_learner(self._peers, store, record.member_id)
+                    is_promoted = await promote_learner(self._peers, store, member_id, save_intent)
             except TimeoutError:
                 # A learner that etcd has stopped once can restart and then never answer.
                 logger.error("the learner did not become a voter in %g s", self._promotion_timeout)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from layerfair._support.files import sync_path
 from layerfair.config import ServerConfig
-from layerfair.supervisor.disk import DiskRecord
+from layerfair.supervisor.disk import DiskRecord, get_record_path
 from layerfair.supervisor.peers import PeerReport
 
 _FILE_PREFIX = "unproven-peer-v1"
@@ -26,13 +26,27 @@ def _get_marker_paths(config: ServerConfig, record: DiskRecord) -> dict[str, Pat
     }
 
 
+def _create_marker(config: ServerConfig, path: Path) -> None:
+    try:
+        path.touch()
+    except OSError:
+        path.hardlink_to(get_record_path(config))  # Needs no free inode.
+    try:
+        sync_path(path.parent)
+    except OSError:
+        path.unlink()  # An existing marker counts as durable.
+        raise
+
+
 def save_unproven_peers(
     config: ServerConfig, record: DiskRecord, reports: Mapping[str, PeerReport]
-) -> None:
+) -> tuple[str, ...]:
+    """Return the names of the peers that have a marker, or no name after an I/O error."""
+    marker_paths = _get_marker_paths(config, record)
     with suppress(OSError):
         existing = set(config.metadata_directory.glob(f"{_FILE_PREFIX}-*"))
         expected = set()
-        for name, path in _get_marker_paths(config, record).items():
+        for name, path in marker_paths.items():
             report = reports.get(name)
             if (
                 (report.has_usable_disk and not report.is_disk_proven)
@@ -43,8 +57,9 @@ def save_unproven_peers(
         for path in existing - expected:
             path.unlink()
         for path in expected - existing:
-            path.touch()
-            sync_path(path.parent)
+            _create_marker(config, path)
+        return tuple(name for name, path in marker_paths.items() if path in expected)
+    return ()
 
 
 def describe_absent_unproven_peers(
