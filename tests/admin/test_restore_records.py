@@ -23,6 +23,7 @@ from layerfair.admin.kits import fetch_member_list
 from layerfair.admin.session import AdminSession
 from layerfair.admin.settings import patch_settings
 from layerfair.backup.manifest import open_backup
+from layerfair.cli.backup import restore_backup
 from layerfair.client import Transport
 from layerfair.client.state import StateFile, get_state_directory, get_user_state_directory
 from layerfair.cluster.provisioning import Deployment
@@ -460,3 +461,17 @@ def test_rehearsal_revokes_no_server_for_kits_that_share_its_state(cluster, tmp_
             serial = read_serial(cluster.servers[0].config.identity_path)
             assert transport.pool.revoked_serials == {"1", f"{serial:x}"}
     run_command(cluster.admin_kit, "member", "revoke", "member-001")
+
+
+def test_restore_from_a_read_only_kit_uses_the_list_of_running_servers(
+    cluster, tmp_path, monkeypatch
+):
+    add_credential(cluster.admin_kit, "former", "administrator")
+    take_backup(cluster, tmp_path / "backup")
+    assert RawApi(cluster.admin_kit).request("DELETE", "/v1/admin/credentials/former").status < 300
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with monkeypatch.context() as context:  # Permission bits do not bind root.
+        context.setattr(os, "access", lambda path, _: path != cluster.admin_kit)
+        restore_backup(tmp_path / "backup", tmp_path / "new", cluster.directory)
+    access_list = json.loads((tmp_path / "new" / "admin" / "roster.json").read_text())
+    assert [credential["name"] for credential in access_list["credentials"]] == ["admin"]

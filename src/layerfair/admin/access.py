@@ -40,7 +40,7 @@ def _write_unless_older(directory: Path, access_list: dict[str, Any]) -> None:
         replace_file(path, json.dumps(access_list).encode(), inherits_owner=True)
 
 
-def save_access_list(session: AdminSession) -> None:
+def save_access_list(session: AdminSession) -> dict[str, Any]:
     """List who has access in the kit, in its original, and in those that succeed them."""
     # `members` gives the list its version, so `credentials` must be read after it.
     members, credentials = session.get("/v1/admin/members"), session.get(CREDENTIALS_PATH)
@@ -51,6 +51,7 @@ def save_access_list(session: AdminSession) -> None:
             _write_unless_older(kit.directory, access_list)
     revoked = (member for member in members["members"] if member["revoked_at"] is not None)
     record_revocations(session, *(member["credential_hash"] for member in revoked))
+    return dict(access_list)
 
 
 def record_before_request(session: AdminSession, *credential_hashes: str) -> None:

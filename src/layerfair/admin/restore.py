@@ -83,6 +83,8 @@ class RestorePlan:
     """The highest version that was ever published, if it is known."""
     is_source_stopped: bool = False
     """No server of the deployment is ready, so this is no rehearsal, and members get the URLs."""
+    live_access_list: AccessList | None = None
+    """What the source's running servers have just reported."""
 
 
 @dataclass(frozen=True)
@@ -165,12 +167,12 @@ def check_source(source: Deployment, backup: Backup) -> None:
         )
 
 
-def refresh_access_list(source: Deployment) -> bool:
-    """Record who has access to the running `source` or its successor. Return whether one is ready.
+def refresh_access_list(plan: RestorePlan) -> RestorePlan:
+    """Record who has access to the running source or its successor, and complete `plan`.
 
     Only the servers know of changes through the HTTP API, or with a kit on another machine.
     """
-    repair_links(source_kit := load_kit(source.admin_kit))
+    repair_links(source_kit := load_kit(plan.source.admin_kit))
     ready_urls: dict[tuple[str, ...], str | None] = {}
     for kit in list_linked_kits(source_kit, includes_predecessors=False):
         if (urls := kit.server_urls) not in ready_urls:
@@ -179,7 +181,10 @@ def refresh_access_list(source: Deployment) -> bool:
             continue
         try:
             with open_session(kit.directory, _ACCESS_LIST_TIMEOUT_SECONDS) as session:
-                save_access_list(session)
+                content = encode_json(save_access_list(session))
+            if kit is source_kit:
+                live_list = decode_json(AccessList, content, is_partial=True)
+                plan = replace(plan, live_access_list=live_list)
             break
         except LayerfairError as error:
             is_refused = isinstance(error, ApiError) and error.code == "unauthenticated"
@@ -193,7 +198,7 @@ def refresh_access_list(source: Deployment) -> bool:
                 kit.directory,
                 str(error).splitlines()[0],
             )
-    return any(ready_urls.values())
+    return replace(plan, is_source_stopped=not any(ready_urls.values()))
 
 
 def provision_restore(directory: Path, backup: Backup, plan: RestorePlan) -> RestoreResult:
@@ -213,7 +218,7 @@ def _write_restore(deployment: Deployment, backup: Backup, plan: RestorePlan) ->
     check_announced_urls(kit, announced_urls, old_servers, servers)
     if plan.is_source_stopped:
         announced_urls |= {server.url for server in servers}
-    access = choose_access(plan.source, snapshot, manifest.published_version)
+    access = choose_access(plan.source, snapshot, manifest.published_version, plan.live_access_list)
     first_version = choose_first_version(
         backup_mark := _create_mark(manifest),
         _list_version_marks(plan.source, kit),

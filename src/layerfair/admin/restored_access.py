@@ -143,10 +143,17 @@ def apply_access_list(
     return values | encode_retired_hashes(*retired_hashes) | access_list.encode_records()
 
 
-def choose_access(source: Deployment, snapshot: Snapshot, published_version: int) -> RestoredAccess:
+def choose_access(
+    source: Deployment,
+    snapshot: Snapshot,
+    published_version: int,
+    live_list: AccessList | None = None,
+) -> RestoredAccess:
     """Take the later of the backup's access list and the kit's, less all recorded revocations."""
     latest = _get_backup_list(snapshot, published_version)
     saved, kit = _read_saved_list(source), load_kit(source.admin_kit)
+    if live_list and live_list.is_later_than(saved):  # A read-only kit has not saved it.
+        saved = live_list
     revoked_hashes = read_record(kit).revoked_hashes.union(
         list_retired_hashes(snapshot), latest.list_revoked_hashes(), saved.list_revoked_hashes()
     )

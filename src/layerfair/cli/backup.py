@@ -106,8 +106,7 @@ def restore_backup(
     with show_progress("Verifying") as on_progress:
         verified = backup.verify_backup(backup_directory, on_progress)
     restore.check_source(source := Deployment(source_directory), verified)
-    is_running = restore.refresh_access_list(source)
-    plan = restore.RestorePlan(source, addresses, last_version, is_source_stopped=not is_running)
+    plan = restore.refresh_access_list(restore.RestorePlan(source, addresses, last_version))
     result = restore.provision_restore(directory, verified, plan)
     typer.echo(
         f"The backup of {_describe_backup(verified.manifest)}, continues as version "
