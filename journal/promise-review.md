@@ -12,7 +12,7 @@ These decisions rest on reading the code, the manual and the bug records of 0.4.
 | 3 | Corrupt files are tolerated, but a damaged value could be returned for a minute. | [Fixed](bugs/corrupt-metadata-spreads.md) by checksums. Lost keys, older values and [flipped revisions](bugs/flipped-revision-acknowledges-lost-update.md) fail the confirmation by a second server. |
 | 4 | Every round has scores, but one before a rollback could have none. | A rollback [waits](bugs/round-before-rollback-has-no-scores.md) up to 10 s. Without a bound, a broken version would stop training. |
 | 5 | Rounds advance with a majority, but one can fail until it is rejected. | Any such failure is a bug, and rejection is the recovery. The guarantees name it. |
-| 6 | A restore revives nothing revoked, but only for changes recorded in one directory. | Fixed for kits on one machine. [Open](bugs/restore-revives-revocation-with-another-kit.md) for the rest. |
+| 6 | A restore revives nothing revoked, but only for changes recorded in one directory. | Fixed for kits on one machine, and while an old server is ready. [Open](bugs/restore-revives-revocation-with-another-kit.md) for the rest. |
 | 7 | Norms are bounded by 2 medians, or by 10. | Both: 2 in the mean update, 10 in the typical norm, layers and buffers. The settings say so. |
 | 8 | Only relaxed members are made worse off, but absent ones are forgotten. | The claim was false. Forgetting is [open](bugs/long-absence-release-falls.md). |
 | 9 | A negated update blocks nothing, but none of three members is relaxed. | The code relaxes none of three. The manual says so. |
