@@ -165,3 +165,39 @@ def test_the_strategies_refuse_weights_that_a_wrapper_changed():
     strategy.configure_train(1, flwr.app.ArrayRecord([np.zeros(4)]), config, grid)
     with pytest.raises(ConfigurationError, match="central differential privacy"):
         strategy.configure_train(2, flwr.app.ArrayRecord([np.ones(4)]), config, grid)
+
+
+@pytest.mark.parametrize(
+    ("read_arrays", "needs_order"),
+    [
+        (lambda record: record.to_numpy_ndarrays(), True),
+        (lambda record: record.to_numpy_ndarrays(keep_input=False), True),
+        (lambda record: record.to_torch_state_dict(), False),
+        (lambda record: (record.to_numpy_ndarrays(), record.to_torch_state_dict()), False),
+        (lambda record: (list(record), record.to_numpy_ndarrays(keep_input=False)), False),
+        (lambda record: (record.to_numpy_ndarrays(), record["a"]), False),
+        (lambda record: (record.to_numpy_ndarrays(), record.items()), False),
+    ],
+)
+def test_an_evaluation_that_reads_named_arrays_by_position_needs_their_order(
+    read_arrays, needs_order
+):
+    app, records = flwr.clientapp.ClientApp(), flwr.app
+
+    @app.evaluate()
+    def evaluate(message, context):
+        read_arrays(message.content["arrays"])
+        metrics = records.MetricRecord({"loss": 0.5, "num-examples": 10})
+        return records.Message(records.RecordDict({"metrics": metrics}), reply_to=message)
+
+    def evaluate_names(names, has_order=False):
+        context = records.Context(0, 0, {}, records.RecordDict(), {})
+        trainer = adapter.clients.create_trainer(app, context, None, has_order)
+        return trainer.evaluate(dict.fromkeys(names, np.zeros(2)), {})[0]
+
+    assert evaluate_names("ab", has_order=True) == evaluate_names("a") == 0.5
+    if needs_order:
+        with pytest.raises(InvalidModelError, match="pass tensor_names"):
+            evaluate_names("ab")
+    else:
+        assert evaluate_names("ab") == 0.5

@@ -1,7 +1,7 @@
 """One interface, on named weights, for Flower's NumPyClient, Client and ClientApp."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import ItemsView, Iterator, KeysView, Mapping
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -125,6 +125,35 @@ class _ClientFunctionApp(Client):
         return recorddict_compat.recorddict_to_evaluateres(reply)
 
 
+class _ObservedRecord(ArrayRecord):
+    """Records whether a ClientApp reads the arrays as a list, and whether it reads their names."""
+
+    is_list_read = False
+    is_name_read = False
+
+    def to_numpy_ndarrays(self, *, keep_input: bool = True) -> list[NDArray[Any]]:
+        is_name_read = self.is_name_read  # Flower's method may read the keys itself.
+        arrays = super().to_numpy_ndarrays(keep_input=keep_input)
+        self.is_list_read, self.is_name_read = True, is_name_read
+        return arrays
+
+    def __getitem__(self, item: str) -> Array:
+        self.is_name_read = True
+        return super().__getitem__(item)
+
+    def __iter__(self) -> Iterator[str]:
+        self.is_name_read = True
+        return super().__iter__()
+
+    def keys(self) -> KeysView[str]:
+        self.is_name_read = True
+        return super().keys()
+
+    def items(self) -> ItemsView[str, Array]:
+        self.is_name_read = True
+        return super().items()
+
+
 @dataclass(frozen=True)
 class MessageTrainer:
     """A ClientApp with decorated functions, which receive the records that FedAvg sends."""
@@ -153,9 +182,16 @@ class MessageTrainer:
         if sort_positional_names(weights):
             arrays = ArrayRecord(list(weights.values()))
         else:
-            arrays = ArrayRecord({name: Array(array) for name, array in weights.items()})
+            record_class = ArrayRecord if self.has_order or len(weights) == 1 else _ObservedRecord
+            arrays = record_class({name: Array(array) for name, array in weights.items()})
         content = RecordDict({"arrays": arrays, "config": ConfigRecord(config)})
-        return _call_app(self.app, self.context, message_type, content)
+        reply = _call_app(self.app, self.context, message_type, content)
+        if isinstance(arrays, _ObservedRecord) and arrays.is_list_read and not arrays.is_name_read:
+            raise InvalidModelError(
+                "the ClientApp reads the arrays as a list, whose order is unknown; pass "
+                f"tensor_names, the published names in that order: {sorted(weights)!s:.300}"
+            )
+        return reply
 
 
 def has_positional_keys(weights: Arrays) -> bool:
