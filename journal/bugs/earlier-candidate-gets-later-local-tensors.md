@@ -3,8 +3,10 @@
 - **Found by:** a model tester of the clients.
 - **Symptom:** Training harmed a pretrained model, so version 0 became the release. It had scored 97.8%, and loaded with 87.4%.
 - **Cause:** Every candidate was compared and saved with the latest local tensors, which the same training had harmed.
-- **Fix:** A candidate with the digest of a restored version, or of one before the loaded one, gets the local tensors with which the member evaluated that version.
+- **Fix:** A candidate with the digest of a restored version, or of one before the loaded one, is also evaluated with the local tensors of that version.
+  The better ones are reported and saved, by the order of metrics that decides releases.
 - **Failed or rejected:** A first attempt covered only earlier versions, and the finder's script still failed: its candidate was the loaded version, a restore.
-  Covering every loaded version would give a member that has just joined its untrained local tensors.
-- **Cost:** None.
-- **Test:** `tests/torch/test_torch_release_tensors.py::test_an_earlier_version_is_compared_with_the_tensors_of_its_evaluation` and the one after it.
+  The second always used the version's tensors. A model tester of that fix then got a release of version 0 with a new head's random values,
+  whose loss was lower than that of the overconfident trained head.
+- **Cost:** One more evaluation of such a candidate, whose reported score is the better of two.
+- **Test:** `tests/torch/test_torch_release_tensors.py::test_an_earlier_version_is_compared_with_the_tensors_of_its_evaluation` and the two after it.

@@ -172,6 +172,17 @@ def test_a_restored_version_is_compared_with_the_tensors_of_its_evaluation(tmp_p
         assert check_release(kit_directory)["own_result"]["accuracy"] == 0.25
 
 
+def test_an_earlier_version_is_compared_with_the_latest_tensors_if_they_are_better(tmp_path):
+    with (
+        create_cluster(tmp_path) as cluster,
+        Client(kit_directory := cluster.member_kits["a"]) as client,
+    ):
+        train_rounds(kit_directory, [0.375, 0.5, 0.625], evaluate_candidates=False)
+        train_rounds(kit_directory, [0.75])
+        assert wait_until(client.fetch_release).version == 2
+        assert check_release(kit_directory)["own_result"]["accuracy"] == 0.75
+
+
 @pytest.mark.parametrize("later_accuracies", [[0.125], [0.125, 0.0625]])
 def test_a_rollback_reverts_the_tensors_that_its_discarded_rounds_trained(
     tmp_path, later_accuracies

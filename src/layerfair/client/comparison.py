@@ -43,7 +43,7 @@ def compare_candidate(
     client: Client, local_model: LocalModel, reporter: ConsoleReporter, loaded_version: int
 ) -> bool:
     """Evaluate the candidate that awaits this member and the release, or return False."""
-    candidate = None
+    candidate = version_tensors = None
     local_weights = release_tensors = local_model.get_local_weights()
     with _log_failure(client):
         if received := client.fetch_candidate():
@@ -54,7 +54,7 @@ def compare_candidate(
             if local_weights and _has_earlier_weights(client, received, loaded_version):
                 directory = client.transport.state_directory
                 saved = find_version_tensors(directory, received.version, received.digest)
-                local_weights = local_model.select_loadable_weights(saved or {}) or local_weights
+                version_tensors = local_model.select_loadable_weights(saved or {})
             save_candidate_tensors(client, received, local_weights)
             candidate = received
     if candidate is None:
@@ -70,7 +70,11 @@ def compare_candidate(
     release = candidate.release
     release_evaluation = evaluate_weights(release, release_tensors) if release else None
     evaluation = evaluate_weights(candidate, local_weights)
+    alternative = evaluate_weights(candidate, version_tensors) if version_tensors else evaluation
     with _log_failure(client), suppress(EvaluationWindowClosedError):
+        if version_tensors and _is_better(alternative, evaluation):
+            save_candidate_tensors(client, candidate, version_tensors)
+            evaluation = alternative
         client.submit_candidate_evaluation(candidate, evaluation, release_evaluation)
     with _log_failure(client, "the local tensors of older candidates are not deleted yet"):
         delete_unused_tensors(client)
@@ -82,6 +86,21 @@ def _has_earlier_weights(client: Client, candidate: Candidate, loaded_version: i
     if candidate.version < loaded_version:
         return True
     return candidate.version in dict(client.get_status().get("restores", ()))
+
+
+def _list_scores(evaluation: Evaluation) -> list[float | None]:
+    """Return the scores in the order in which they decide a release. Higher is better."""
+    metrics, rows = evaluation.metrics or {}, evaluation.confusion_matrix or ()
+    recalls = [row[index] / sum(row) for index, row in enumerate(rows) if sum(row)]
+    balanced_accuracy = sum(recalls) / len(recalls) if recalls else metrics.get("balanced_accuracy")
+    return [metrics.get("auc"), balanced_accuracy, evaluation.accuracy, -(evaluation.loss or 0)]
+
+
+def _is_better(first: Evaluation, second: Evaluation) -> bool:
+    if first.loss is None or second.loss is None:
+        return first.loss is not None
+    pairs = zip(_list_scores(first), _list_scores(second), strict=True)
+    return next((a > b for a, b in pairs if a is not None and b is not None and a != b), False)
 
 
 @contextmanager
