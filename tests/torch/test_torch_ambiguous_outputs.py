@@ -210,6 +210,14 @@ def test_logits_with_a_trained_scale_stay_logits(convert):
     check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
 
 
+@pytest.mark.parametrize("convert", [lambda x: FEATURES, lambda x: (FEATURES + x).tanh()])
+@pytest.mark.parametrize("reduce_terms", [torch.sum, torch.mean])
+def test_a_sum_of_weighted_features_stays_logits(convert, reduce_terms):
+    model = Classifier(1, lambda x: reduce_terms(model.weight * convert(x), 1))
+    model.weight.data.zero_()
+    check_scores(model, [(FEATURES, LABELS)], model(FEATURES).detach())
+
+
 def test_a_tanh_with_a_negative_output_in_any_batch_stays_logits():
     logits = (model := Classifier(1, torch.tanh))(FEATURES).detach()
     is_positive = logits[:, 0] > 0

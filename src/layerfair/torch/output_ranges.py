@@ -130,6 +130,7 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self._ranges: dict[object, _Range | None] = dict.fromkeys(self._parameter_keys, _UNBOUNDED)
         self._coefficient_keys = set(self._parameter_keys)  # Computed from parameters alone.
         self._activation_keys: set[StorageWeakRef] = set()  # From parameters and other tensors.
+        self._term_keys: set[StorageWeakRef] = set()  # `weight * x`, whose sum is a linear layer.
 
     def _track_origin(self, key: StorageWeakRef, input_keys: set[StorageWeakRef]) -> None:
         if input_keys and input_keys <= self._coefficient_keys:
@@ -173,6 +174,7 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
         input_keys = set(map(_get_key, filter(_has_storage, tree_leaves(args))))
         for output in filter(_has_storage, tree_leaves(result)):
             if (key := _get_key(output)) not in input_keys or func._schema.is_mutable:
+                self._term_keys.discard(key)
                 bounds = self._infer_range(name.strip("_"), args, kwargs or {}, output)
                 if key in input_keys and output.nbytes < output.untyped_storage().nbytes():
                     bounds = _merge_ranges([bounds, self._ranges.get(key)])  # A partial write.
@@ -187,6 +189,12 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
             return self.get_range(args[0])
         if not args or not output.numel():
             return None
+        if (
+            name in ("mean", "sum")
+            and _has_storage(args[0])
+            and _get_key(args[0]) in self._term_keys
+        ):
+            return _UNBOUNDED
         first = _merge_ranges(
             [self._get_operand_range(value) for value in tree_leaves(args[0])] or [None]
         )
@@ -209,9 +217,11 @@ class _RangeTracer(TorchDispatchMode):  # type: ignore[no-untyped-call]
             if name == "div" and first == _UNBOUNDED and self._is_independent_divisor(args[1]):
                 return _UNBOUNDED
             if name == "mul" and first != second:
-                for scale, value, bounds in ((*args, second), (*args[::-1], first)):
+                for scale, value, bounds in zip(args, args[::-1], (second, first), strict=True):
                     if self._is_trained_scale(scale, value):
-                        return _scale_range(bounds)
+                        if (scaled := _scale_range(bounds)) is None and scale.numel() > 1:
+                            self._term_keys.add(_get_key(output))
+                        return scaled
             if first and second:
                 if name == "mul" and {first[:2], second[:2]} == {(0, 1), _UNBOUNDED[:2]}:
                     factor = args[0] if first == _UNBOUNDED else args[1]
