@@ -4,7 +4,9 @@
 - **Symptom:** `cluster replace` ran in an older copy of the directory during an outage. `cluster wait` succeeded before the new machine listened, and
   that machine and its predecessor each rejoined 8 times in 60 s.
 - **Cause:** Without a status, both got generation 1. The server and `cluster wait` compared only generations.
-- **Fix:** A server with an empty disk exits if its generation is committed for another URL, and says to repeat the command. `cluster wait` compares the URL too.
+- **Fix:** A server with an empty disk exits if its generation is committed for another URL, and says to repeat the command.
+- **Failed attempt:** `cluster wait` compared the URL too. A second model tester showed that it then never ended with an explicit `api_port`, or with an
+  unused replacement in a linked directory. That was undone, so it still does not wait for a machine that an older copy prepared.
 - **Cost:** A replacement whose address was edited afterwards needs `cluster replace` after the loss of its disk. **Still open:** at its predecessor's
   address, the machine joins, and the predecessor's certificate stays valid. A server cannot distinguish it from the predecessor with a renewed
   certificate and an empty disk, and neither the copy nor the absent servers can tell the command of that certificate.

@@ -9,7 +9,8 @@
 - **Rejected:** Recording every restore's addresses forbids repeating a rehearsal. Counting an unreachable server as running forbids a real restore to
   earlier addresses, and still misses one that is restarting.
 - **Cost:** A deployment that once had a loopback address cannot be rehearsed at that port. **Still open:** a rehearsal that is prepared while no
-  server can be reached has the same inputs as a real restore, so it is accepted at any address. This is a case of
+  server can be reached has the same inputs as a real restore, so it is accepted at any address. Likewise, a real restore records its addresses only
+  if the old servers and every rehearsal were stopped first. Both are cases of
   [old servers that run after a restore](old-servers-accept-kits-after-restore.md).
 - **Test:** `tests/admin/test_restore_records.py::test_rehearsal_check_finds_an_alias_and_a_paused_server` and
   `test_rehearsal_is_refused_at_the_address_of_an_earlier_restore`

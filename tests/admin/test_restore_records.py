@@ -475,3 +475,37 @@ def test_restore_from_a_read_only_kit_uses_the_list_of_running_servers(
         restore_backup(tmp_path / "backup", tmp_path / "new", cluster.directory)
     access_list = json.loads((tmp_path / "new" / "admin" / "roster.json").read_text())
     assert [credential["name"] for credential in access_list["credentials"]] == ["admin"]
+
+
+def test_revocation_in_a_relocated_directory_reaches_its_predecessor(cluster, tmp_path):
+    saved = take_backup(cluster, tmp_path / "backup")
+    with ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        (directory := tmp_path / "other" / "production").joinpath("servers").mkdir(parents=True)
+        run_command(moved.admin_kit.rename(directory / "admin"), "member", "revoke", "member-001")
+    cluster.close()
+    assert "member-001" not in list_holders(provision(saved, cluster.directory, tmp_path / "new"))
+
+
+@pytest.mark.parametrize("name", ["admin", "alice"])
+def test_restore_from_the_directory_before_a_move_uses_the_running_list(cluster, tmp_path, name):
+    add_credential(cluster.admin_kit, "alice", "administrator")
+    run_command(cluster.admin_kit, "cluster", "rotate-admin")
+    take_backup(cluster, saved := tmp_path / "backup")
+    with ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        cluster.close()
+        directories = {"admin": moved.admin_kit, "alice": moved.directory / "credentials" / "alice"}
+        revoked_kit, api = load_kit(directories.pop(name)), RawApi(*directories.values())
+        assert api.request("DELETE", f"/v1/admin/credentials/{name}").status < 300
+        with restore_cluster(cluster, saved, tmp_path / "new", server_count=1) as restored:
+            api = RawApi(restored.admin_kit)
+            api.kit = revoked_kit
+            assert api.request("GET", "/v1/status").status == 401
+
+
+def test_last_version_whose_release_numbers_overflow_is_refused(cluster, tmp_path):
+    take_backup(cluster, tmp_path / "backup")
+    arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)
+    arguments += ("--directory", tmp_path / "new", "--last-version", 10**11)
+    run_command(None, *arguments, expected_code=2)

@@ -179,3 +179,12 @@ def test_single_server_that_refuses_the_kit_gets_no_replacement_at_another_addre
         assert Deployment(directory).list_addresses()[0].generation == 0
         cluster.servers[0].stop()
         run_command(None, *arguments, "--timeout", 0)
+
+
+def test_kits_get_the_explicit_api_port_of_a_replacement(tmp_path):
+    start_cluster(tmp_path, server_count=3).close()
+    path = (deployment := Deployment(tmp_path)).servers_directory / "server-3" / "layerfair.toml"
+    with edit_file(path, lambda document: document["servers"][2].update(api_port=443)):
+        config = maintenance.replace_machine(deployment, "server-3", "127.0.0.2")
+    assert config.address.url == "https://127.0.0.2:443"
+    assert config.address.url in load_kit(deployment.admin_kit).server_urls

@@ -8,7 +8,7 @@ from support.cluster import copy_deployment, start_cluster, wait_until
 from support.commands import run_command
 from support.metadata_cluster import read_value, start_servers, use_metadata_server
 
-from layerfair.admin.health import _find_pending_replacement, _find_problem, fetch_status
+from layerfair.admin.health import _find_problem
 from layerfair.admin.session import open_session
 from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import replace_machine
@@ -103,9 +103,6 @@ def test_replacement_from_an_older_copy_does_not_join_with_a_used_generation(tmp
         original.kill()
         first.start()
         first.wait_until_ready(180)
-        with open_session(older.admin_kit, 120) as session:
-            wait_until(lambda: fetch_status(session).servers[2].url == first.url, 120)
-            assert second.url in (_find_pending_replacement(session, fetch_status(session)) or "")
         second.start()
         wait_until(lambda: not second.is_running(), 180)
         assert "Prepare this directory again" in second.log_path.read_text()
@@ -115,3 +112,19 @@ def test_replacement_from_an_older_copy_does_not_join_with_a_used_generation(tmp
         second.start()
         second.wait_until_ready(180)
         wait_until(lambda: not first.is_running(), 180)
+
+
+def test_unused_replacement_with_the_running_generation_can_be_cancelled(tmp_path):
+    ((port, reservation),) = reserve_free_blocks(1).items()
+    with reservation, start_cluster(tmp_path / "running", server_count=3) as cluster:
+        used, unused = (copy_deployment(cluster, tmp_path / name) for name in ("used", "unused"))
+        replace_machine(unused, "server-3", UNUSED_HOST)
+        config = replace_machine(used, "server-3", f"127.0.0.1:{port}")
+        cluster.servers[2].kill()
+        cluster.servers.append(new := LocalServer(config, tmp_path / "new.log"))
+        new.start()
+        run_command(used.admin_kit, "cluster", "wait", "--timeout", 300)
+        arguments = ("server-3", "--cancel", "--directory", unused.directory, "--timeout", 120)
+        run_command(None, "cluster", "replace", *arguments)
+    assert unused.list_addresses()[2].url == new.url
+    assert load_kit(unused.admin_kit).server_urls == load_kit(used.admin_kit).server_urls

@@ -60,13 +60,9 @@ def _find_pending_replacement(session: AdminSession, status: Status) -> str | No
             if status.deployment_id is None:  # Servers before 0.4 report no generation either.
                 is_pending = name in servers and servers[name].url in replacement.urls[:-1]
             else:
-                is_pending = status.deployment_id == replacement.deployment_id and (
-                    servers[name].generation < replacement.generation
-                    # Another copy of the directory may have chosen the same generation.
-                    or (
-                        servers[name].generation == replacement.generation > 0
-                        and servers[name].url != replacement.urls[-1]
-                    )
+                is_pending = (
+                    status.deployment_id == replacement.deployment_id
+                    and servers[name].generation < replacement.generation
                 )
             if is_pending:
                 return (

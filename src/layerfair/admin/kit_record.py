@@ -119,6 +119,22 @@ def is_in_deployment(kit: Kit) -> bool:
     return directory.name == "admin" and os.path.isdir(directory.with_name("servers"))
 
 
+def _relink_moved_kit(kit: Kit, old_directory: Path) -> None:
+    """Link `kit` again, in both directions, to the kits that it reached from `old_directory`."""
+    record, certificate = _read_file(kit.directory), kit.ca_path.read_bytes()
+    for link in record.predecessors | record.successors:
+        with suppress(ValueError, OSError):  # Includes ConfigurationError.
+            other = load_kit(os.path.normpath(old_directory / os.fsdecode(unquote_to_bytes(link))))
+            if is_same_certificate(other.ca_path.read_bytes(), certificate):
+                earlier, later = (other, kit) if link in record.predecessors else (kit, other)
+                if is_writable(earlier):
+                    links = encode_link(earlier.directory, later.directory)
+                    extend_file(earlier.directory, KitRecord(successors=links))
+                if is_writable(later):
+                    links = encode_link(later.directory, earlier.directory)
+                    extend_file(later.directory, KitRecord(predecessors=links))
+
+
 def repair_links(kit: Kit) -> None:
     """Link a deployment directory's kit, if a release before 0.4 wrote it or it was renamed."""
     if not is_in_deployment(kit):
@@ -127,6 +143,8 @@ def repair_links(kit: Kit) -> None:
     with suppress(OSError, ConfigurationError):  # A read-only kit stays as it is.
         origin_path = directory / ORIGIN_FILE_NAME
         if not (origin_path.exists() and os.path.exists(origin_path.read_bytes())):
+            if origin_path.exists():
+                _relink_moved_kit(kit, Path(os.fsdecode(origin_path.read_bytes())))
             with lock_records(directory):
                 replace_file(origin_path, os.fsencode(directory), inherits_owner=True)
         source_path = directory / MOVE_KIT_NAME / MOVE_SOURCE_FILE_NAME

@@ -13,6 +13,7 @@ from layerfair._support.serialization import decode_json, encode_json
 from layerfair.admin.access import ACCESS_LIST_FILE_NAME, save_access_list
 from layerfair.admin.announced_urls import check_announced_urls, list_announced_urls
 from layerfair.admin.kit_record import (
+    MOVE_KIT_NAME,
     KitRecord,
     VersionMark,
     extend_record,
@@ -179,16 +180,18 @@ def refresh_access_list(plan: RestorePlan) -> RestorePlan:
             ready_urls[urls] = find_running_server(urls, kit.ca_path, is_readiness_required=True)
         if not ready_urls[urls]:
             continue
+        # Any other successor may be a rehearsal, which lacks later members and credentials.
+        is_authoritative = kit is source_kit or (kit.directory / MOVE_KIT_NAME).is_dir()
         try:
             with open_session(kit.directory, _ACCESS_LIST_TIMEOUT_SECONDS) as session:
                 content = encode_json(save_access_list(session))
-            if kit is source_kit:
+            if is_authoritative:
                 live_list = decode_json(AccessList, content, is_partial=True)
                 plan = replace(plan, live_access_list=live_list)
             break
         except LayerfairError as error:
             is_refused = isinstance(error, ApiError) and error.code == "unauthenticated"
-            if is_refused and kit is source_kit:
+            if is_refused and is_authoritative:
                 revoked_hashes = frozenset([hash_credential(kit.credential)])
                 extend_record(kit, KitRecord(revoked_hashes=revoked_hashes))
             logger.warning(

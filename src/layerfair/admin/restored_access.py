@@ -164,6 +164,7 @@ def choose_access(
     kit_hash = hash_credential(kit.credential)
     # A copy of the kit may have rotated its credential, in which case `latest` has the successor.
     is_outdated = kit_hash in (revoked_hashes if is_later else list_retired_hashes(snapshot))
+    is_outdated = is_outdated or saved is live_list  # That list lacks no valid credential.
     if not (latest.has_credential(kit_hash) or saved.has_credential(kit_hash) or is_outdated):
         latest = _apply_unlisted_rotation(source, snapshot, latest, kit_hash)
     remaining = latest.revoke_hashes(revoked_hashes)

@@ -89,7 +89,7 @@ def restore_backup(
     last_version: Annotated[
         int | None,
         typer.Option(
-            max=10**11,
+            max=10**10,  # Release numbers are ten times higher, and have up to 12 digits.
             help="The highest version that members may hold. Numbering continues above it.",
             show_default="estimated from the backup's age",
         ),

@@ -235,6 +235,8 @@ def _replace_machine(
         update={"generation": generation, "revoked_serials": tuple(sorted(serials))}
     )
     content = _render_replacement(target, addresses, round_settings)
+    # The file keeps the ports that the operator has set explicitly.
+    address = ConfigFile.model_validate(tomlkit.parse(content).unwrap()).servers[index]
 
     _record_serials(deployment, target)
     for config in configs:
@@ -290,11 +292,18 @@ def cancel_replacement(deployment: Deployment, server_name: str, status: Status)
         authority = _load_authority(deployment, target)
         addresses = _list_confirmed_addresses(configs, target, status)
         address, known = addresses[target.server_index], _list_known_addresses(configs)
+        running = status.servers[target.server_index]
+        # Another copy of the directory may have given the same generation to the running machine.
+        if is_duplicate := address.generation > 0 and address.url != running.url:
+            address = _get_running_address(configs, running, status.revoked_serials)
+            addresses[target.server_index] = address
         unused_urls = {
             item.url
             for item in known
             if item.name == server_name and item.generation > address.generation
         }
+        if is_duplicate:
+            unused_urls.add(target.address.url)
         if not unused_urls:
             raise ConfigurationError(
                 f"{server_name} has no replacement to cancel: its latest machine, at "
