@@ -32,6 +32,7 @@ from support.metadata_cluster import (
 )
 
 from layerfair._support import files
+from layerfair.errors import UnavailableError
 from layerfair.supervisor.disk_check import BARRIER_TIMEOUT_SECONDS
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
@@ -63,6 +64,14 @@ STALL_BEFORE_DECISION = STALL_WRITE.format(
 )
 STALL_AFTER_DECISION = STALL_WRITE.format(function="service.save_disk_version", condition="True")
 SKIP_BARRIER_TIMEOUT = "disk_check.BARRIER_TIMEOUT_SECONDS = 0"
+EXTEND_BARRIER_TIMEOUT = """
+from layerfair.supervisor import disk_check
+disk_check.BARRIER_TIMEOUT_SECONDS = 3600
+"""
+DELAY_DECISION = """
+from layerfair.supervisor import disk_check
+disk_check.RETRY_DELAY_SECONDS = 5
+"""
 STALL_AFTER_PROMOTION = """
 import asyncio
 from layerfair.supervisor.service import _Supervisor
@@ -441,6 +450,35 @@ async def test_disk_that_stalls_around_its_decision_elects_no_reverted_one(
     (c.config.directory / "resume").touch()
     await assert_waits_without_etcd(servers[waiting_index], "must form a majority first")
     await assert_restart_recovers_write(b, servers)
+
+
+async def test_waiting_disk_with_a_later_log_stops_no_confirmed_majority(start_metadata_cluster):
+    async def find_leader():
+        for server in servers:
+            async with connect_to_member(server) as member:
+                status = await member.gateway.call("maintenance/status", {})
+            if status.get("leader") == status["header"]["member_id"]:
+                return server
+        return None
+
+    servers = (await start_metadata_cluster(3)).servers
+    leader = await retry_until(find_leader)
+    followers = [server for server in servers if server is not leader]
+    async with connect_to_member(leader) as member:
+        for server in followers:
+            server.pause()
+        with suppress(TimeoutError, UnavailableError):  # Appends an entry that no follower stores.
+            await asyncio.wait_for(member.read("version"), 2)
+    for server in servers:
+        server.kill()
+        PositionCopies(server.config).memory_path.unlink()
+    start_with_patch(leader, EXTEND_BARRIER_TIMEOUT)
+    await wait_for_log(leader, "needed servers have a usable disk")
+    for server in followers:
+        run_command(None, "server", server.config.directory, "--confirm-disk")
+    for server in followers:
+        start_with_patch(server, DELAY_DECISION)
+    assert [await read_value(server) for server in servers] == [b"1"] * 3
 
 
 async def test_disk_that_was_just_promoted_elects_no_reverted_one(start_metadata_cluster):

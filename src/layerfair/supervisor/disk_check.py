@@ -344,8 +344,8 @@ async def find_disk_fault(
         # A pause or a stalled disk can outdate `reports`. So a start that depends on the peers is
         # announced first, and decided on reports that were requested after the announcement.
         is_decision_final = disk.is_start_announced or (disk.is_proven and not is_confirmed)
-        disk.is_start_announced = not obstacle
         if obstacle:
+            disk.is_start_announced = False
             wait_log.report(obstacle)
             ready_time = time.monotonic()
         else:
@@ -357,7 +357,9 @@ async def find_disk_fault(
                 or _is_dispensable(config, disk, reports.values())
             ):
                 timeout = BARRIER_TIMEOUT_SECONDS
-            if is_decision_final and time.monotonic() - ready_time >= timeout:
+            # An earlier announcement would stop the confirmed disks for which this server waits.
+            disk.is_start_announced = time.monotonic() - ready_time >= timeout
+            if is_decision_final and disk.is_start_announced:
                 disk.is_proven = disk.is_proven or has_barrier
                 return None
         await asyncio.sleep(RETRY_DELAY_SECONDS)
