@@ -13,3 +13,4 @@
 - **Test:** `tests/supervisor/test_prepared_replacements.py::test_replacement_from_an_older_copy_does_not_join_with_a_used_generation`
 
 **Test of the open part,** expected to fail: `tests/known_issues/test_open_server_bugs.py::test_offline_replacement_from_an_older_copy_revokes_the_previous_machine`
+and `test_wait_awaits_an_offline_replacement_from_an_older_copy`

@@ -1,5 +1,6 @@
 """A move belongs to one old deployment and one snapshot of it."""
 
+import asyncio
 import json
 import ssl
 import threading
@@ -15,6 +16,7 @@ from support.commands import add_credential, run_command
 from support.moves import finish_move, list_server_options, prepare_move
 from support.raw_api import RawApi, connect_members
 
+from layerfair._support.sockets import listen_on_port
 from layerfair.admin import move
 from layerfair.client import Transport
 from layerfair.cluster.maintenance import replace_machine
@@ -24,6 +26,7 @@ from layerfair.config import CONFIG_FILE_NAME
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
+from layerfair.server.forwarding import _wait_until_port_is_free
 from layerfair.supervisor.stores import open_metadata_store
 
 
@@ -320,3 +323,11 @@ def test_object_that_changed_on_a_disk_is_not_loaded(cluster, tmp_path, stack, m
             move.finish_move(Deployment(target.directory), 10, print, lambda *_: None)
     finish_move(target)
     assert RawApi(target.admin_kit).request("GET", "/v1/model").body == model.content
+
+
+async def test_forwarder_waits_until_the_workers_have_closed_the_port():
+    with listen_on_port("127.0.0.1", 0, is_shared=True) as listener:
+        listener.listen()
+        task = asyncio.create_task(_wait_until_port_is_free(*listener.getsockname(), timeout=300))
+        assert not (await asyncio.wait([task], timeout=0.2))[0]
+    await asyncio.wait_for(task, 120)

@@ -14,7 +14,10 @@ from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi, connect_members
 from support.released import extract_release, open_released_cluster
 
-from layerfair.cluster.local import LocalCluster
+from layerfair.admin.health import _find_pending_replacement, fetch_status
+from layerfair.admin.session import open_session
+from layerfair.cluster.local import LocalCluster, LocalServer
+from layerfair.cluster.maintenance import replace_machine
 from layerfair.tls.certificates import read_serial
 
 
@@ -133,3 +136,18 @@ def test_offline_replacement_from_an_older_copy_revokes_the_previous_machine(tmp
     previous, latest = (deployment.load_server_configs()[2] for deployment in copies)
     serial = f"{read_serial(previous.identity_path):x}"
     check_promise(serial in latest.address.revoked_serials, f"certificate {serial} stays valid")
+
+
+@mark_known_issue("the status does not distinguish two machines with one generation")
+def test_wait_awaits_an_offline_replacement_from_an_older_copy(tmp_path):
+    with start_cluster(tmp_path / "running", server_count=3) as cluster:
+        current, older = (copy_deployment(cluster, tmp_path / name) for name in ("new", "old"))
+        config = replace_machine(current, "server-3", None)
+        cluster.servers[2].kill()
+        cluster.servers.append(server := LocalServer(config, tmp_path / "new.log"))
+        server.start()
+        run_command(current.admin_kit, "cluster", "wait", "--timeout", 300)
+        replace_machine(older, "server-3", None)
+        with open_session(older.admin_kit, 120) as session:
+            problem = _find_pending_replacement(session, fetch_status(session))
+    check_promise(problem, "the machine that was never started counts as joined")

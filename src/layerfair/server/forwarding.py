@@ -15,6 +15,7 @@ from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.concurrency import get_first_result
 from layerfair._support.files import replace_file
 from layerfair._support.serialization import decode_stored_json, encode_json
+from layerfair._support.sockets import listen_on_port
 from layerfair.admin_actions.moves import check_outcome
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
@@ -231,7 +232,18 @@ class _Forwarder:
         return status | {"move": vars(self._move), "revoked_serials": serials}
 
 
+async def _wait_until_port_is_free(host: str, port: int, timeout: float = 5.0) -> None:
+    """A killed HTTP worker gets a share of the connections until it exits, and then resets them."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout):
+            while True:
+                with suppress(OSError), listen_on_port(host, port, is_shared=False):
+                    return
+                await asyncio.sleep(0.01)
+
+
 async def forward_requests(config: ServerConfig, move: Move) -> None:
+    await _wait_until_port_is_free(config.listen_host, config.address.api_port)
     connector = RevocationConnector(config)
     async with aiohttp.ClientSession(
         connector=connector,
