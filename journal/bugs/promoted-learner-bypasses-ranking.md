@@ -7,7 +7,7 @@
   The same held for a disk that was reverted to before its promotion.
 - **Fix:** A learner advances its position before it requests the promotion, and from then on ranks as a voter. Before that, it ranks last.
 - **Rejected:** Ranking every learner as a voter. After a reboot during a rejoin, it could displace a voter that the quorum needs.
-- **Cost:** One write before each request. After a power loss of all servers between that write and the promotion, a voter whose log is
-  behind can need `--confirm-disk`.
+- **Cost:** One write before each request. A voter that reboots between that write and the promotion
+  [can need `--confirm-disk`](unpromoted-learner-blocks-rebooted-voter.md).
 - **Tests:** `tests/supervisor/test_disk_proofs_at_start.py`: `test_disk_that_was_just_promoted_elects_no_reverted_one`,
   `test_disk_that_is_reverted_to_before_its_promotion_waits`, and the control `test_reboot_of_all_servers_during_a_rejoin_needs_no_operator`.

@@ -77,6 +77,18 @@ import asyncio
 from layerfair.supervisor.service import _Supervisor
 _Supervisor._record_unverified_positions = lambda *arguments: asyncio.Event().wait()
 """
+STALL_REQUEST = """
+import asyncio, os
+from layerfair.supervisor import etcd_cluster
+send_request = etcd_cluster.{function}
+async def stall_request(*arguments):
+    while not os.path.exists("{resume_path}"):
+        await arguments[0].gateway.read_status()
+        print("the request has stalled", flush=True)
+        await asyncio.sleep(0.2)
+    return await send_request(*arguments)
+etcd_cluster.{function} = stall_request
+"""
 REFUSE_MARKERS = """
 def refuse_marker(event, arguments):
     if event in {events} and "unproven-peer" in str(arguments):
@@ -530,6 +542,39 @@ async def test_reboot_of_all_servers_during_a_rejoin_needs_no_operator(start_met
     servers = (await start_metadata_cluster(3)).servers
     await rejoin_as_learner(servers[2])
     reboot_servers(servers)
+    assert [await read_value(server) for server in servers] == [b"1"] * 3
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        "read_member_status",
+        pytest.param(
+            "promote_member",
+            marks=mark_known_issue("a requested promotion cannot be told from a committed one"),
+        ),
+    ],
+)
+async def test_reboot_of_a_voter_before_a_promotion_needs_no_operator(
+    start_metadata_cluster, tmp_path, function
+):
+    async def has_started_etcd():
+        is_waiting = "must form a majority first" in b.log_path.read_text()
+        check_promise(not is_waiting, "an intact voter waits for a learner, which has no vote")
+        report = await fetch_report(b)
+        return report and report.is_etcd_running
+
+    _, b, c = servers = (await start_metadata_cluster(3)).servers
+    c.wipe()
+    start_with_patch(c, STALL_REQUEST.format(function=function, resume_path=tmp_path / "resume"))
+    await wait_for_log(c, "the request has stalled")
+    b.kill()
+    PositionCopies(b.config).memory_path.unlink()
+    b.log_path.unlink()
+    (tmp_path / "resume").touch()
+    await asyncio.sleep(BARRIER_TIMEOUT_SECONDS)  # The learner attempts its promotion.
+    b.start()
+    await retry_until(has_started_etcd)
     assert [await read_value(server) for server in servers] == [b"1"] * 3
 
 

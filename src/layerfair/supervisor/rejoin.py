@@ -179,6 +179,8 @@ async def promote_learner(
             if local_member_id != member_id or not is_learner:
                 return local_member_id == member_id
             async with peers.connect_to_voter(await peers.fetch_reports()) as store:
+                # The intent makes a rebooted voter wait, so it is saved only if a quorum exists.
+                await etcd_cluster.commit_barrier(store)
                 await save_promotion_intent()
                 await etcd_cluster.promote_member(store, member_id)
         except UnavailableError as error:
