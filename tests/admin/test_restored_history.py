@@ -7,6 +7,7 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import read_json, run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.raw_api import RawApi, connect_members
 
 from layerfair.client import Transport
@@ -27,6 +28,18 @@ def test_old_rollback_does_not_mark_later_versions_as_discarded(cluster, tmp_pat
         member.complete_round()
         expected = [[2, 4], [last_version + 1, last_version + 99]]
         assert admin.get_json("/v1/status")["discarded_versions"] == expected
+
+
+@mark_known_issue("`limit` counts round numbers, including those that a restore skipped")
+def test_page_of_summaries_continues_after_the_skipped_numbers(cluster, tmp_path):
+    member, admin = connect_members(cluster)[0], RawApi(cluster.admin_kit)
+    admin.wait_for_report(member.complete_round().version)
+    run_command(cluster.admin_kit, "backup", "create", tmp_path / "backup")
+    cluster.close()
+    with restore_cluster(cluster, tmp_path / "backup", tmp_path / "restored"):
+        admin.wait_for_report(member.complete_round().version)
+        page = admin.get_json("/v1/report-summaries?first_round=2&limit=10")
+        check_promise(page["summaries"], "the page is empty, although later reports exist")
 
 
 def test_expired_good_versions_are_not_discarded_after_many_rollbacks(tmp_path):

@@ -8,6 +8,7 @@ from statistics import fmean
 import pytest
 from support.cluster import create_small_weights, start_cluster, wait_until
 from support.commands import run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, connect_members
 
@@ -195,6 +196,19 @@ def test_member_with_rows_of_one_class_can_be_behind(driver):
         matrix = [[count, 100 - count], [0, 0]]
         member.put_evaluation(model, accuracy=count / 100, confusion_matrix=matrix)
     assert driver.commit_round()["behind_member_ids"] == [driver.others[-1].member_id]
+
+
+@mark_known_issue("a commit stores no last known scores of revoked members")
+def test_member_that_is_added_again_has_its_last_known_scores_in_a_revision(driver):
+    kit, member_id = driver.cluster.admin_kit, driver.others[0].member_id
+    driver.others[0].put_evaluation(driver.model, accuracy=0.4)
+    run_command(kit, "member", "revoke", member_id)
+    model = driver.publish_version()
+    driver.commit_round()
+    run_command(kit, "member", "add", member_id)
+    RawApi(driver.cluster.member_kits[member_id]).put_evaluation(model, accuracy=None)
+    entry = driver.admin.get_json("/v1/reports/1")["members"][member_id]
+    check_promise(entry.get("last_known_accuracy") == 0.4, f"round 1 lists {entry}")
 
 
 def test_member_that_is_added_again_is_not_also_counted_as_revoked(driver):
