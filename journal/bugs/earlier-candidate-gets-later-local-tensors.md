@@ -7,6 +7,8 @@
   The better ones are reported and saved, by the order of metrics that decides releases.
 - **Failed or rejected:** A first attempt covered only earlier versions, and the finder's script still failed: its candidate was the loaded version, a restore.
   The second always used the version's tensors. A model tester of that fix then got a release of version 0 with a new head's random values,
-  whose loss was lower than that of the overconfident trained head.
+  whose loss was lower than that of the overconfident trained head. The third let a slightly higher AUC select a head whose balanced
+  accuracy had collapsed, so a difference of over 5 points in that now decides, unless the AUC has one too.
 - **Cost:** One more evaluation of such a candidate, whose reported score is the better of two.
-- **Test:** `tests/torch/test_torch_release_tensors.py::test_an_earlier_version_is_compared_with_the_tensors_of_its_evaluation` and the two after it.
+- **Test:** `tests/torch/test_torch_release_tensors.py::test_an_earlier_version_is_compared_with_the_tensors_of_its_evaluation` and the two after it,
+  and `tests/client/test_local_tensor_selection.py`.

@@ -28,6 +28,8 @@ logger = logging.getLogger("layerfair.client")
 _RETRY_TIMEOUT_SECONDS = 15.0
 # Building the candidate of a 1 GB model took 11 s.
 _BUILD_TIMEOUT_SECONDS = 30.0
+# As for releases, only a clear gain in AUC outweighs a clear loss in balanced accuracy.
+_CLEAR_CHANGE = 0.05
 
 
 def wait_for_due_candidate(client: Client) -> None:
@@ -100,7 +102,11 @@ def _is_better(first: Evaluation, second: Evaluation) -> bool:
     if first.loss is None or second.loss is None:
         return first.loss is not None
     pairs = zip(_list_scores(first), _list_scores(second), strict=True)
-    return next((a > b for a, b in pairs if a is not None and b is not None and a != b), False)
+    gains = [0.0 if a is None or b is None else a - b for a, b in pairs]
+    auc_gain, balanced_gain = gains[:2]
+    if abs(auc_gain) <= _CLEAR_CHANGE < abs(balanced_gain):
+        return balanced_gain > 0
+    return next(filter(None, gains), 0.0) > 0
 
 
 @contextmanager
