@@ -8,4 +8,5 @@
 - **Failed or rejected:** Refusing those too would refuse every cosine classifier. A weight times its mask stays unbounded, or pruned layers without a bias would be refused.
   A model tester of the first fix found that it refused `(weight * x).sum(1)` with zero weights. Such a sum now counts as a linear layer.
 - **Cost:** A scaled cosine, or a sum of features with scalar parameters and no bias, needs `predict` if all its values on the held-out rows lie in [0, 1].
+  So do a parameter times `tanh`, and an elementwise weighted sum of `relu6`, which have the ranges of `scale * tanh(relu(x))` and of an ensemble.
 - **Test:** `tests/torch/test_torch_ambiguous_outputs.py`: `test_a_trained_scale_does_not_turn_an_output_into_logits` and the two after it.
