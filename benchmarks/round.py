@@ -59,6 +59,7 @@ def monitor_servers(arguments: argparse.Namespace, group_ids: dict[str, int]) ->
         plan = monitor.KillPlan(
             arguments.kill_round,
             arguments.kill_count,
+            arguments.kill_delay,
             arguments.kill_seconds,
             arguments.kill_servers,
             arguments.admin_kit,

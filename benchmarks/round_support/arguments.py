@@ -79,6 +79,7 @@ def _add_load_options(parser: ArgumentParser) -> None:
 def _add_kill_options(parser: ArgumentParser) -> None:
     _add_option(parser, "--kill-round", parse_count, None, "send SIGKILL when this round closes")
     _add_option(parser, "--kill-count", int, 1, "servers to kill, starting at the coordinator")
+    _add_option(parser, "--kill-delay", float, 0, "seconds from the close to the first kill")
     _add_option(
         parser, "--kill-seconds", float, 0, "time from the first of those kills to the last"
     )

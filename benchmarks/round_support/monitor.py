@@ -28,11 +28,13 @@ _RESTART_POLL_SECONDS = 0.1
 class KillPlan:
     """Kills `server_names`, and `count` consecutive servers starting at the coordinator.
 
-    The kills of the consecutive servers are evenly spaced over `seconds`.
+    The kills start `delay_seconds` after the close. Those of the consecutive servers are evenly
+    spaced over `seconds`.
     """
 
     round_number: int
     count: int
+    delay_seconds: float
     seconds: float
     server_names: tuple[str, ...]
     kit_directory: Path
@@ -90,7 +92,7 @@ def kill_at_close(plan: KillPlan, group_ids: dict[str, int], output_path: Path) 
             coordinator = status["coordinator"] or coordinator
             awaited_count = max(2, status["settings"]["min_updates"] - status["update_count"])
             time.sleep(min(_MAX_POLL_SECONDS, awaited_count * _POLL_SECONDS_PER_AWAITED_UPDATE))
-    closed_at = time.monotonic()
+    start_time = time.monotonic() + plan.delay_seconds
     if coordinator is None:
         raise BenchmarkError(f"round {plan.round_number} closed before a coordinator was observed")
     names = [server["name"] for server in status["servers"]]
@@ -100,7 +102,7 @@ def kill_at_close(plan: KillPlan, group_ids: dict[str, int], output_path: Path) 
         for index, name in enumerate(consecutive)
     }
     for name in sorted(delays.keys() & group_ids.keys(), key=delays.get):
-        time.sleep(max(0.0, closed_at + delays[name] - time.monotonic()))
+        time.sleep(max(0.0, start_time + delays[name] - time.monotonic()))
         os.killpg(group_ids[name], signal.SIGKILL)
         append_record(
             output_path,

@@ -50,6 +50,14 @@ def test_killed_server_is_restarted(tmp_path):
     assert kill["time"] < restart["time"]
 
 
+def test_kill_delay(tmp_path):
+    json_path = tmp_path / "figures.json"
+    options = ("--kill-round", 1, "--kill-delay", 1, "--close-delay", 2, "--json", json_path)
+    assert "Version 3 matches" in run_script("local", "--servers", 3, *WORKLOAD, *options)
+    (kill,) = json.loads(json_path.read_text())["rounds"][0]["kills"]
+    assert kill["seconds_after_close"] >= 1
+
+
 def test_close_delay(tmp_path):
     json_path = tmp_path / "figures.json"
     run_script("local", "--servers", 1, *WORKLOAD, "--close-delay", 1, "--json", json_path)
