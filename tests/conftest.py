@@ -1,3 +1,4 @@
+import gc
 import os
 
 import pytest
@@ -14,6 +15,11 @@ def pytest_configure():
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
     ports.BASE_PORTS = range(16_384, 32_768, ports.BLOCK_SIZE)[worker_index::worker_count]
+
+
+def pytest_collection_finish():
+    """As in a server. A full collection of all imported modules blocks an event loop for 0.7 s."""
+    gc.freeze()
 
 
 @pytest.fixture
