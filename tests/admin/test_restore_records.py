@@ -509,3 +509,27 @@ def test_last_version_whose_release_numbers_overflow_is_refused(cluster, tmp_pat
     arguments = ("backup", "restore", tmp_path / "backup", "--from", cluster.directory)
     arguments += ("--directory", tmp_path / "new", "--last-version", 10**11)
     run_command(None, *arguments, expected_code=2)
+
+
+def test_restore_ignores_the_access_list_of_a_moved_rehearsal(cluster, tmp_path):
+    take_backup(cluster, saved := tmp_path / "backup")
+    with ExitStack() as stack:
+        rehearsal = restore_cluster(cluster, saved, tmp_path / "drill", server_count=1)
+        finish_move(prepare_move(stack, stack.enter_context(rehearsal), tmp_path / "moved", 1))
+        rehearsal.close()
+        run_command(cluster.admin_kit, "member", "add", "later")
+        cluster.close()
+        restore_backup(saved, tmp_path / "new", cluster.directory, ["127.0.0.2"])
+    assert '"later"' in (tmp_path / "new" / "admin" / "roster.json").read_text()
+
+
+def test_running_rehearsal_does_not_hide_the_access_list_of_a_move(cluster, tmp_path):
+    add_credential(cluster.admin_kit, "former", "administrator")
+    take_backup(cluster, saved := tmp_path / "backup")
+    with restore_cluster(cluster, saved, tmp_path / "drill", server_count=1), ExitStack() as stack:
+        finish_move(moved := prepare_move(stack, cluster, tmp_path / "moved", 1))
+        cluster.close()
+        api = RawApi(moved.admin_kit)
+        assert api.request("DELETE", "/v1/admin/credentials/former").status < 300
+        restore_backup(saved, tmp_path / "new", cluster.directory, ["127.0.0.2"])
+    assert '"former"' not in (tmp_path / "new" / "admin" / "roster.json").read_text()

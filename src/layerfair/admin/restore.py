@@ -168,6 +168,26 @@ def check_source(source: Deployment, backup: Backup) -> None:
         )
 
 
+def _classify_successors(source_kit: Kit) -> list[tuple[Kit, bool]]:
+    """Return (kit, is_authoritative) for `source_kit` and its successors, authoritative ones first.
+
+    A restore, and any move after it, may be a rehearsal, which lacks later members and credentials.
+    """
+    kits = list_linked_kits(source_kit, includes_predecessors=False)
+
+    def list_directories(kit: Kit) -> list[Path]:
+        linked = list_linked_kits(kit, includes_predecessors=False, includes_originals=False)
+        return [item.directory.resolve() for item in linked]
+
+    successors = {directory for kit in kits for directory in list_directories(kit)[1:]}
+    restored: set[Path] = set()
+    for kit in kits[1:]:
+        if kit.directory.resolve() in successors and not (kit.directory / MOVE_KIT_NAME).is_dir():
+            restored.update(list_directories(kit))
+    pairs = [(kit, kit is source_kit or kit.directory.resolve() not in restored) for kit in kits]
+    return sorted(pairs, key=lambda pair: not pair[1])
+
+
 def refresh_access_list(plan: RestorePlan) -> RestorePlan:
     """Record who has access to the running source or its successor, and complete `plan`.
 
@@ -175,13 +195,11 @@ def refresh_access_list(plan: RestorePlan) -> RestorePlan:
     """
     repair_links(source_kit := load_kit(plan.source.admin_kit))
     ready_urls: dict[tuple[str, ...], str | None] = {}
-    for kit in list_linked_kits(source_kit, includes_predecessors=False):
+    for kit, is_authoritative in _classify_successors(source_kit):
         if (urls := kit.server_urls) not in ready_urls:
             ready_urls[urls] = find_running_server(urls, kit.ca_path, is_readiness_required=True)
         if not ready_urls[urls]:
             continue
-        # Any other successor may be a rehearsal, which lacks later members and credentials.
-        is_authoritative = kit is source_kit or (kit.directory / MOVE_KIT_NAME).is_dir()
         try:
             with open_session(kit.directory, _ACCESS_LIST_TIMEOUT_SECONDS) as session:
                 content = encode_json(save_access_list(session))
