@@ -205,3 +205,21 @@ def test_named_recall_minus_recall_does_not_give_a_members_recall(
     report = anonymize_report(build_report(replace(committed, evaluations=evaluations), {}), "m23")
     assert "recall" in report["scores"]
     assert ("val_Recall" in report["metrics"]) == is_disclosed
+
+
+@pytest.mark.parametrize("initial_count", [2, 6, 12])
+def test_late_groups_do_not_change_the_mean_of_the_five_largest(initial_count):
+    committed = create_round_with_recalls(np.linspace(0.9, 0.3, 30).tolist(), initial_count)
+    evaluations = [replace(e, sample_count=100 + i) for i, e in enumerate(committed.evaluations)]
+    committed, recalls, aucs = replace(committed, evaluations=evaluations), set(), set()
+    for revision in range(1, 32 - initial_count):
+        report = anonymize_report(build_report(committed, {}, revision), "other")
+        for group in filter(None, report["scores"].get("recall", {}).values()):
+            recalls.add(group["largest_members"])
+            gap_points = 100 * (group["largest_members"] - group["worst_decile"])
+            assert group["gap_points"] == pytest.approx(gap_points, abs=0.16)
+        groups = filter(None, report["metrics"].get("auc", {}).values())
+        aucs.update(group["largest_members"] for group in groups)
+    assert len(recalls) == 1
+    assert len(aucs - {None}) == (0 if initial_count == 6 else 1)
+    assert (None in aucs) == (initial_count < 8)
