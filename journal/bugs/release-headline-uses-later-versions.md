@@ -8,6 +8,8 @@
   `model release` of an uncommitted version could also read the next version's scores.
 - **Fix:** `ScoreLineage` derives the scores up to any version. A candidate's report stores those of its version, and those of its
   release's version where they differ. A request reads them again if another candidate has opened meanwhile.
+- **Later:** A model tester of this fix found that a release from 0.3, once replaced or discarded, omitted late scores of its ancestors.
+  Its round's `lineage_version` now gives those (`tests/upgrade/test_migrated_history.py`). Such a round records no ancestors before that restore.
 - **Rejected:** Copying the `last_known` of the version's round. That omits the evaluations of ancestors that arrived after its commit.
 - **Why the reference test missed it:** Its reference accepted the scores of any version from the candidate's on, as the code did.
   It now accepts only those of each side's version and ancestors.

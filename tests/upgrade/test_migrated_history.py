@@ -1,4 +1,4 @@
-"""After an upgrade, a restore drops the stored updates of the discarded rounds, and no others."""
+"""After an upgrade, the stored updates and the scores of earlier rounds still count."""
 
 import subprocess
 import sys
@@ -11,8 +11,9 @@ from support.backups import restore_cluster
 from support.commands import run_command
 from support.metadata_cluster import read_metadata
 from support.moves import list_server_options
-from support.raw_releases import ReleaseDriver
+from support.raw_releases import ReleaseDriver, put_pair
 from support.released import extract_release
+from support.score_history import RetryingApi
 
 from layerfair import FairAggregator
 from layerfair._support.serialization import decode_json
@@ -83,3 +84,30 @@ def test_restore_of_an_aggregator_file_keeps_the_updates_of_earlier_rounds(tmp_p
     aggregator = FairAggregator.load(path)
     aggregator.aggregate([], restore_version=3)
     assert aggregator.state.stored_member_ids == ("absent",)
+
+
+def test_replaced_release_has_the_late_scores_of_its_ancestors(tmp_path, monkeypatch):
+    save_file({"layer.weight": np.ones(32, np.float32)}, path := tmp_path / "initial.safetensors")
+    reservations = reserve_free_blocks(1)
+    command = ["init", "--model", path, "--members=3", *list_server_options(reservations)]
+    command += ["--round-seconds=0.01", "--evaluation-timeout=0"]
+    with ExitStack() as stack:
+        with monkeypatch.context() as context:
+            context.setenv("PYTHONPATH", extract_release("0.3.0", tmp_path / "old")["PYTHONPATH"])
+            run_command(None, *command, "--directory", tmp_path / "deployment")
+            cluster = LocalCluster(Deployment(tmp_path / "deployment"), reservations.values())
+            driver = ReleaseDriver(stack.enter_context(cluster))
+            absent = driver.members.pop()
+            ancestor, released = driver.complete_round(), driver.complete_round()
+            assert absent.put_evaluation(ancestor, accuracy=0.2).status == 204
+            run_command(cluster.admin_kit, "model", "release", released.version)
+        cluster.servers[0].stop()
+        cluster.start()
+        run_command(cluster.admin_kit, "model", "replace", path)
+        run_command(cluster.admin_kit, "cluster", "set", "release_interval=3")
+        driver.members = [RetryingApi(cluster.member_kits[m.member_id]) for m in driver.members]
+        driver.member, driver.admin = driver.members[0], RetryingApi(cluster.admin_kit)
+        assert put_pair(driver.member, driver.open_candidate(), 0.9, 0.9).status == 204
+        run_command(cluster.admin_kit, "model", "release", released.version)
+        release = driver.admin.get_json("/v1/candidates/1")["release"]
+    assert release["headline"]["all_members"]["worst_decile"] == 0.2

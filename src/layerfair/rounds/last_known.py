@@ -202,7 +202,8 @@ class ScoreLineage:
         record = find_record(snapshot, round_key, RoundRecord) if last_version is None else None
         publication = record.publication if record else None
         schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
-        self._first_version = schema_version if schema_version <= version else 0
+        model_version = version if last_version is None else last_version
+        self._first_version = schema_version if schema_version <= model_version else 0
         self._min_trusted_version = 0
         self._restored = restored
         parent = publication.restored_version if publication else None
@@ -227,10 +228,14 @@ class ScoreLineage:
             first_version = max(
                 self._first_version, commitment.lineage_version if commitment else 0
             )
+            # From that format on, `lineage_version` bounds the ancestors, even if discarded since.
+            has_format_3 = commitment is not None and commitment.revoked_member_count is not None
+            includes_discarded = has_format_3 and last_version is not None
             counts = {
                 number: _UNKNOWN_COUNT
                 for number in _list_tracked_versions(parent or 0)
-                if number >= first_version and not published.is_discarded(number)
+                if number >= first_version
+                and (includes_discarded or not published.is_discarded(number))
             }
         self._parent = parent
         self._counts = {} if parent is None else counts | {parent: _UNKNOWN_COUNT}
