@@ -19,6 +19,7 @@ from support.raw_api import RawApi
 from support.released import extract_release
 
 from layerfair.admin import access, backup, kits, restore
+from layerfair.admin.kit_record import list_linked_kits, repair_links
 from layerfair.admin.kits import fetch_member_list
 from layerfair.admin.session import AdminSession
 from layerfair.admin.settings import patch_settings
@@ -533,3 +534,21 @@ def test_running_rehearsal_does_not_hide_the_access_list_of_a_move(cluster, tmp_
         assert api.request("DELETE", "/v1/admin/credentials/former").status < 300
         restore_backup(saved, tmp_path / "new", cluster.directory, ["127.0.0.2"])
     assert '"former"' not in (tmp_path / "new" / "admin" / "roster.json").read_text()
+
+
+@pytest.mark.parametrize("reused_path", ["predecessor", "successor"])
+def test_reused_path_does_not_make_production_succeed_a_rehearsal(cluster, tmp_path, reused_path):
+    saved, reused = take_backup(cluster, tmp_path / "backup"), tmp_path / "reused"
+    if reused_path == "predecessor":
+        provision(saved, cluster.directory, reused)
+        provision(saved, reused, tmp_path / "production")
+        shutil.rmtree(reused)
+        provision(saved, tmp_path / "production", rehearsal := reused)
+        repair_links(load_kit((tmp_path / "production").rename(tmp_path / "renamed") / "admin"))
+    else:
+        provision(saved, cluster.directory, rehearsal := tmp_path / "rehearsal")
+        provision(saved, rehearsal, reused)
+        shutil.rmtree(reused)
+        provision(saved, cluster.directory, reused)
+    kit = load_kit(rehearsal / "admin")
+    assert list_linked_kits(kit, includes_predecessors=False) == [kit]  # These get its access list.

@@ -119,13 +119,33 @@ def is_in_deployment(kit: Kit) -> bool:
     return directory.name == "admin" and os.path.isdir(directory.with_name("servers"))
 
 
+def _resolve_links(directory: Path, links: frozenset[str]) -> set[Path]:
+    return {
+        Path(os.path.realpath(directory / os.fsdecode(unquote_to_bytes(link)))) for link in links
+    }
+
+
+def _has_other_predecessor(successor: Kit, kit: Kit) -> bool:
+    """Return whether `successor` only reuses the path of a deleted successor of `kit`."""
+    paths = _resolve_links(successor.directory, _read_file(successor.directory).predecessors)
+    paths = set(filter(os.path.exists, paths)) - {successor.directory.resolve()}
+    own_paths = {kit.directory.resolve()}
+    if (origin_path := kit.directory / ORIGIN_FILE_NAME).exists():
+        own_paths.add(Path(os.fsdecode(origin_path.read_bytes())))
+    return bool(paths) and paths.isdisjoint(own_paths)
+
+
 def _relink_moved_kit(kit: Kit, old_directory: Path) -> None:
     """Link `kit` again, in both directions, to the kits that it reached from `old_directory`."""
     record, certificate = _read_file(kit.directory), kit.ca_path.read_bytes()
     for link in record.predecessors | record.successors:
         with suppress(ValueError, OSError):  # Includes ConfigurationError.
             other = load_kit(os.path.normpath(old_directory / os.fsdecode(unquote_to_bytes(link))))
-            if is_same_certificate(other.ca_path.read_bytes(), certificate):
+            saved = _read_file(other.directory)
+            links = saved.successors if link in record.predecessors else saved.predecessors
+            # Another directory may have reused the path.
+            is_mutual = old_directory in _resolve_links(other.directory, links)
+            if is_mutual and is_same_certificate(other.ca_path.read_bytes(), certificate):
                 earlier, later = (other, kit) if link in record.predecessors else (kit, other)
                 if is_writable(earlier):
                     links = encode_link(earlier.directory, later.directory)
@@ -180,8 +200,11 @@ def list_linked_kits(
             with suppress(ValueError, OSError):  # Includes ConfigurationError.
                 path = (current.directory / os.fsdecode(unquote_to_bytes(link))).resolve()
                 if path not in visited:
-                    visited.add(path)
                     linked = load_kit(path)
+                    is_successor = not includes_predecessors and link in record.successors
+                    if is_successor and _has_other_predecessor(linked, current):
+                        continue
+                    visited.add(path)
                     if is_same_certificate(linked.ca_path.read_bytes(), certificate):
                         kits.append(linked)
     return kits
