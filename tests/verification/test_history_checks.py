@@ -318,9 +318,9 @@ def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path, 
             refresh_model(*arguments, **options)
 
     def roll_back(index, counter_name):
-        number, query = admin.get_status()["open_round"], {"request_id": str(index)}
-        admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
-        expected = number + (counter_name == "open_round")
+        query = {"request_id": str(index)}
+        result = admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
+        expected = result["new_version"] + (counter_name == "open_round")
         wait_until(lambda: admin.get_status()[counter_name] >= expected, interval=0)
 
     monkeypatch.setattr(WorkloadMember, "refresh_model", refresh_model_in_slot)
