@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.committed_rounds import create_round
+from support.known_issues import check_promise, mark_known_issue
 
 from layerfair.rounds.records import LastKnownScores
 from layerfair.rounds.reports import build_report
@@ -207,19 +208,25 @@ def test_named_recall_minus_recall_does_not_give_a_members_recall(
     assert ("val_Recall" in report["metrics"]) == is_disclosed
 
 
-@pytest.mark.parametrize("initial_count", [2, 6, 12])
-def test_late_groups_do_not_change_the_mean_of_the_five_largest(initial_count):
-    committed = create_round_with_recalls(np.linspace(0.9, 0.3, 30).tolist(), initial_count)
-    evaluations = [replace(e, sample_count=100 + i) for i, e in enumerate(committed.evaluations)]
-    committed, recalls, aucs = replace(committed, evaluations=evaluations), set(), set()
-    for revision in range(1, 32 - initial_count):
-        report = anonymize_report(build_report(committed, {}, revision), "other")
-        for group in filter(None, report["scores"].get("recall", {}).values()):
-            recalls.add(group["largest_members"])
-            gap_points = 100 * (group["largest_members"] - group["worst_decile"])
-            assert group["gap_points"] == pytest.approx(gap_points, abs=0.16)
-        groups = filter(None, report["metrics"].get("auc", {}).values())
-        aucs.update(group["largest_members"] for group in groups)
-    assert len(recalls) == 1
-    assert len(aucs - {None}) == (0 if initial_count == 6 else 1)
-    assert (None in aucs) == (initial_count < 8)
+@mark_known_issue("a late group can change only one of the five largest members")
+def test_largest_members_of_two_revisions_do_not_give_a_late_members_recall():
+    recalls = np.linspace(0.9, 0.3, 23).tolist()
+    committed = create_round_with_recalls(recalls, 12)
+    # The last member is the largest, and displaces the fifth largest, which is the reader.
+    sample_counts = [*range(1000, 978, -1), 2000]
+    evaluations = [
+        replace(evaluation, sample_count=sample_count)
+        for evaluation, sample_count in zip(committed.evaluations, sample_counts, strict=True)
+    ]
+    committed, reader = replace(committed, evaluations=evaluations), evaluations[4]
+    first, last = (
+        anonymize_report(build_report(committed, {}, revision), reader.member_id)["scores"][
+            "recall"
+        ]["all_members"]["largest_members"]
+        for revision in (1, 12)
+    )
+    derived_recall = reader.recall + 5 * (last - first)
+    check_promise(
+        abs(derived_recall - evaluations[-1].recall) > 0.01,
+        f"the reader derives the late member's recall of {derived_recall:.2f}",
+    )

@@ -34,8 +34,8 @@ def round_fraction(value: float) -> float:
     return round(round(100 * value, 1) / 100, 3)
 
 
-def _round_statistic(name: str, value: float | None, is_fraction: bool) -> float | None:
-    if name == "member_count" or value is None:
+def _round_statistic(name: str, value: float, is_fraction: bool) -> float:
+    if name == "member_count":
         return value
     if name == "gap_points":
         return round(value, 1)
