@@ -319,8 +319,11 @@ def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path, 
 
     def roll_back(index, counter_name):
         query = {"request_id": str(index)}
-        result = admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
-        expected = result["new_version"] + (counter_name == "open_round")
+        admin.request_json("POST", "/v1/admin/rollback", body={"version": 1}, query=query)
+        status = admin.get_status()
+        pending = status["pending_rollback"]
+        number = pending["new_version"] if pending else status["published_version"]
+        expected = number + (counter_name == "open_round")
         wait_until(lambda: admin.get_status()[counter_name] >= expected, interval=0)
 
     monkeypatch.setattr(WorkloadMember, "refresh_model", refresh_model_in_slot)
