@@ -110,3 +110,14 @@ def test_late_member_with_inverted_labels_costs_the_others_at_most_two_points():
     )
     cost = np.subtract(honest_scores, attacked_scores).max()
     check_promise(cost <= 0.02, f"the latest version's worst 10% lost {100 * cost:.1f} points")
+
+
+@mark_known_issue("a direction within the Gram matrix's rounding error cannot be verified")
+def test_layer_with_nearly_opposite_updates_takes_their_common_direction():
+    def compute_step(cosine):
+        deltas = np.zeros((2, 2000))
+        deltas[:, :2] = [[1, cosine], [-1, cosine]]
+        return run_round(FairAggregator({"w": np.zeros(2000)}), deltas, 1.0)
+
+    assert compute_step(0.05)[1] > 0
+    check_promise(compute_step(0.003).any(), "the step is zero, but cosine 0.003 is feasible")
