@@ -142,3 +142,48 @@ def test_scrub_finds_corruption_that_the_page_cache_hides(tmp_path):
         # Reading the shard caches it. Its first record's checksum occurs in no other file.
         volume.flip_bit(path.read_bytes()[:88])
         wait_until(lambda: "is corrupt and will be rebuilt" in server.log_path.read_text())
+
+
+def test_server_that_found_a_corrupt_shard_is_healthy_only_without_unread_ones(tmp_path):
+    def submit_updates(*member_ids):
+        for member_id in member_ids:
+            with Client(cluster.member_kits[member_id]) as client:
+                model = client.fetch_model()
+                trained = {name: array + 1 for name, array in model.weights.items()}
+                client.submit_update(model, trained, Evaluation(0.5, 0.5, 10))
+
+    def list_update_ids():
+        return {path.stem for server in cluster.servers for path in list_shards(server)}
+
+    def get_state():
+        return get_server_status(cluster, 0)["state"]
+
+    weights = {"layer.weight": np.zeros(100_000, np.float32)}
+    with (
+        start_cluster(tmp_path, weights, 3, min_updates=2) as cluster,
+        Client(cluster.member_kits["member-003"]) as observer,
+    ):
+        server = cluster.servers[0]
+        model_path = wait_until(lambda: list_shards(server, "model"))[0].with_suffix(".0")
+        for version in range(2):
+            submit_updates("member-001", "member-002")
+            observer.fetch_model(after_version=version)
+        earlier_ids = list_update_ids()
+        submit_updates("member-001")
+        (object_id,) = list_update_ids() - earlier_ids
+        paths = [update_path := model_path.with_stem(object_id), model_path]
+        wait_until(lambda: all(path.exists() for path in paths) and get_state() == "healthy")
+        update_content, model_content = (path.read_bytes() for path in paths)
+        for path in paths:
+            with path.open("r+b") as file:
+                file.write(b"\xa5" * path.stat().st_size)
+
+        def is_repaired_after_round():
+            submit_updates("member-002", "member-003")  # Rounds read the update, but not version 0.
+            return update_path.read_bytes() == update_content
+
+        wait_until(is_repaired_after_round, interval=1)
+        # The status can lag the first repair by one heartbeat.
+        wait_until(lambda: get_state() == "repairing" or model_path.read_bytes() == model_content)
+        wait_until(lambda: get_state() == "healthy")
+        assert model_path.read_bytes() == model_content

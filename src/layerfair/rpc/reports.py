@@ -29,6 +29,8 @@ class ServerHealth:
     is_complete: bool = False
     """It holds nearly all of its shards, so it can compute its own coordinate ranges."""
     missing_shard_count: int = 0
+    has_unverified_shards: bool = False
+    """It has found a damaged shard, and has not yet scrubbed the others."""
     free_disk_bytes: int = 0
     metadata_bytes: int = 0
     problems: tuple[ServerProblem, ...] = ()

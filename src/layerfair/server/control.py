@@ -266,7 +266,7 @@ class ControlPlane:
     async def _scrub_periodically(self) -> None:
         interval = self._node.config.limits.scrub_interval_seconds
         # The first pass comes early, so that a server that restarts often is scrubbed too.
-        await asyncio.sleep(min(interval, _MAX_FIRST_SCRUB_SECONDS))
+        await self._maintainer.wait_for_scrub_request(min(interval, _MAX_FIRST_SCRUB_SECONDS))
         scrub_shards = self._health.task_failures.track_task(
             "scrubbing", self._maintainer.scrub_shards
         )
@@ -274,6 +274,6 @@ class ControlPlane:
         async def scrub_and_wait() -> None:
             await scrub_shards()
             await asyncio.to_thread(self._node.lookup.index.scrub_tables)
-            await asyncio.sleep(interval)
+            await self._maintainer.wait_for_scrub_request(interval)
 
         await repeat_forever(scrub_and_wait, _MAINTENANCE_SECONDS)

@@ -123,6 +123,7 @@ class HealthMonitor:
             report,
             is_complete=self.maintainer.is_complete,
             missing_shard_count=self.maintainer.missing_shard_count,
+            has_unverified_shards=self.maintainer.has_unverified_shards,
             # Figures are rounded, since every peer must decode a report that has changed.
             free_disk_bytes=self._free_disk_bytes - self._free_disk_bytes % 2**20,
             metadata_bytes=self._metadata_bytes,

@@ -6,6 +6,7 @@ import logging
 import time
 import uuid
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.task_failures import TaskFailures
@@ -46,6 +47,10 @@ class ShardMaintainer:
     objects: dict[str, ObjectReference] = field(default_factory=dict)
     missing: list[ObjectReference] | None = None
     """The objects whose home shard this server lacks. None until the first collection."""
+    has_unverified_shards: bool = False
+    """A shard was found damaged, and no scrub that started after that has ended."""
+    _scrub_requested: asyncio.Event = field(default_factory=asyncio.Event)
+    _reported_damaged: set[tuple[str, int]] = field(default_factory=set)
     _throttled_until: float = 0.0
     _retry_times: dict[str, float] = field(default_factory=dict)
     _repair_errors: dict[str, Exception] = field(default_factory=dict)
@@ -146,6 +151,7 @@ class ShardMaintainer:
             }
 
         missing, extras = await asyncio.to_thread(list_shards)
+        self._request_scrub_for_new_damage(self._damaged)
         if self.missing is None:  # Extra shards are recorded nowhere, so any may have been lost.
             await self._find_deficient_objects(set(self.objects))
         self._unchecked_ids.intersection_update(self.objects)
@@ -272,8 +278,21 @@ class ShardMaintainer:
                 for shard_index in shard_indexes:
                     await asyncio.to_thread(local.delete_shard, object_id, shard_index)
 
+    def _request_scrub_for_new_damage(self, damaged: set[tuple[str, int]]) -> None:
+        """The fault that damaged one shard may have damaged others, which no request reads."""
+        if damaged - self._reported_damaged:
+            self.has_unverified_shards = True
+            self._scrub_requested.set()
+        self._reported_damaged = damaged
+
+    async def wait_for_scrub_request(self, timeout: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._scrub_requested.wait()
+
     async def scrub_shards(self) -> None:
         """Read every record from the device once, and mark the shards that are corrupt."""
+        self._scrub_requested.clear()
         local, track_call = self.network.local, self.task_failures.track_disk_call
         with track_call("scrubbing"):
             shards = await asyncio.to_thread(local.list_shards)
@@ -285,6 +304,9 @@ class ShardMaintainer:
                 with track_call("scrubbing"):
                     await asyncio.to_thread(local.scrub_records, reference, shard_index, stripes)
                 await asyncio.sleep(len(stripes) * layout.record_size / _SCRUB_BYTES_PER_SECOND)
+        with track_call("scrubbing"):
+            self._request_scrub_for_new_damage(await asyncio.to_thread(local.list_damaged_shards))
+        self.has_unverified_shards = self._scrub_requested.is_set()
 
     async def _rebuild_shard(
         self, reader: ObjectReader, reference: ObjectReference, shard_index: int

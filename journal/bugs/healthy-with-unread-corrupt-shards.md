@@ -1,0 +1,11 @@
+# A server that had found corrupt shards was `healthy` before it had read the others
+
+- **Found by:** the recorder of a model tester of the core, on five servers.
+- **Symptom:** All shards of one server were damaged. It repaired the eight that requests read, and was `healthy` after 25 s. Two other disks
+  were then emptied before its next scrub, and about 40 objects, retained versions among them, could not be rebuilt.
+- **Cause:** A corrupt shard was taken for an isolated fault. The others waited for the periodic scrub, by default for up to a day.
+- **Fix:** Each newly found corrupt shard requests a scrub. The server is `repairing` until a pass has found no further one.
+- **Rejected:** Counting unverified shards as missing, which also lowers the server's rank for its roles.
+- **Cost:** One or two more passes at up to 50 MB/s, for which `cluster wait` waits. One more field in the heartbeat.
+- **Limit:** Damage that no read meets still waits for the periodic scrub. A restart forgets the request, and scrubs within ten minutes.
+- **Test:** `tests/storage/test_shard_repair.py::test_server_that_found_a_corrupt_shard_is_healthy_only_without_unread_ones`
