@@ -7,3 +7,5 @@
 - **Fix:** A kit whose predecessor is another existing kit is no successor, and only mutual links are repaired.
 - **Cost:** None.
 - **Test:** `tests/admin/test_restore_records.py::test_reused_path_does_not_make_production_succeed_a_rehearsal`
+- **Open:** The fix fails once the true predecessor has been deleted, which looks like a renamed one. Telling them apart needs an identity in each link.
+  `test_reused_path_links_no_rehearsal_after_the_source_is_deleted` is an expected failure.

@@ -14,6 +14,7 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import edit_file, start_cluster
 from support.commands import add_credential, run_command
+from support.known_issues import check_promise, mark_known_issue
 from support.moves import finish_move, prepare_move
 from support.raw_api import RawApi
 from support.released import extract_release
@@ -552,3 +553,19 @@ def test_reused_path_does_not_make_production_succeed_a_rehearsal(cluster, tmp_p
         provision(saved, cluster.directory, reused)
     kit = load_kit(rehearsal / "admin")
     assert list_linked_kits(kit, includes_predecessors=False) == [kit]  # These get its access list.
+
+
+@mark_known_issue("a deleted predecessor cannot be told from a renamed one")
+def test_reused_path_links_no_rehearsal_after_the_source_is_deleted(cluster, tmp_path):
+    saved, reused = take_backup(cluster, tmp_path / "backup"), tmp_path / "reused"
+    provision(saved, cluster.directory, source := tmp_path / "source")
+    provision(saved, source, rehearsal := tmp_path / "rehearsal")
+    provision(saved, rehearsal, reused)
+    shutil.rmtree(reused)
+    provision(saved, source, reused)
+    shutil.rmtree(source)
+    kit = load_kit(rehearsal / "admin")
+    check_promise(
+        list_linked_kits(kit, includes_predecessors=False) == [kit],
+        "the running deployment's kit gets the rehearsal's access list",
+    )
