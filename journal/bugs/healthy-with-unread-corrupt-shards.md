@@ -5,7 +5,12 @@
   were then emptied before its next scrub, and about 40 objects, retained versions among them, could not be rebuilt.
 - **Cause:** A corrupt shard was taken for an isolated fault. The others waited for the periodic scrub, by default for up to a day.
 - **Fix:** Each newly found corrupt shard requests a scrub. The server is `repairing` until a pass has found no further one.
+- **First attempt:** It changed only the status. A model tester of the fix lost an acknowledged update, because a replacement still retired
+  a running server during the scrub. Both now use one property.
 - **Rejected:** Counting unverified shards as missing, which also lowers the server's rank for its roles.
 - **Cost:** One or two more passes at up to 50 MB/s, for which `cluster wait` waits. One more field in the heartbeat.
-- **Limit:** Damage that no read meets still waits for the periodic scrub. A restart forgets the request, and scrubs within ten minutes.
-- **Test:** `tests/storage/test_shard_repair.py::test_server_that_found_a_corrupt_shard_is_healthy_only_without_unread_ones`
+- **Limit:** Damage that no read meets still waits for the periodic scrub.
+- **Open, with no test:** A restart during the scrub forgets the request, so the server is `healthy` until its first scrub, ten minutes later. That tester
+  lost an update by emptying another disk meanwhile. A fix needs a durable marker, and was not attempted.
+- **Test:** `tests/storage/test_shard_repair.py::test_server_that_found_a_corrupt_shard_is_healthy_only_without_unread_ones`,
+  `tests/supervisor/test_replacement_announcements.py::test_unverified_shards_delay_a_replacement`

@@ -215,3 +215,10 @@ async def test_open_etcd_connection_of_a_replaced_machine_is_ended(
         use_metadata_server(new)
         await start_servers([new])
         wait_until(lambda: not is_key_readable())
+
+
+def test_unverified_shards_delay_a_replacement(tmp_path):
+    cluster, table = start_cluster(tmp_path), PeerTable(1)
+    cluster.close()
+    table.set_health(0, ServerHealth(is_ready=True, is_complete=True, has_unverified_shards=True))
+    assert not list_machines(cluster.servers[0].config, table)["server-1"].is_complete

@@ -84,5 +84,9 @@ class ServerHealth:
     failed_attempt_count: int = 0
     last_attempt_error: str = ""
 
+    @property
+    def has_all_shards(self) -> bool:
+        return self.is_complete and not (self.missing_shard_count or self.has_unverified_shards)
+
     def has_problem(self, code: ProblemCode) -> bool:
         return any(problem.code == code for problem in self.problems)

@@ -36,8 +36,8 @@ def list_machines(config: ServerConfig, table: PeerTable) -> dict[str, Machine]:
         config.servers[index].name: Machine(
             generation=(health := table.get_health(index)).generation,
             is_complete=health.is_ready
-            and health.is_complete
-            and not (health.missing_shard_count or health.has_problem("disk_failing")),
+            and health.has_all_shards
+            and not health.has_problem("disk_failing"),
             is_etcd_blocked=index in table.get_health(config.server_index).etcd_blocked_indexes,
         )
         for index in table.list_up()

@@ -32,8 +32,7 @@ def _assess_server(node: Node, server_index: int) -> tuple[ServerState, tuple[Se
     coordinator = max(map(table.get_health, table.list_up()), key=lambda other: other.claimed_term)
     if coordinator.claimed_term and server_index not in coordinator.participant_indexes:
         return "degraded", (_EXCLUDED,)
-    is_repairing = health.missing_shard_count or health.has_unverified_shards
-    return "healthy" if health.is_complete and not is_repairing else "repairing", ()
+    return "healthy" if health.has_all_shards else "repairing", ()
 
 
 def list_server_statuses(
