@@ -428,3 +428,19 @@ an update. That spanned a failover, a restore from a release, an empty round and
 The last two reject or have no updates by design, and the workers then restart, so the time adds up on busy CPUs.
 That seed did not repeat it, although the original order of faults was not recorded: 21 faults on four shared cores
 stalled for at most 8.1 s, and eight replacements with all three servers on one shared core for at most 12.8 s.
+
+## Results of release 0.4.0
+
+One 32-core machine ran these beside other work, at a load average near 100. A model tester wrote the second checker, which has 75 rules.
+After seeing three minor faults, it relaxed them to accept two rounds without scores before a replacement, a re-added member without its last
+known scores, and the old base numbers in a renumbered round. The first two are known issues.
+
+| Commit | Checker | Servers | Faults and operations | Result |
+|---|---|---|---|---|
+| d9c3d22 | The campaign, seed 9403 | 3 | 56 | No violation; 2 faults stalled over 15 s, up to 16.9 s |
+| d9c3d22 | The campaign, seed 9405 | 5 | 46 | No violation; 10 faults stalled over 15 s, up to 21.4 s |
+| 87a0c16 | The second | 3 | 19 | No violation |
+| 87a0c16 | The second | 5 | 11 | [Retained versions were lost](bugs/healthy-with-unread-corrupt-shards.md) |
+| c71b228, with that fix | The second, with the same seeds | 3 and 5 | 19 and 20 | No violation |
+
+The campaigns were not repeated on an idle machine, so the load is only the likely cause of their stalls.
