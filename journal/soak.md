@@ -163,3 +163,9 @@ restarted. The figures are from one run on a shared AMD EPYC VM, with the data o
 
 The same command ran 20,017 rounds in 78 minutes, with 69 faults and 59,931 acknowledged updates. Its audit found no violation. The Python
 processes' memory went from 411 to 418 MB, and descriptors and scratch space stayed level. It predates the confirmation of metadata on peers.
+
+## The run at 2191c2c
+
+With that confirmation, 10,000 rounds took 113 minutes on an overloaded machine, with 99 faults and 30,001 acknowledged updates. The audit found
+no violation. From round 6,000, the medians of the first and last quarter were 396 and 397 MB for the Python processes, 293 and 288 for
+descriptors, and 183 kB for scratch space.
