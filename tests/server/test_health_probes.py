@@ -24,7 +24,10 @@ def table():
 def create_monitor(table, server_index):
     config = SimpleNamespace(server_index=server_index)
     node = SimpleNamespace(table=table, config=config, schema=None, reserved_bytes=0)
-    return HealthMonitor(node, SimpleNamespace(is_complete=True, missing_shard_count=0), {})
+    maintainer = SimpleNamespace(
+        is_complete=True, missing_shard_count=0, has_unverified_shards=False
+    )
+    return HealthMonitor(node, maintainer, {})
 
 
 def list_job_servers(table):
