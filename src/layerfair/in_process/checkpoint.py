@@ -29,7 +29,7 @@ class CheckpointHeader:
     encodings: Encodings = EXACT_ENCODINGS
     # Formats 1 and 2 have no releases.
     releases: ReleaseRecord | None = None
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
     # In the caller's order. Earlier files have none.
     tensor_names: tuple[str, ...] = ()
     pinned_versions: tuple[int, ...] = ()

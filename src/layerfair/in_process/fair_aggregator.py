@@ -20,7 +20,6 @@ from layerfair.aggregation import (
     RoundPlan,
     UpdateSummary,
 )
-from layerfair.aggregation.candidate_schedule import CandidateSchedule
 from layerfair.aggregation.policies.failures import is_discarded
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
@@ -143,9 +142,7 @@ class FairAggregator:
         # Each member's stored update, and the previous direction under the key None.
         self._stored_rows: dict[str | None, RowData] = {}
         interval = validate_count("release_interval", release_interval, 1)
-        schedule = CandidateSchedule(initial_version)
-        record = ReleaseRecord(interval, initial_version, initial_version, schedule)
-        self.releases = ReleaseTracker(self.schema, record)
+        self.releases = ReleaseTracker(self.schema, ReleaseRecord.create(interval, initial_version))
 
     @property
     def version(self) -> int:

@@ -3,10 +3,11 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import product
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
+from pydantic import model_validator
 
 from layerfair.aggregation import AggregatorState, RoundPlan
 from layerfair.aggregation.candidate_schedule import (
@@ -16,13 +17,20 @@ from layerfair.aggregation.candidate_schedule import (
 )
 from layerfair.aggregation.policies.regression import is_discarded
 from layerfair.aggregation.records import ReleaseReference
+from layerfair.aggregation.release_lifecycle import (
+    CandidateDecided,
+    CandidateDiscarded,
+    ReleaseEvent,
+    ReleaseLifecycle,
+    RolledBack,
+    advance_releases,
+    should_release_rollback,
+)
 from layerfair.aggregation.releases import (
     PairedEvaluation,
     ReleaseDecision,
     ReleaseState,
     decide_candidate,
-    have_releases_stalled,
-    reset_comparisons,
 )
 from layerfair.in_process.encodings import Encodings
 from layerfair.in_process.inputs import Evaluations, summarize_evaluations
@@ -60,9 +68,7 @@ class ReleaseRecord:
 
     interval: int
     latest_version: int
-    # The latest version when the newest candidate that won or lost was opened.
-    decided_version: int
-    schedule: CandidateSchedule
+    lifecycle: ReleaseLifecycle
     # The newest candidate's version, and the latest version when it was opened.
     candidate_version: int = 0
     opened_version: int = 0
@@ -75,7 +81,35 @@ class ReleaseRecord:
     last_decision: ReleaseDecision | None = None
     # The latest release that a rollback made.
     rollback_release_number: int | None = None
-    should_restore: bool = False
+
+    @model_validator(mode="before")
+    @classmethod
+    def _migrate_fields(cls, fields: Any) -> Any:
+        """Convert the decoded JSON of a checkpoint of format 3."""
+        if not isinstance(fields, dict) or "lifecycle" in fields:
+            return fields
+        fields, state = dict(fields), fields["state"]
+        lifecycle = {
+            "decided_version": fields.pop("decided_version"),
+            "schedule": fields.pop("schedule"),
+            "restore_round": fields["latest_version"] + 1 if fields.pop("should_restore") else None,
+            "is_decline_confirmed": state["decline_count"] > 0 and not state["has_restored"],
+        }
+        return fields | {"lifecycle": lifecycle}
+
+    @classmethod
+    def create(cls, interval: int, version: int) -> Self:
+        """Return the record of a model whose first version is `version`."""
+        schedule = CandidateSchedule(version)
+        return cls(interval, version, ReleaseLifecycle(decided_version=version, schedule=schedule))
+
+    @property
+    def should_restore(self) -> bool:
+        """Whether the next round is asked to restore the release. Its plan may decline."""
+        return self.lifecycle.restore_round == self.latest_version + 1
+
+    def apply_event(self, event: ReleaseEvent) -> None:
+        self.lifecycle, self.state = advance_releases(self.lifecycle, self.state, event)
 
 
 class ReleaseTracker:
@@ -116,15 +150,14 @@ class ReleaseTracker:
     @property
     def has_stalled(self) -> bool:
         """Whether no candidate has been decided for several intervals."""
-        record = self.record
-        return have_releases_stalled(record.latest_version, record.decided_version, record.interval)
+        return self.record.lifecycle.is_stalled(self.record.latest_version, self.record.interval)
 
     @property
     def has_paired_evaluations(self) -> bool:
         """The value of `RoundInputs.has_paired_evaluations` for the next round."""
         record = self.record
-        return bool(
-            record.release and not self.has_stalled and not record.state.is_decline_confirmed
+        return record.release is not None and record.lifecycle.has_paired_evaluations(
+            record.latest_version, record.interval
         )
 
     def submit_evaluations(
@@ -157,11 +190,13 @@ class ReleaseTracker:
         So does a `version` that `is_discarded`, if a rollback made the current release.
         """
         record, release = self.record, self.record.release
-        record.state = reset_comparisons(record.state)
+        record.apply_event(RolledBack())
         self._models.pop("candidate", None)
-        if release and (
-            release.version > version
-            or (is_discarded and release.number == record.rollback_release_number)
+        if release and should_release_rollback(
+            release.version,
+            version,
+            is_release_from_rollback=release.number == record.rollback_release_number,
+            is_restored_version_discarded=is_discarded,
         ):
             record.release = ReleaseReference(release.number + 1, version)
             record.rollback_release_number = record.release.number
@@ -182,27 +217,17 @@ class ReleaseTracker:
             loss.version >= plan.state.version - record.interval
             for loss in plan.state.losses.values()
         )
-        record.should_restore = False  # A request is for one round, whose plan may decline it.
         if plan.restore_reason:
             record.averaged_count = 0
             if is_discarded(state, record.candidate_version):
-                record.state = replace(record.state, decline_count=0)
+                record.apply_event(CandidateDiscarded())
                 self._models.pop("candidate", None)
         if "candidate" in self._models:
             self._decide_candidate()
         if record.release:
             self._update_average(versions[state.version])
-        if "candidate" in self._models:
-            return
-        has_release = record.release is not None
-        if choice := choose_candidate_version(record.schedule, state, record.interval, has_release):
-            record.candidate_version, record.schedule = choice
-            self._models["candidate"] = versions[record.candidate_version]
-        elif record.schedule.is_due(state.version, record.interval):
-            record.candidate_version = state.version
-            record.schedule = replace(record.schedule, start_version=state.version)
-            self._models["candidate"] = self._build_candidate(encodings)
-        record.opened_version, record.evaluations = state.version, {}
+        if "candidate" not in self._models:
+            self._open_due_candidate(state, versions, encodings)
 
     def export_arrays(self) -> Weights:
         return {
@@ -210,6 +235,23 @@ class ReleaseTracker:
             for kind, weights in self._models.items()
             for name, array in weights.items()
         }
+
+    def _open_due_candidate(
+        self, state: AggregatorState, versions: Mapping[int, Weights], encodings: Encodings
+    ) -> None:
+        record, schedule = self.record, self.record.lifecycle.schedule
+        has_release = record.release is not None
+        if choice := choose_candidate_version(schedule, state, record.interval, has_release):
+            record.candidate_version, schedule = choice
+            self._models["candidate"] = versions[record.candidate_version]
+        elif schedule.is_due(state.version, record.interval):
+            record.candidate_version = state.version
+            schedule = replace(schedule, start_version=state.version)
+            self._models["candidate"] = self._build_candidate(encodings)
+        else:
+            return
+        record.lifecycle = record.lifecycle.record_candidate(state.version, schedule)
+        record.opened_version, record.evaluations = state.version, {}
 
     def _update_average(self, weights: Weights) -> None:
         weight = compute_average_weight(self.record.averaged_count, self.record.interval)
@@ -247,11 +289,13 @@ class ReleaseTracker:
         )
         if result is None:
             return
-        decision, record.state = result
-        record.last_decision, record.should_restore = decision, decision.should_restore
+        decision, state = result
+        record.lifecycle = replace(record.lifecycle, restore_round=None)
+        record.apply_event(
+            CandidateDecided(decision, state, record.opened_version, record.latest_version + 1)
+        )
+        record.last_decision = decision
         record.evaluations, weights = {}, self._models.pop("candidate")
-        if decision.outcome != "undecided":
-            record.decided_version = record.opened_version
         if decision.outcome == "won":
             number = record.release.number + 1 if record.release else 1
             record.release = ReleaseReference(number, record.candidate_version)

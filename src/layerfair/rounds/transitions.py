@@ -92,8 +92,11 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         restore_version=state.rollback_version,
         restore_release=release if should_restore else None,
         has_paired_evaluations=is_automatic
-        and not releases.has_confirmed_decline(state.published)
-        and not releases.is_stalled(state.published.version, settings.release_interval),
+        and releases.has_paired_evaluations(
+            state.published.version,
+            settings.release_interval,
+            releases.is_last_candidate_discarded(state.published),
+        ),
         removed_member_ids=tuple(
             member.member_id
             for member in list_records(details, keys.MEMBERS, Member)

@@ -7,8 +7,8 @@ from typing import Annotated
 
 from pydantic import Field
 
-from layerfair.aggregation.candidate_schedule import CandidateSchedule
-from layerfair.aggregation.releases import ReleaseState, have_releases_stalled
+from layerfair.aggregation.release_lifecycle import ReleaseLifecycle
+from layerfair.aggregation.releases import ReleaseState
 from layerfair.metadata import Snapshot
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
 from layerfair.rounds import keys
@@ -67,7 +67,7 @@ class Candidate:
 
 
 @dataclass(frozen=True)
-class Releases:
+class Releases(ReleaseLifecycle):
     """Every download reads this record, so it holds nothing that grows with the members."""
 
     current: Release | None = None
@@ -80,33 +80,9 @@ class Releases:
     """The latest winner, while it awaits an administrator's approval."""
     next_release_number: int = 1
     next_candidate_number: int = 1
-    decided_version: int | None = None
-    """The version from which a stall is measured, or None before the first candidate."""
-    restore_round: int | None = None
-    """The round that restores training from the current release."""
-    is_decline_confirmed: bool = False
-    """A copy of that property of the `ReleaseState`, which closing a round does not read."""
-    schedule: CandidateSchedule = field(default_factory=CandidateSchedule)
-    interval: int = 0
-    """The `release_interval` at the last close of a round after the first candidate, or 0."""
 
-    def is_stalled(self, version: int, interval: int) -> bool:
-        return self.decided_version is not None and have_releases_stalled(
-            version, self.decided_version, max(interval, self.interval)
-        )
-
-    def adopt_interval(self, version: int, interval: int) -> "Releases":
-        """Record `interval`. The rounds under a longer one do not count toward a new stall."""
-        if self.decided_version is None:
-            return self
-        if interval < self.interval and not self.is_stalled(version, interval):
-            return replace(self, interval=interval, decided_version=version)
-        return replace(self, interval=interval)
-
-    def has_confirmed_decline(self, published: Published) -> bool:
-        """Return whether the last candidate confirmed a decline that no restore has undone."""
-        last = self.last_candidate
-        return bool(self.is_decline_confirmed and last and not last.is_discarded(published))
+    def is_last_candidate_discarded(self, published: Published) -> bool:
+        return bool(self.last_candidate and self.last_candidate.is_discarded(published))
 
     def find_recommended_candidate(self, published: Published) -> Candidate | None:
         """Return the winner that awaits approval, unless its version has been discarded since."""

@@ -8,13 +8,22 @@ from dataclasses import dataclass, field, replace
 
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.release_lifecycle import (
+    CandidateDecided,
+    CandidateDiscarded,
+    ReleaseAdded,
+    ReleaseEvent,
+    RestoreCancelled,
+    RolledBack,
+    advance_releases,
+    should_release_rollback,
+)
 from layerfair.aggregation.releases import (
     PairedEvaluation,
     ReleaseDecision,
     ReleaseState,
     decide_candidate,
     release_winner,
-    reset_comparisons,
     restart_absence_margin,
 )
 from layerfair.errors import RequestError
@@ -114,6 +123,11 @@ class ReleaseChange:
         self.releases = get_releases(self.snapshot)
         self.decision_state = get_decision_state(self.snapshot)
 
+    def apply_event(self, event: ReleaseEvent) -> None:
+        self.releases, self.decision_state = advance_releases(
+            self.releases, self.decision_state, event
+        )
+
     def _select_last_known(
         self, last_known: LastKnown, evaluations: Sequence[StoredEvaluation]
     ) -> dict[str, LastKnownScores | None]:
@@ -147,9 +161,7 @@ class ReleaseChange:
 
     def cancel_restore(self) -> None:
         """Drop the request to restore training from the release, so that it can be made again."""
-        if self.releases.restore_round is not None:
-            self.releases = replace(self.releases, restore_round=None)
-            self.decision_state = replace(self.decision_state, has_restored=False)
+        self.apply_event(RestoreCancelled())
 
     def add_release(
         self,
@@ -210,10 +222,8 @@ class ReleaseChange:
             steps=steps,
             recommended_candidate=None,
             next_release_number=number + 1,
-            decided_version=version,
-            restore_round=None,
         )
-        self.decision_state = reset_comparisons(self.decision_state)
+        self.apply_event(ReleaseAdded(version))
         return release
 
     def _advance_absence_margin(self, version: int, last_candidate: Candidate | None) -> None:
@@ -225,9 +235,8 @@ class ReleaseChange:
             self.decision_state = restart_absence_margin(self.decision_state)
 
     def build_transaction(self) -> Transaction:
-        is_confirmed = self.decision_state.is_decline_confirmed
         puts = {
-            keys.RELEASES: encode_json(replace(self.releases, is_decline_confirmed=is_confirmed)),
+            keys.RELEASES: encode_json(self.releases),
             keys.DECISION_STATE: encode_json(self.decision_state),
             **self._results,
         }
@@ -272,11 +281,9 @@ def open_candidate(
     number = releases.next_candidate_number
     candidate = Candidate(number, model, version, now, published_version, release, step)
     releases = replace(
-        releases,
+        releases.record_candidate(published_version, schedule),
         open_candidate=replace(candidate, is_single_version=is_single_version),
         next_candidate_number=number + 1,
-        decided_version=releases.decided_version or published_version,
-        schedule=schedule,
     )
     return Transaction(
         get_revisions(snapshot, keys.RELEASES), {keys.RELEASES: encode_json(releases)}
@@ -293,8 +300,8 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
     if candidate.is_discarded(state.published) or state.has_pending_request:
         change.close_candidate("withdrawn", "training was restored or the model was replaced")
         return change.build_transaction()
-    if (last := change.releases.last_candidate) and last.is_discarded(state.published):
-        change.decision_state = replace(change.decision_state, decline_count=0)
+    if change.releases.is_last_candidate_discarded(state.published):
+        change.apply_event(CandidateDiscarded())
     snapshot, interval = change.snapshot, state.settings.release_interval
     pairs, member_ids = collect_results(snapshot, candidate).pairs, _list_member_ids(snapshot)
     latest = list_records(snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
@@ -321,18 +328,23 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
     )
     if result is None:
         return None
-    decision, change.decision_state = result
-    _apply_decision(state, change, candidate, decision)
+    _apply_decision(state, change, candidate, *result)
     return change.build_transaction()
 
 
 def _apply_decision(
-    state: RoundState, change: ReleaseChange, candidate: Candidate, decision: ReleaseDecision
+    state: RoundState,
+    change: ReleaseChange,
+    candidate: Candidate,
+    decision: ReleaseDecision,
+    decision_state: ReleaseState,
 ) -> None:
     change.close_candidate(decision.outcome, decision.reason)
-    if decision.outcome != "undecided":
-        change.releases = replace(change.releases, decided_version=state.published.version)
     is_automatic = state.settings.release_approval == "automatic"
+    restore_round = state.open_round.number if is_automatic and state.base_release else None
+    change.apply_event(
+        CandidateDecided(decision, decision_state, state.published.version, restore_round)
+    )
     if decision.outcome == "won" and is_automatic:
         pairs = collect_results(change.snapshot, candidate).pairs
         evaluations = [pair.candidate for pair in pairs]
@@ -340,11 +352,6 @@ def _apply_decision(
         change.add_release(candidate, evaluations, "comparison", decision.reason, last_known)
     elif decision.outcome == "won":
         change.releases = replace(change.releases, recommended_candidate=candidate)
-        change.decision_state = reset_comparisons(change.decision_state)
-    elif decision.should_restore and is_automatic and state.base_release:
-        change.releases = replace(change.releases, restore_round=state.open_round.number)
-    elif decision.should_restore:
-        change.decision_state = replace(change.decision_state, has_restored=False)
 
 
 def discard_later_versions(
@@ -358,12 +365,19 @@ def discard_later_versions(
     change.close_candidate("withdrawn", "an administrator rolled training back")
     current = change.releases.current
     published = get_record(change.snapshot, keys.PUBLISHED, Published)
-    # A rollback to a discarded version undoes the rollback that made the release.
-    is_undone = current and current.is_from_rollback and published.is_discarded(retained.version)
-    if is_automatic and current and (current.version > retained.version or is_undone):
+    change.apply_event(RolledBack())
+    if (
+        is_automatic
+        and current
+        and should_release_rollback(
+            current.version,
+            retained.version,
+            is_release_from_rollback=current.is_from_rollback,
+            is_restored_version_discarded=published.is_discarded(retained.version),
+        )
+    ):
         return change.add_release(retained, evaluations, "rollback", reason)
-    change.releases = replace(change.releases, recommended_candidate=None, restore_round=None)
-    change.decision_state = reset_comparisons(change.decision_state)
+    change.releases = replace(change.releases, recommended_candidate=None)
     return None
 
 

@@ -1,0 +1,138 @@
+"""What follows from candidates, decisions and rollbacks, on the servers and in `FairAggregator`.
+
+Callers store the weights and evaluations, and report each event. `releases` compares the scores,
+and `candidate_schedule` chooses the candidates.
+"""
+
+from dataclasses import dataclass, field, replace
+from typing import Self, TypeVar
+
+from layerfair.aggregation.candidate_schedule import CandidateSchedule
+from layerfair.aggregation.releases import (
+    ReleaseDecision,
+    ReleaseState,
+    have_releases_stalled,
+    reset_comparisons,
+)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReleaseLifecycle:
+    """What every round needs. Unlike `ReleaseState`, it does not grow with the members."""
+
+    decided_version: int | None = None
+    """The version from which a stall is measured, or None before the first candidate."""
+    restore_round: int | None = None
+    """The round that restores training from the current release."""
+    is_decline_confirmed: bool = False
+    """A copy of that property of the `ReleaseState`."""
+    schedule: CandidateSchedule = field(default_factory=CandidateSchedule)
+    interval: int = 0
+    """The last argument of `adopt_interval` after the first candidate, or 0."""
+
+    def is_stalled(self, version: int, interval: int) -> bool:
+        return self.decided_version is not None and have_releases_stalled(
+            version, self.decided_version, max(interval, self.interval)
+        )
+
+    def has_paired_evaluations(
+        self, version: int, interval: int, is_last_candidate_discarded: bool = False
+    ) -> bool:
+        """Return that field of `RoundInputs`, for a model that has an automatic release."""
+        is_confirmed = self.is_decline_confirmed and not is_last_candidate_discarded
+        return not is_confirmed and not self.is_stalled(version, interval)
+
+    def adopt_interval(self, version: int, interval: int) -> Self:
+        """Record `interval`. The rounds under a longer one do not count toward a new stall."""
+        if self.decided_version is None:
+            return self
+        if interval < self.interval and not self.is_stalled(version, interval):
+            return replace(self, interval=interval, decided_version=version)
+        return replace(self, interval=interval)
+
+    def record_candidate(self, latest_version: int, schedule: CandidateSchedule) -> Self:
+        """Record that a candidate has opened, for which `schedule` accounts."""
+        decided_version = latest_version if self.decided_version is None else self.decided_version
+        return replace(self, decided_version=decided_version, schedule=schedule)
+
+
+@dataclass(frozen=True)
+class CandidateDecided:
+    """`decision` and `state` are the result of `decide_candidate`."""
+
+    decision: ReleaseDecision
+    state: ReleaseState
+    latest_version: int
+    restore_round: int | None
+    """The next round that can restore training from the release, or None if none may."""
+
+
+@dataclass(frozen=True)
+class CandidateDiscarded:
+    """A restore has discarded the last candidate's version, and with it any confirmed decline."""
+
+
+@dataclass(frozen=True)
+class ReleaseAdded:
+    latest_version: int
+
+
+@dataclass(frozen=True)
+class RolledBack:
+    """An administrator's rollback is being published."""
+
+
+@dataclass(frozen=True)
+class RestoreCancelled:
+    """`restore_round` will not restore training, so a later decision may request that again."""
+
+
+ReleaseEvent = CandidateDecided | CandidateDiscarded | ReleaseAdded | RolledBack | RestoreCancelled
+Lifecycle = TypeVar("Lifecycle", bound=ReleaseLifecycle)
+
+
+def advance_releases(
+    lifecycle: Lifecycle, state: ReleaseState, event: ReleaseEvent
+) -> tuple[Lifecycle, ReleaseState]:
+    """Return both records after `event`."""
+    match event:
+        case CandidateDecided():
+            lifecycle, state = _apply_decision(lifecycle, event)
+        case CandidateDiscarded():
+            state = replace(state, decline_count=0)
+        case ReleaseAdded(latest_version):
+            lifecycle = replace(lifecycle, decided_version=latest_version, restore_round=None)
+            state = reset_comparisons(state)
+        case RolledBack():
+            lifecycle, state = replace(lifecycle, restore_round=None), reset_comparisons(state)
+        case RestoreCancelled() if lifecycle.restore_round is not None:
+            lifecycle = replace(lifecycle, restore_round=None)
+            state = replace(state, has_restored=False)
+    return replace(lifecycle, is_decline_confirmed=state.is_decline_confirmed), state
+
+
+def _apply_decision(
+    lifecycle: Lifecycle, event: CandidateDecided
+) -> tuple[Lifecycle, ReleaseState]:
+    if event.decision.outcome != "undecided":
+        lifecycle = replace(lifecycle, decided_version=event.latest_version)
+    if not event.decision.should_restore:
+        return lifecycle, event.state
+    if event.restore_round is None:
+        return lifecycle, replace(event.state, has_restored=False)
+    return replace(lifecycle, restore_round=event.restore_round), event.state
+
+
+def should_release_rollback(
+    release_version: int,
+    restored_version: int,
+    *,
+    is_release_from_rollback: bool,
+    is_restored_version_discarded: bool,
+) -> bool:
+    """Return whether a rollback to `restored_version` replaces an automatic release.
+
+    A rollback to a discarded version undoes the rollback that made the release.
+    """
+    is_undone = is_release_from_rollback and is_restored_version_discarded
+    return release_version > restored_version or is_undone
