@@ -153,11 +153,55 @@ def test_undoing_a_rollback_replaces_the_release_that_it_made(tmp_path):
 
 def test_releases_stall_without_paired_evaluations():
     aggregator = FairAggregator({"w": np.zeros(2)}, release_interval=2)
-    for _ in range(8):
-        assert aggregator.releases.has_stalled == (aggregator.version > 6)
+    for _ in range(10):  # Three intervals follow the first candidate, which is version 2.
+        assert aggregator.releases.has_stalled == (aggregator.version > 8)
         aggregator.aggregate([MemberUpdate("a", {"w": np.ones(2)}, 1.0, 10)])
     assert aggregator.releases.current is None
     assert aggregator.releases.last_decision.outcome == "undecided"
+
+
+def run_constant_round(aggregator):
+    aggregator.aggregate([MemberUpdate("a", {"w": np.ones(2)}, 1.0, 10)])
+
+
+def run_until_stalled(aggregator):
+    while not aggregator.releases.has_stalled:
+        run_constant_round(aggregator)
+    return aggregator.version
+
+
+@pytest.fixture
+def late_release_aggregator():
+    """Version 5 is a candidate, and becomes the release when version 8 is the latest."""
+    aggregator = FairAggregator({"w": np.zeros(2)}, release_interval=5)
+    for _ in range(8):
+        run_constant_round(aggregator)
+    aggregator.releases.submit_evaluations({"a": Evaluation(1.0, None, 10)})
+    assert aggregator.releases.current.version == 5
+    return aggregator
+
+
+def test_stall_is_measured_from_the_decision_as_on_the_servers(late_release_aggregator):
+    assert run_until_stalled(late_release_aggregator) == 8 + 3 * 5 + 1
+
+
+def test_stall_is_measured_from_the_release_of_a_rollback(late_release_aggregator):
+    for _ in range(4):
+        run_constant_round(late_release_aggregator)
+    late_release_aggregator.aggregate([], restore_version=1)
+    assert run_until_stalled(late_release_aggregator) == 12 + 3 * 5 + 1
+
+
+def test_no_candidate_opens_until_training_has_returned_to_the_release():
+    aggregator = FairAggregator({"w": np.zeros(2)}, release_interval=1)
+    good, bad = {"a": Evaluation(1.0, 0.9, 1000)}, {"a": Evaluation(3.0, 0.5, 1000)}
+    for candidate, release in [(good, None), (bad, good), (bad, good)]:
+        run_constant_round(aggregator)
+        aggregator.releases.submit_evaluations(candidate, release)
+    assert "release 1" in aggregator.aggregate([]).restore_reason
+    assert aggregator.releases.candidate is None
+    run_constant_round(aggregator)
+    assert aggregator.releases.candidate
 
 
 def test_candidate_keeps_dtypes_and_constant_tensors():

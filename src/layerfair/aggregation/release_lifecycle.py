@@ -50,6 +50,10 @@ class ReleaseLifecycle:
             return replace(self, interval=interval, decided_version=version)
         return replace(self, interval=interval)
 
+    def allows_candidate(self, version: int) -> bool:
+        """Return whether `version` is later than any restore of the release that was requested."""
+        return (self.restore_round or 0) < version
+
     def record_candidate(self, latest_version: int, schedule: CandidateSchedule) -> Self:
         """Record that a candidate has opened, for which `schedule` accounts."""
         decided_version = latest_version if self.decided_version is None else self.decided_version

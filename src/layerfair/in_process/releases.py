@@ -20,6 +20,7 @@ from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
     CandidateDiscarded,
+    ReleaseAdded,
     ReleaseEvent,
     ReleaseLifecycle,
     RolledBack,
@@ -100,8 +101,7 @@ class ReleaseRecord:
     @classmethod
     def create(cls, interval: int, version: int) -> Self:
         """Return the record of a model whose first version is `version`."""
-        schedule = CandidateSchedule(version)
-        return cls(interval, version, ReleaseLifecycle(decided_version=version, schedule=schedule))
+        return cls(interval, version, ReleaseLifecycle(schedule=CandidateSchedule(version)))
 
     @property
     def should_restore(self) -> bool:
@@ -200,6 +200,7 @@ class ReleaseTracker:
         ):
             record.release = ReleaseReference(release.number + 1, version)
             record.rollback_release_number = record.release.number
+            record.apply_event(ReleaseAdded(record.latest_version))
             self._models["release"] = weights
 
     def add_version(
@@ -226,7 +227,7 @@ class ReleaseTracker:
             self._decide_candidate()
         if record.release:
             self._update_average(versions[state.version])
-        if "candidate" not in self._models:
+        if "candidate" not in self._models and record.lifecycle.allows_candidate(state.version):
             self._open_due_candidate(state, versions, encodings)
 
     def export_arrays(self) -> Weights:
@@ -290,9 +291,8 @@ class ReleaseTracker:
         if result is None:
             return
         decision, state = result
-        record.lifecycle = replace(record.lifecycle, restore_round=None)
         record.apply_event(
-            CandidateDecided(decision, state, record.opened_version, record.latest_version + 1)
+            CandidateDecided(decision, state, record.latest_version, record.latest_version + 1)
         )
         record.last_decision = decision
         record.evaluations, weights = {}, self._models.pop("candidate")

@@ -259,7 +259,7 @@ def can_open_candidate(state: RoundState, version: int) -> bool:
     return (
         releases.open_candidate is None
         and not state.has_pending_request
-        and (releases.restore_round or 0) < version
+        and releases.allows_candidate(version)
         and (last is None or last.opened_version < version)
     )
 
