@@ -104,6 +104,8 @@ class Published:
     format_version: Literal[1, 2, 3] = 3
     restores: Annotated[tuple[tuple[int, int], ...], _OMITTED_IF_EMPTY] = ()
     """(version, restored version) of the restores and rollbacks, oldest first."""
+    is_aborted: Annotated[bool, _OMITTED_IF_EMPTY] = False
+    """Whether an abort has rejected updates that the weights include. No round builds on them."""
 
     def append_restore(self, version: int, restored_version: int) -> tuple[tuple[int, int], ...]:
         """Return the `restores` of `version`, which has the weights of `restored_version`."""
@@ -129,6 +131,8 @@ class RetainedVersion:
     is_pinned: bool = False
     is_from_backup: Annotated[bool, _OMITTED_IF_EMPTY] = False
     """Whether it precedes the restore of a backup, which renumbered the aggregator's state."""
+    is_aborted: Annotated[bool, _OMITTED_IF_EMPTY] = False
+    """As in `Published`. Such a version can be neither released nor restored."""
 
 
 @dataclass(frozen=True)
@@ -282,6 +286,8 @@ class Commitment:
     """Those of `revoked_member_ids` that the previous round lacks. None if it recorded no IDs."""
     evaluation_counts: dict[int, int] | None = None
     """By recent ancestor version: the evaluations that `last_known` includes. Since format 4."""
+    is_aborted: Annotated[bool, _OMITTED_IF_EMPTY] = False
+    """Whether the round ended without scores, and rejected its updates instead of committing."""
 
 
 @dataclass(frozen=True)
