@@ -18,6 +18,8 @@ class CandidateSchedule:
     proposed_version: int | None = None
     # The guard's newest good version whose doubled losses caused an unscheduled candidate.
     checked_version: int | None = None
+    # The newest `proposed_version` that lost, and was not merely delayed.
+    lost_version: int | None = None
 
     def is_due(self, version: int, interval: int) -> bool:
         return version - self.start_version >= interval
@@ -51,6 +53,7 @@ def choose_candidate_version(
     restore_count = sum(last >= schedule.start_version for _, last in state.discarded_versions)
     is_unstable = restore_count > 1 or is_discarded(state, schedule.start_version)
     schedule = replace(schedule, start_version=state.version)
-    if is_unstable or has_declined or (state.rise_count and not has_release):
+    is_preferred = is_unstable or has_declined or (state.rise_count and not has_release)
+    if is_preferred and good_version != schedule.lost_version:
         return good_version, replace(schedule, proposed_version=good_version)
     return None if has_release else (state.version, schedule)

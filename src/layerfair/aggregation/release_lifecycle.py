@@ -66,6 +66,7 @@ class CandidateDecided:
 
     decision: ReleaseDecision
     state: ReleaseState
+    candidate_version: int
     latest_version: int
     restore_round: int | None
     """The next round that can restore training from the release, or None if none may."""
@@ -101,7 +102,7 @@ def advance_releases(
     """Return both records after `event`."""
     match event:
         case CandidateDecided():
-            lifecycle, state = _apply_decision(lifecycle, event)
+            lifecycle, state = _apply_decision(lifecycle, state, event)
         case CandidateDiscarded():
             state = replace(state, decline_count=0)
         case ReleaseAdded(latest_version):
@@ -116,15 +117,26 @@ def advance_releases(
 
 
 def _apply_decision(
-    lifecycle: Lifecycle, event: CandidateDecided
+    lifecycle: Lifecycle, previous: ReleaseState, event: CandidateDecided
 ) -> tuple[Lifecycle, ReleaseState]:
     if event.decision.outcome != "undecided":
         lifecycle = replace(lifecycle, decided_version=event.latest_version)
+    if (
+        event.decision.outcome == "lost"
+        and event.candidate_version == lifecycle.schedule.proposed_version
+        and _count_delays(event.state) <= _count_delays(previous)
+    ):
+        schedule = replace(lifecycle.schedule, lost_version=event.candidate_version)
+        lifecycle = replace(lifecycle, schedule=schedule)
     if not event.decision.should_restore:
         return lifecycle, event.state
     if event.restore_round is None:
         return lifecycle, replace(event.state, has_restored=False)
     return replace(lifecycle, restore_round=event.restore_round), event.state
+
+
+def _count_delays(state: ReleaseState) -> int:
+    return state.delayed_count + state.harm_delay_count
 
 
 def should_release_rollback(

@@ -292,7 +292,13 @@ class ReleaseTracker:
             return
         decision, state = result
         record.apply_event(
-            CandidateDecided(decision, state, record.latest_version, record.latest_version + 1)
+            CandidateDecided(
+                decision,
+                state,
+                record.candidate_version,
+                record.latest_version,
+                record.latest_version + 1,
+            )
         )
         record.last_decision = decision
         record.evaluations, weights = {}, self._models.pop("candidate")

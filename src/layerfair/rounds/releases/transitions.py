@@ -343,7 +343,9 @@ def _apply_decision(
     is_automatic = state.settings.release_approval == "automatic"
     restore_round = state.open_round.number if is_automatic and state.base_release else None
     change.apply_event(
-        CandidateDecided(decision, decision_state, state.published.version, restore_round)
+        CandidateDecided(
+            decision, decision_state, candidate.version, state.published.version, restore_round
+        )
     )
     if decision.outcome == "won" and is_automatic:
         pairs = collect_results(change.snapshot, candidate).pairs
