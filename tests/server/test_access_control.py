@@ -17,6 +17,7 @@ from layerfair.config import PORT_NAMES
 from layerfair.protocol.kit import hash_credential
 from layerfair.rpc import PeerTable
 from layerfair.server.http_worker import SharedMemory, create_api_application
+from layerfair.server.model_context import open_model_context
 from layerfair.server.node import open_node
 from layerfair.tensors import ModelSchema
 
@@ -55,8 +56,9 @@ def cluster(tmp_path_factory):
 async def list_routes(config):
     """Return the method, path and name of every route that a server registers."""
     schema = decode_json(ModelSchema, config.schema_path.read_bytes())
-    node = open_node(config, schema, 0, PeerTable(len(config.servers)))
-    routes = create_api_application(node, SharedMemory(1), 0).router.routes()
+    node = open_node(config, PeerTable(len(config.servers)), reserved_bytes=0)
+    context = open_model_context(node, schema, schema_version=0)
+    routes = create_api_application(context, SharedMemory(1), 0).router.routes()
     await node.network.peers.close()
     await node.metadata.close()
     return [(r.method, r.resource.canonical, r.name or "") for r in routes if r.method != "HEAD"]

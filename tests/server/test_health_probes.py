@@ -23,11 +23,11 @@ def table():
 
 def create_monitor(table, server_index):
     config = SimpleNamespace(server_index=server_index)
-    node = SimpleNamespace(table=table, config=config, schema=None, reserved_bytes=0)
+    node = SimpleNamespace(table=table, config=config, reserved_bytes=0)
     maintainer = SimpleNamespace(
         is_complete=True, missing_shard_count=0, has_unverified_shards=False
     )
-    return HealthMonitor(node, maintainer, {})
+    return HealthMonitor(node, maintainer, {}, update_bytes=0)
 
 
 def list_job_servers(table):
@@ -69,7 +69,6 @@ async def test_server_is_omitted_while_its_peer_port_refuses_connections(table):
 
 @pytest.fixture
 def monitor(table, monkeypatch):
-    monkeypatch.setattr("layerfair.server.health.get_row_size", lambda *_: 0)
     monkeypatch.setattr("layerfair.server.health._DISK_PROBE_SPACING_SECONDS", 0)
     return create_monitor(table, 2)
 

@@ -8,7 +8,7 @@ from support.raw_api import connect_members, encode_delta, read_response
 
 from layerfair.config import Limits
 from layerfair.server.admission import MAX_UPDATES_PER_ROUND
-from layerfair.server.api.reports import ReportCache
+from layerfair.server.api.report_cache import ReportCache
 
 RATE_LIMITED = (429, "rate_limited")
 

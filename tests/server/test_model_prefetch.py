@@ -9,7 +9,7 @@ from layerfair._support.serialization import encode_json
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published
-from layerfair.server.control import ControlPlane
+from layerfair.server.model_tasks import ModelTasks
 from layerfair.storage.catalog import encode_object_records
 from layerfair.storage.layout import StoredModel, create_reference
 from layerfair.storage.reader import ObjectLostError
@@ -27,6 +27,7 @@ async def test_only_a_file_that_is_still_referenced_is_reported_lost(store, is_r
         raise ObjectLostError(file.reference.object_id)
 
     models = SimpleNamespace(ensure_cached=ensure_cached, evict_files=lambda object_ids: None)
-    node = SimpleNamespace(metadata=store, network=None, scratch=SimpleNamespace(models=models))
+    node = SimpleNamespace(network=None, scratch=SimpleNamespace(models=models))
+    context = SimpleNamespace(node=node, metadata=store)
     with nullcontext() if is_released else pytest.raises(ObjectLostError):
-        await ControlPlane._cache_published_model(SimpleNamespace(_node=node))
+        await ModelTasks._cache_published_model(SimpleNamespace(_context=context))

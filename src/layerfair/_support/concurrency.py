@@ -41,6 +41,20 @@ async def get_first_result(awaitables: Iterable[Awaitable[T]]) -> T:
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
+async def run_until_failure(*awaitables: Awaitable[None]) -> None:
+    """Raise the first failure, after the other tasks have been cancelled and have finished."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in done:
+            task.result()
+    finally:
+        # Exactly once: a second cancellation would interrupt etcd's leadership handover.
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
 def get_seconds_until_tick(interval: float) -> float:
     """Return the time until the next multiple of `interval`.
 

@@ -13,7 +13,6 @@ from dataclasses import dataclass, field, replace
 
 from layerfair._support.task_failures import TaskFailures
 from layerfair._support.text import format_duration
-from layerfair.compute.row_objects import get_row_size
 from layerfair.errors import UnavailableError
 from layerfair.processes.supervision import SupervisedWorker
 from layerfair.protocol.status import ProblemCode, ServerProblem
@@ -51,6 +50,8 @@ class HealthMonitor:
     node: Node
     maintainer: ShardMaintainer
     workers: Mapping[ProblemCode, Sequence[SupervisedWorker]]
+    update_bytes: int
+    """The size of the largest update. The disk counts as full when none would fit."""
     task_failures: TaskFailures = field(default_factory=TaskFailures)
     _details: dict[ProblemCode, str] = field(default_factory=dict)
     _disk_latency_seconds: float = 0.0
@@ -84,7 +85,7 @@ class HealthMonitor:
         except OSError as error:
             is_full = error.errno in _DISK_FULL_ERRORS
             failure = None if is_full else f"{WRITE_FAILED_DETAIL}: {error.strerror}"
-        required_bytes = self.node.reserved_bytes + get_row_size(self.node.schema, "float32")
+        required_bytes = self.node.reserved_bytes + self.update_bytes
         is_full |= not failure and self._free_disk_bytes < required_bytes
         self._set_problem("disk_failing", failure)
         detail = f"{_DISK_FULL_DETAIL}, which needs {required_bytes} bytes"

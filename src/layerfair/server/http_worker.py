@@ -7,6 +7,7 @@ from aiohttp import web
 
 from layerfair._support.channel import Channel
 from layerfair._support.concurrency import PrioritySemaphore
+from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.row_objects import get_row_size
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
@@ -42,10 +43,10 @@ from layerfair.server.api.request_counters import (
     allocate_counters,
     count_requests,
 )
-from layerfair.server.api.status_reader import STATUS_READER, StatusReader
-from layerfair.server.api.version_watcher import WATCHER, VersionWatcher
+from layerfair.server.api.served_model import SERVED_MODEL, ServedModel
 from layerfair.server.listener import start_listener
-from layerfair.server.node import NODE, Node, open_node
+from layerfair.server.model_context import ModelContext, open_model_context
+from layerfair.server.node import NODE, open_node
 from layerfair.tensors import ModelSchema
 from layerfair.tls.contexts import (
     create_api_context,
@@ -84,23 +85,23 @@ class SharedMemory:
         self.buckets = allocate_buckets()
 
 
-def create_api_application(node: Node, memory: SharedMemory, worker_index: int) -> web.Application:
+def create_api_application(
+    context: ModelContext, memory: SharedMemory, worker_index: int
+) -> web.Application:
     application = web.Application(
         middlewares=[count_requests, report_problems, refuse_while_congested, control_access],
         client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
-    batch_ratio = max(1, _MIN_SLOT_BYTES // get_row_size(node.schema, "int4"))
-    application[NODE] = node
+    batch_ratio = max(1, _MIN_SLOT_BYTES // get_row_size(context.schema, "int4"))
+    application[NODE] = node = context.node
+    application[SERVED_MODEL] = ServedModel(context)
     application[MEMBER_CONNECTIONS] = MemberConnections(node)
     application[COUNTERS] = RequestCounters(memory.counters, worker_index)
     application[LIMITER] = MemberLimiter(node.config.limits, memory.buckets, node.scratch.root)
     application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
     application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
-    application[STATUS_READER] = StatusReader(node)
-    application[WATCHER] = VersionWatcher(node)
     application[downloads.SEND_LOCK] = asyncio.Lock()
-    application[reports.REPORTS] = reports.ReportCache()
     for module in (*API_MODULES, move_target, dashboard):
         application.add_routes(module.routes)
     return application
@@ -117,10 +118,11 @@ async def serve_http(
 ) -> None:
     """Send `parent` None once listening, or the ConfigurationError that prevents it."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREAD_COUNT))
-    node, address = open_node(config, schema, schema_version, table), config.address
+    node, address = open_node(config, table, get_reserved_bytes(config, schema)), config.address
+    context = open_model_context(node, schema, schema_version)
     try:
         await start_listener(
-            create_peer_application(node),
+            create_peer_application(context),
             config.listen_host,
             address.peer_port,
             create_peer_server_context(config),
@@ -128,7 +130,7 @@ async def serve_http(
             read_bufsize=_PEER_READ_BUFFER_BYTES,
         )
         await start_listener(
-            create_api_application(node, memory, worker_index),
+            create_api_application(context, memory, worker_index),
             config.listen_host,
             address.api_port,
             create_api_context(config),

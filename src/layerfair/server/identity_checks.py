@@ -34,7 +34,7 @@ from layerfair.rounds.settings_agreement import (
 )
 from layerfair.rpc import PeerClient, PeerError, PeerTable
 from layerfair.rpc.handshake import IDENTITY_PATH
-from layerfair.server.node import Node
+from layerfair.server.model_context import ModelContext
 from layerfair.supervisor.disk import read_record
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.supervisor.waiting import WaitLog
@@ -140,8 +140,9 @@ class ModelReplacedError(Exception):
 class IdentityMonitor:
     """Compares a running server with the metadata, where it records its settings and serial."""
 
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(self, context: ModelContext) -> None:
+        self._context = context
+        self._node = node = context.node
         self.metadata_checked = asyncio.Event()
         self.stored_identity: DeploymentIdentity | None = None
         """None until the coordinator has migrated the metadata to this release."""
@@ -156,7 +157,7 @@ class IdentityMonitor:
         while True:
             if node.table.metadata_condition.discard_count != self._discard_count:
                 # The workers' caches may hold values from the damaged database.
-                raise ModelReplacedError(node.schema, node.schema_version)
+                raise ModelReplacedError(self._context.schema, self._context.schema_version)
             try:
                 await self._check_next_change()
             except (UnavailableError, OSError):
@@ -193,7 +194,7 @@ class IdentityMonitor:
         self._settings_difference = difference
         if (revision := get_revision(snapshot, keys.DEPLOYMENT)) != self._checked_revision:
             if identity and (entry := snapshot.get(keys.DEPLOYMENT)):
-                if (version := identity.schema_version) != self._node.schema_version:
+                if (version := identity.schema_version) != self._context.schema_version:
                     raise ModelReplacedError(await read_schema(metadata, version), version)
                 path = config.data_directory / IDENTITY_FILE_NAME
                 # An earlier release, which may run until the migration, refuses a checksum.

@@ -17,10 +17,12 @@ from layerfair.metadata import Snapshot
 from layerfair.protocol.receipts import Receipt
 from layerfair.rounds.content_digest import finish_content_hash, start_content_hash
 from layerfair.server.admission import Submission, admit_update
+from layerfair.server.model_context import ModelContext
 from layerfair.server.node import Node
 from layerfair.server.spool import Spool, evict_partial_uploads
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.writer import ObjectWriter
+from layerfair.tensors import ModelSchema
 from layerfair.tensors.header import (
     LENGTH_PREFIX_BYTES,
     SafetensorsError,
@@ -50,12 +52,12 @@ async def ensure_disk_space(node: Node, size: int) -> None:
         )
 
 
-async def open_update_file(node: Node, spool: Spool) -> UpdateFile:
+async def open_update_file(schema: ModelSchema, spool: Spool) -> UpdateFile:
     """Check the header against the model and the body's size first."""
     prefix = await spool.read_prefix(LENGTH_PREFIX_BYTES)
-    header_size = get_header_size(prefix, min(spool.total_size, get_max_header_size(node.schema)))
+    header_size = get_header_size(prefix, min(spool.total_size, get_max_header_size(schema)))
     header = parse_header(await spool.read_prefix(header_size))
-    update_file = UpdateFile(node.schema, header, spool.descriptor)
+    update_file = UpdateFile(schema, header, spool.descriptor)
     if header.file_size != spool.total_size:
         raise SafetensorsError(
             f"the safetensors header describes {header.file_size} bytes, "
@@ -79,9 +81,13 @@ class UpdateStream:
     connection: socket.socket | None
     _checksums: dict[int, int] = field(default_factory=dict)
 
-    async def process_batches(self, node: Node, writer: ObjectWriter | None = None) -> str:
+    async def process_batches(
+        self, context: ModelContext, writer: ObjectWriter | None = None
+    ) -> str:
         """Pass every batch to `writer`, if there is one, and return the content digest."""
-        layout = get_tile_layout(node.schema, node.table.server_count, self.file.encoding)
+        layout = get_tile_layout(
+            context.schema, context.node.table.server_count, self.file.encoding
+        )
         spool, content_hash = self.spool, start_content_hash(self.submission.base)
         batches = [
             range(start // self.file.tile_size, stop // self.file.tile_size)
@@ -128,7 +134,7 @@ class UpdateStream:
 
 
 async def ingest_update(
-    node: Node,
+    context: ModelContext,
     submission: Submission,
     snapshot: Snapshot,
     spool: Spool,
@@ -142,16 +148,16 @@ async def ingest_update(
     )
 
     async def store_and_admit() -> Receipt:
-        reference = create_row_reference("update", node.schema, stream.file.encoding)
-        async with declare_intent(node.metadata, reference) as intent:
-            writer = ObjectWriter(node.network, reference, node.reserved_bytes)
-            digest = await stream.process_batches(node, writer)
-            receipt = await admit_update(node.lookup, submission, snapshot, digest, intent)
+        reference = create_row_reference("update", context.schema, stream.file.encoding)
+        async with declare_intent(context.node.metadata, reference) as intent:
+            writer = ObjectWriter(context.node.network, reference, context.node.reserved_bytes)
+            digest = await stream.process_batches(context, writer)
+            receipt = await admit_update(context.lookup, submission, snapshot, digest, intent)
         if receipt is None:
             raise UnavailableError("storing the update took too long and was aborted")
         return receipt
 
-    spool.reserved_bytes = node.reserved_bytes
+    spool.reserved_bytes = context.node.reserved_bytes
     if not is_resumed:
         await _receive_while_slow(spool)
         started_at = time.monotonic()

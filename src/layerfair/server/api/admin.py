@@ -52,7 +52,9 @@ from layerfair.server.api import admin_documents as documents
 from layerfair.server.api.access import CALLER, get_origin
 from layerfair.server.api.downloads import send_model
 from layerfair.server.api.parsing import get_query_integer, parse_integer, read_json_object
-from layerfair.server.node import NODE, Node
+from layerfair.server.api.served_model import get_model_context
+from layerfair.server.model_context import ModelContext
+from layerfair.server.node import NODE
 from layerfair.tensors.model_file import describe_schema
 
 MAX_AUDIT_ENTRY_COUNT = 1000
@@ -81,18 +83,24 @@ def _parse_origin(request: web.Request) -> Origin:
 
 
 async def _apply_action(request: web.Request, action: Action) -> web.Response:
+    """Apply an action on the members or credentials, which belong to no model."""
     await apply_action(request.app[NODE].metadata, action, _parse_origin(request))
     return web.Response(status=204)
 
 
+async def _apply_model_action(request: web.Request, action: Action) -> web.Response:
+    await apply_action(get_model_context(request).metadata, action, _parse_origin(request))
+    return web.Response(status=204)
+
+
 async def _apply_release_action(
-    node: Node, create_action: Callable[[LastKnownByVersion], Action], origin: Origin
+    context: ModelContext, create_action: Callable[[LastKnownByVersion], Action], origin: Origin
 ) -> None:
     """Apply an action that withdraws the open candidate, with the scores for its report."""
     while True:
-        action = create_action(await read_candidate_scores(node.lookup, node.network))
+        action = create_action(await read_candidate_scores(context.lookup, context.node.network))
         with suppress(CandidateChangedError):
-            return await apply_action(node.metadata, action, origin)
+            return await apply_action(context.metadata, action, origin)
 
 
 def _get_version(request: web.Request) -> int:
@@ -101,7 +109,7 @@ def _get_version(request: web.Request) -> int:
 
 @routes.get("/v1/admin/settings")
 async def get_live_settings(request: web.Request) -> web.Response:
-    snapshot = await request.app[NODE].metadata.read(*keys.SETTINGS_KEYS)
+    snapshot = await get_model_context(request).metadata.read(*keys.SETTINGS_KEYS)
     return web.json_response(
         {
             "settings": get_settings(snapshot).model_dump(),
@@ -113,27 +121,29 @@ async def get_live_settings(request: web.Request) -> web.Response:
 
 @routes.patch("/v1/admin/settings")
 async def patch_settings(request: web.Request) -> web.StreamResponse:
-    await _apply_action(request, round_control.change_settings(await read_json_object(request)))
+    await _apply_model_action(
+        request, round_control.change_settings(await read_json_object(request))
+    )
     return await get_live_settings(request)
 
 
 @routes.get("/v1/admin/member-settings")
 async def get_member_settings(request: web.Request) -> web.Response:
-    snapshot = await request.app[NODE].metadata.read(keys.MEMBER_SETTINGS)
+    snapshot = await get_model_context(request).metadata.read(keys.MEMBER_SETTINGS)
     return web.json_response(text=get_encoded_settings(snapshot))
 
 
 @routes.patch("/v1/admin/member-settings")
 async def patch_member_settings(request: web.Request) -> web.StreamResponse:
-    await _apply_action(request, change_member_settings(await read_json_object(request)))
+    await _apply_model_action(request, change_member_settings(await read_json_object(request)))
     return await get_member_settings(request)
 
 
 @routes.get("/v1/admin/members")
 async def list_members(request: web.Request) -> web.Response:
-    node = request.app[NODE]
-    last_known = await read_last_known(node.lookup, node.network)
-    snapshot = await node.metadata.read(
+    context = get_model_context(request)
+    last_known = await read_last_known(context.lookup, context.node.network)
+    snapshot = await context.metadata.read(
         keys.PUBLISHED, keys.AUDIT_COUNT, keys.build_range(keys.MEMBERS)
     )
 
@@ -203,17 +213,17 @@ async def revoke_credential(request: web.Request) -> web.Response:
     return await _apply_action(request, credentials.revoke_credential(caller_key, name))
 
 
-async def read_versions(node: Node) -> list[documents.ListedVersion]:
-    snapshot = await node.metadata.read(
+async def read_versions(context: ModelContext) -> list[documents.ListedVersion]:
+    snapshot = await context.metadata.read(
         keys.OPEN_ROUND, keys.RELEASES, keys.build_range(keys.VERSIONS)
     )
     records = list_records(snapshot, keys.VERSIONS, RetainedVersion)
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     # The latest round may have discarded versions, and has no summary until it is committed.
     round_key = keys.build_key(keys.ROUNDS, records[-1].version)
-    latest = find_record(await node.metadata.read(round_key), round_key, RoundRecord)
+    latest = find_record(await context.metadata.read(round_key), round_key, RoundRecord)
     # Read second, the summaries include that round if `latest` is committed.
-    summaries = await node.lookup.find_summaries([item.version for item in records])
+    summaries = await context.lookup.find_summaries([item.version for item in records])
     discarded = range(0)
     if (
         latest
@@ -229,8 +239,10 @@ async def read_versions(node: Node) -> list[documents.ListedVersion]:
     release = get_releases(snapshot).current
     summary_by_version = {summary["version"]: summary for summary in summaries}
     for version in {record.version for record in records} - summary_by_version.keys():
-        if (number := await node.lookup.find_round_number(node.network, version)) != version:
-            for renumbered in await node.lookup.find_summaries([number]):
+        if (
+            number := await context.lookup.find_round_number(context.node.network, version)
+        ) != version:
+            for renumbered in await context.lookup.find_summaries([number]):
                 summary_by_version[version] = renumbered
 
     def describe_version(retained: RetainedVersion) -> documents.ListedVersion:
@@ -256,46 +268,50 @@ async def read_versions(node: Node) -> list[documents.ListedVersion]:
 
 @routes.get("/v1/admin/versions")
 async def list_versions(request: web.Request) -> web.Response:
-    versions = await read_versions(request.app[NODE])
+    versions = await read_versions(get_model_context(request))
     return web.json_response({"versions": [version.model_dump() for version in versions]})
 
 
 @routes.get("/v1/admin/versions/{version}/model", allow_head=False)
 async def export_model(request: web.Request) -> web.StreamResponse:
-    retained = await _read_retained_version(request.app[NODE], _get_version(request))
+    retained = await _read_retained_version(get_model_context(request), _get_version(request))
     return await _export_weights(request, retained, {"version": retained.version})
 
 
 @routes.get("/v1/admin/releases/{release}/model", allow_head=False)
 async def export_release(request: web.Request) -> web.StreamResponse:
     number = parse_integer("release", request.match_info["release"])
-    release = get_releases(await request.app[NODE].metadata.read(keys.RELEASES)).current
+    release = get_releases(await get_model_context(request).metadata.read(keys.RELEASES)).current
     if release is None or release.number != number:
         raise RequestError("not_found", f"release {number} is not the current release")
     return await _export_weights(request, release, {"release": number})
 
 
-async def _read_retained_version(node: Node, version: int) -> RetainedVersion:
-    snapshot = await node.metadata.read(*round_control.list_version_keys(version))
+async def _read_retained_version(context: ModelContext, version: int) -> RetainedVersion:
+    snapshot = await context.metadata.read(*round_control.list_version_keys(version))
     return round_control.get_retained_version(snapshot, version)
 
 
-async def _read_scores(node: Node, version: int) -> tuple[tuple[StoredEvaluation, ...], LastKnown]:
+async def _read_scores(
+    context: ModelContext, version: int
+) -> tuple[tuple[StoredEvaluation, ...], LastKnown]:
     """Return the evaluations of `version`, and the last known scores of its report.
 
     Return none for a version that is not retained, so that a retry finds its first attempt.
     """
     try:
-        await _read_retained_version(node, version)
+        await _read_retained_version(context, version)
     except RequestError:
         return (), {}
     if version == 0:
-        return await node.lookup.list_evaluations(node.network, 0), {}
-    if (source := await node.lookup.read_round_without_index(node.network, version)) is None:
+        return await context.lookup.list_evaluations(context.node.network, 0), {}
+    if (
+        source := await context.lookup.read_round_without_index(context.node.network, version)
+    ) is None:
         return (), {}
     if commitment := source.record.commitment:
         return source.evaluations, commitment.last_known
-    return source.evaluations, await read_last_known(node.lookup, node.network, version)
+    return source.evaluations, await read_last_known(context.lookup, context.node.network, version)
 
 
 async def _export_weights(
@@ -307,39 +323,41 @@ async def _export_weights(
     change = Change(Transaction(), details)
     caller = request[CALLER].named_credential  # Another caller's request is no retry.
     arguments = [details, caller.name if caller else None]
-    await _apply_action(request, Action("model.export", arguments, [], lambda _: change))
+    await _apply_model_action(request, Action("model.export", arguments, [], lambda _: change))
     selection = ModelSelection(source.version, source.model)
     return await send_model(request, selection, range(offset, size) if offset else None)
 
 
 @routes.post("/v1/admin/releases")
 async def add_release(request: web.Request) -> web.Response:
-    node, body = request.app[NODE], await _read_body(request, documents.ReleaseRequest)
+    context, body = get_model_context(request), await _read_body(request, documents.ReleaseRequest)
     if body.version is not None and body.candidate is None:
-        scores = await _read_scores(node, body.version)
+        scores = await _read_scores(context, body.version)
         create_action = partial(release_version, body.version, *scores)
     elif body.candidate is not None and body.version is None:
         create_action = partial(release_candidate, body.candidate)
     else:
         raise RequestError("invalid_request", "the body needs either version or candidate")
-    await _apply_release_action(node, create_action, origin := _parse_origin(request))
-    return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
+    await _apply_release_action(context, create_action, origin := _parse_origin(request))
+    return web.json_response(
+        (await read_request_entry(context.metadata, origin.request_id)).details
+    )
 
 
 @routes.get("/v1/admin/versions/{version}/schema")
 async def get_schema(request: web.Request) -> web.Response:
-    node, version = request.app[NODE], _get_version(request)
-    published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
+    context, version = get_model_context(request), _get_version(request)
+    published = get_record(await context.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
     if version > published.version:
         raise RequestError("not_found", f"version {version} has not been published")
-    return web.json_response({"metadata": describe_schema(await node.read_schema(version))})
+    return web.json_response({"metadata": describe_schema(await context.read_schema(version))})
 
 
 @routes.put("/v1/admin/versions/{version}/pin")
 @routes.delete("/v1/admin/versions/{version}/pin")
 async def set_pinned(request: web.Request) -> web.Response:
     action = round_control.set_pinned(_get_version(request), request.method == "PUT")
-    return await _apply_action(request, action)
+    return await _apply_model_action(request, action)
 
 
 @routes.post("/v1/admin/rollback")
@@ -350,21 +368,21 @@ async def request_rollback(request: web.Request) -> web.Response:
         )
     body = await _read_body(request, documents.Rollback)
     create_action = partial(round_control.request_rollback, body.version)
-    await _apply_release_action(request.app[NODE], create_action, _parse_origin(request))
+    await _apply_release_action(get_model_context(request), create_action, _parse_origin(request))
     return web.Response(status=204)
 
 
 @routes.post("/v1/admin/rounds/{closed_round}/reject")
 async def reject_round(request: web.Request) -> web.Response:
     number = parse_integer("closed_round", request.match_info["closed_round"])
-    return await _apply_action(request, round_control.reject_round(number))
+    return await _apply_model_action(request, round_control.reject_round(number))
 
 
 @routes.get("/v1/admin/audit")
 async def list_audit_log(request: web.Request) -> web.Response:
     limit = get_query_integer(request, "limit", MAX_AUDIT_ENTRY_COUNT)
     entries = await list_audit_entries(
-        request.app[NODE].metadata,
+        get_model_context(request).metadata,
         get_query_integer(request, "first_number"),
         MAX_AUDIT_ENTRY_COUNT if limit is None else limit,
     )

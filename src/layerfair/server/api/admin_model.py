@@ -27,7 +27,9 @@ from layerfair.rounds.records import Published, get_record
 from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.server.api.access import get_origin
 from layerfair.server.api.admin import parse_token, read_versions
-from layerfair.server.node import NODE, Node
+from layerfair.server.api.served_model import get_model_context
+from layerfair.server.model_context import ModelContext
+from layerfair.server.node import NODE
 from layerfair.server.spool import Spool
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.layout import StoredModel, create_reference
@@ -39,7 +41,7 @@ routes = web.RouteTableDef()
 
 @routes.put("/v1/admin/model")
 async def replace_model(request: web.Request) -> web.Response:
-    node = request.app[NODE]
+    context = get_model_context(request)
     origin = get_origin(request, parse_token("request_id", request.query.get("request_id", "")))
     try:
         options = decode_json(ModelOptions, request.headers.get(_OPTIONS_HEADER, "{}").encode())
@@ -48,14 +50,16 @@ async def replace_model(request: web.Request) -> web.Response:
             "invalid_request",
             f"{_OPTIONS_HEADER} must be a JSON object with any of layers, buffers and frozen",
         ) from None
-    with tempfile.TemporaryDirectory(dir=node.scratch.root) as directory:
+    with tempfile.TemporaryDirectory(dir=context.node.scratch.root) as directory:
         upload_path = Path(directory, "upload")
         # The copy in the published layout has no checksum yet, so it is kept off the disk.
         with upload_path.open("w+b") as file, open(os.memfd_create("model"), "rb") as copy:
             spool = await _receive_file(request, file.fileno())
             path = Path(f"/proc/self/fd/{copy.fileno()}")
-            await _store_model(node, upload_path, path, spool, options, origin)
-    return web.json_response((await read_request_entry(node.metadata, origin.request_id)).details)
+            await _store_model(context, upload_path, path, spool, options, origin)
+    return web.json_response(
+        (await read_request_entry(context.metadata, origin.request_id)).details
+    )
 
 
 async def _receive_file(request: web.Request, descriptor: int) -> Spool:
@@ -75,10 +79,15 @@ async def _receive_file(request: web.Request, descriptor: int) -> Spool:
 
 
 async def _store_model(
-    node: Node, upload_path: Path, path: Path, spool: Spool, options: ModelOptions, origin: Origin
+    context: ModelContext,
+    upload_path: Path,
+    path: Path,
+    spool: Spool,
+    options: ModelOptions,
+    origin: Origin,
 ) -> None:
-    published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
-    previous = await node.read_schema(published.version)
+    published = get_record(await context.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
+    previous = await context.read_schema(published.version)
     try:
         schema = await asyncio.to_thread(import_replacement, upload_path, path, options, previous)
     except ValueError as error:
@@ -89,16 +98,18 @@ async def _store_model(
     await spool.verify_content()
     content = np.memmap(path, np.uint8, mode="r").data
     model = StoredModel(create_reference("model", len(content)), digest)
-    async with declare_intent(node.metadata, model.reference) as intent:
+    async with declare_intent(context.node.metadata, model.reference) as intent:
         source, reserved_bytes = (
             create_memory_source(content),
-            get_reserved_bytes(node.config, schema),
+            get_reserved_bytes(context.node.config, schema),
         )
-        await write_object(node.network, model.reference, source, reserved_bytes)
+        await write_object(context.node.network, model.reference, source, reserved_bytes)
         arguments = [upload_digest, asdict(options)]
         while True:
-            best_version = next((v.version for v in await read_versions(node) if v.is_best), None)
-            last_known = await read_candidate_scores(node.lookup, node.network)
+            best_version = next(
+                (v.version for v in await read_versions(context) if v.is_best), None
+            )
+            last_known = await read_candidate_scores(context.lookup, context.node.network)
             action = request_replacement(arguments, model, schema, intent, best_version, last_known)
             with suppress(VersionExpiredError, CandidateChangedError):
-                return await apply_action(node.metadata, action, origin)
+                return await apply_action(context.metadata, action, origin)

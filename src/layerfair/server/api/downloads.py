@@ -23,7 +23,7 @@ from layerfair.server.api.access import CALLER, confirm_caller, get_origin
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
-from layerfair.server.api.version_watcher import WATCHER
+from layerfair.server.api.served_model import get_model_context, get_served_model
 from layerfair.server.node import NODE
 from layerfair.storage.layout import StoredModel
 from layerfair.storage.model_cache import BLOCK_BYTES
@@ -69,14 +69,15 @@ def _select_representation(
 
 @routes.get("/v1/model", name="confirming-model")
 async def get_model(request: web.Request) -> web.StreamResponse:
-    node, after_version = request.app[NODE], get_query_integer(request, "after_version")
+    context, after_version = get_model_context(request), get_query_integer(request, "after_version")
     after_version = -1 if after_version is None else after_version
     wait_seconds = parse_seconds("wait", request.query.get("wait", "0"), MAX_WAIT_SECONDS)
-    if wait_seconds and request.app[WATCHER].version <= after_version:
+    watcher = get_served_model(request).watcher
+    if wait_seconds and watcher.version <= after_version:
         await confirm_caller(request)
-        await request.app[WATCHER].wait_for_version(request, after_version, wait_seconds)
+        await watcher.wait_for_version(request, after_version, wait_seconds)
     select_model = partial(
-        select_version, node.metadata, request[CALLER], schema_version=node.schema_version
+        select_version, context.metadata, request[CALLER], schema_version=context.schema_version
     )
     return await send_selection(request, select_model, after_version)
 
@@ -87,7 +88,7 @@ async def send_selection(
     after_version: int = -1,
 ) -> web.StreamResponse:
     """Send the result of `select_model`, whose argument tells whether a model passes If-Match."""
-    node = request.app[NODE]
+    context = get_model_context(request)
     held_digests = request.query.get("held_digest", "").split(",")[:MAX_HELD_DIGEST_COUNT]
 
     def is_requested(selection: ModelSelection) -> bool:
@@ -99,11 +100,11 @@ async def send_selection(
         selection = await select_model(is_requested)
         if selection.version <= after_version:
             return web.Response(status=204, headers=selection.headers)
-        body, cache = _select_representation(selection, held_digests), node.scratch.models
+        body, cache = _select_representation(selection, held_digests), context.node.scratch.models
         if missing := [file for file in body.files if not cache.contains(file.reference)]:
             # Rebuilding takes a while, so the choice is made again afterwards.
             try:
-                await cache.ensure_cached(node.network, missing[0])
+                await cache.ensure_cached(context.node.network, missing[0])
             except UnavailableError:
                 if missing[0] == selection.model:
                     raise
@@ -111,7 +112,7 @@ async def send_selection(
         elif (
             request.method == "HEAD"
             or selection.transaction is None
-            or await node.metadata.commit(selection.transaction)
+            or await context.metadata.commit(selection.transaction)
         ):
             break
     if is_not_modified(request, body.entity_tag):
@@ -124,7 +125,7 @@ async def send_selection(
     if request[CALLER].named_credential and request.method != "HEAD":
         change = Change(Transaction(), {"version": selection.version, "path": request.path})
         action = Action("model.export", None, [], lambda _: change)
-        await apply_action(node.metadata, action, get_origin(request, uuid.uuid4().hex))
+        await apply_action(context.metadata, action, get_origin(request, uuid.uuid4().hex))
     return await _send_representation(request, selection, body, byte_range)
 
 
@@ -156,9 +157,9 @@ def _build_headers(selection: ModelSelection, body: _Representation) -> dict[str
 async def _send_representation(
     request: web.Request, selection: ModelSelection, body: _Representation, byte_range: range | None
 ) -> web.StreamResponse:
-    headers, node = _build_headers(selection, body), request.app[NODE]
-    is_replaced = selection.version < node.schema_version
-    schema = await node.read_schema(selection.version) if is_replaced else node.schema
+    headers, context = _build_headers(selection, body), get_model_context(request)
+    is_replaced = selection.version < context.schema_version
+    schema = await context.read_schema(selection.version) if is_replaced else context.schema
     headers[QUANTIZED_HEADER] = encode_flags([schema.is_quantized(t) for t in schema.tensors])
     if byte_range:
         headers["Content-Range"] = f"bytes {byte_range[0]}-{byte_range[-1]}/{body.size}"

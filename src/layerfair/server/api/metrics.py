@@ -21,8 +21,8 @@ from layerfair.server.api.access import CALLER
 from layerfair.server.api.release_status import list_release_metrics
 from layerfair.server.api.request_counters import CODES, COUNTERS, LATENCY_BOUNDS, RequestCounters
 from layerfair.server.api.score_metrics import list_score_metrics
-from layerfair.server.api.status_reader import STATUS_READER
-from layerfair.server.node import NODE, Node
+from layerfair.server.api.served_model import get_model_context, get_served_model
+from layerfair.server.node import Node
 from layerfair.tls.contexts import get_loaded_expiry_time
 
 _CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -167,17 +167,17 @@ def _list_request_metrics(counters: RequestCounters) -> Iterator[Metric]:
 
 @routes.get("/metrics")
 async def get_metrics(request: web.Request) -> web.Response:
-    node = request.app[NODE]
-    status = await request.app[STATUS_READER].read_status(request[CALLER])
-    published = get_record(await node.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
+    context = get_model_context(request)
+    status = await get_served_model(request).status_reader.read_status(request[CALLER])
+    published = get_record(await context.metadata.read(keys.PUBLISHED), keys.PUBLISHED, Published)
     metrics = [
         *_list_round_metrics(status, published),
         *(list_release_metrics(status.releases) if status.releases else ()),
-        *_list_server_metrics(node, status),
+        *_list_server_metrics(context.node, status),
         *_list_request_metrics(request.app[COUNTERS]),
     ]
     if number := status.committed_version:
-        for summary, _ in await node.lookup.list_summaries(range(number, number + 1)):
+        for summary, _ in await context.lookup.list_summaries(range(number, number + 1)):
             metrics += [*list_score_metrics(summary), *_list_report_metrics(summary)]
     body = generate_latest(_Scrape(metrics))
     return web.Response(body=body, headers={"Content-Type": _CONTENT_TYPE})

@@ -26,6 +26,7 @@ from layerfair.rounds.records import Archive, find_record
 from layerfair.rounds.settings_agreement import AGREEMENT_KEYS, find_settled_values
 from layerfair.server.api.admin import parse_token
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
+from layerfair.server.api.served_model import get_model_context
 from layerfair.server.node import NODE, Node
 from layerfair.storage.layout import ObjectReference
 from layerfair.tls.acceptor import mark_authenticated
@@ -98,7 +99,8 @@ async def put_archive(request: web.Request) -> web.Response:
     await node.metadata.commit(Transaction(revisions, {keys.ARCHIVE: encode_json(archive)}))
     if any(map((await node.metadata.read(*revisions)).get, revisions)):
         raise restoration.create_other_snapshot_error()  # Only a sealed snapshot is loaded.
-    return web.json_response({"is_indexed": node.lookup.index.get_watermark() >= archive.watermark})
+    index = get_model_context(request).lookup.index
+    return web.json_response({"is_indexed": index.get_watermark() >= archive.watermark})
 
 
 @routes.put("/move/metadata", name="public-move-metadata")

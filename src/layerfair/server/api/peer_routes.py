@@ -25,7 +25,7 @@ from layerfair.rpc import HedgeTimeoutError, PeerError
 from layerfair.rpc.handshake import IDENTITY_PATH, MISMATCH_STATUS, Handshake
 from layerfair.rpc.hedging import SourcesFailedError
 from layerfair.server.link_probes import create_probe_route
-from layerfair.server.node import Node
+from layerfair.server.model_context import ModelContext
 from layerfair.storage import network
 from layerfair.storage.codec import Buffer
 from layerfair.storage.confirmation import DIGEST_PATH, DigestQuery, answer_digest_query
@@ -68,14 +68,14 @@ def create_route(
     return web.post(path, handle_request)
 
 
-def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Application:
-    handshake = Handshake(node.config, node.schema_version)
+def _create_application(context: ModelContext, routes: list[web.RouteDef]) -> web.Application:
+    handshake = Handshake(context.node.config, context.schema_version)
 
     @web.middleware
     async def verify_peer(request: web.Request, handler: Handler) -> web.StreamResponse:
         is_identity_request = request.path == IDENTITY_PATH
         if is_identity_request and not handshake.is_foreign(request.headers):
-            for identity in read_stored_identities(node.config).values():
+            for identity in read_stored_identities(context.node.config).values():
                 return web.Response(body=identity)
         if mismatch := handshake.describe_mismatch(request.headers, "the requesting server"):
             return web.Response(status=MISMATCH_STATUS, text=mismatch)
@@ -90,9 +90,9 @@ def _create_application(node: Node, routes: list[web.RouteDef]) -> web.Applicati
     return application
 
 
-def create_peer_application(node: Node) -> web.Application:
+def create_peer_application(context: ModelContext) -> web.Application:
     """Bulk data, served by every HTTP worker."""
-    store = node.network.local
+    store = context.node.network.local
 
     async def append_records(request: web.Request) -> web.Response:
         write = decode_json(ShardWrite, request.query["write"].encode())
@@ -106,26 +106,26 @@ def create_peer_application(node: Node) -> web.Application:
         return encode_json(await asyncio.to_thread(network.answer_query, store, query))
 
     async def compute_digest(query: DigestQuery) -> Buffer:
-        return await answer_digest_query(node.metadata.backend, query)
+        return await answer_digest_query(context.node.metadata.backend, query)
 
     async def send_payloads(request: messages.PayloadsRequest) -> Buffer:
-        return await asyncio.to_thread(read_payloads, node.scratch, request)
+        return await asyncio.to_thread(read_payloads, context.node.scratch, request)
 
     return _create_application(
-        node,
+        context,
         [
             web.post(network.APPEND_PATH, append_records),
             create_route(network.READ_PATH, list[RecordAddress], read_records),
             create_route(network.LIST_PATH, network.ShardQuery, list_shards),
             create_route(messages.PAYLOADS_PATH, messages.PayloadsRequest, send_payloads),
             create_route(DIGEST_PATH, DigestQuery, compute_digest),
-            create_route(OUTCOME_PATH, OutcomeQuery, node.lookup.answer_query),
+            create_route(OUTCOME_PATH, OutcomeQuery, context.lookup.answer_query),
         ],
     )
 
 
 def create_control_application(
-    node: Node,
+    context: ModelContext,
     grams: GramService,
     models: ModelService,
     stages: RunningStages,
@@ -134,7 +134,7 @@ def create_control_application(
     """The stages of a round, served by the one process that holds their state."""
 
     async def read_term_revision() -> int:
-        return get_revision(await node.metadata.read(keys.TERM), keys.TERM)
+        return get_revision(await context.node.metadata.read(keys.TERM), keys.TERM)
 
     @web.middleware
     async def refuse_earlier_jobs(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -148,7 +148,7 @@ def create_control_application(
 
     order = JobOrder(read_term_revision)
     application = _create_application(
-        node,
+        context,
         [
             *heartbeats,
             create_route(messages.RESUME_PATH, messages.GramSession, grams.resume_session),

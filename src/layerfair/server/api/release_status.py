@@ -15,7 +15,7 @@ from layerfair.rounds.releases.reports import Reader
 from layerfair.rounds.releases.transitions import can_open_candidate, get_schedule
 from layerfair.rounds.reports import describe_member
 from layerfair.rounds.schedule import RoundState
-from layerfair.server.node import Node
+from layerfair.server.model_context import ModelContext
 
 RELEASE_STATUS_KEYS = (
     keys.RELEASES,
@@ -56,9 +56,9 @@ def _describe_candidate(candidate: Candidate) -> CandidateStatus:
 
 
 async def _describe_release(
-    node: Node, snapshot: Snapshot, release: Release, reader: Reader
+    context: ModelContext, snapshot: Snapshot, release: Release, reader: Reader
 ) -> CurrentRelease:
-    summary = (await node.releases.get_reporter("releases", release.number)).summarize(reader)
+    summary = (await context.releases.get_reporter("releases", release.number)).summarize(reader)
     own = find_record(snapshot, _get_own_key(reader.member_id), ReleaseEvaluation)
     return CurrentRelease(
         number=release.number,
@@ -77,7 +77,7 @@ async def _describe_release(
 
 
 async def read_release_status(
-    node: Node, state: RoundState, snapshot: Snapshot, member_id: str | None
+    context: ModelContext, state: RoundState, snapshot: Snapshot, member_id: str | None
 ) -> ReleaseStatus:
     """Describe the releases in a snapshot of `list_release_ranges`."""
     releases, settings = get_releases(snapshot), state.settings
@@ -87,7 +87,7 @@ async def read_release_status(
     version, interval = state.published.version, settings.release_interval
     is_due = state.base_release is not None and get_schedule(state).is_due(version, interval)
     return ReleaseStatus(
-        current=await _describe_release(node, snapshot, current, reader) if current else None,
+        current=await _describe_release(context, snapshot, current, reader) if current else None,
         open_candidate=_describe_candidate(opened) if opened else None,
         open_evaluation_count=snapshot.count(keys.CANDIDATE_EVALUATIONS),
         last_candidate=_describe_candidate(last) if last else None,

@@ -19,8 +19,8 @@ from layerfair.rounds.served_versions import ModelSelection
 from layerfair.server.api.access import CALLER, get_member_id
 from layerfair.server.api.downloads import send_selection
 from layerfair.server.api.parsing import parse_evaluation, parse_integer, read_json_object
-from layerfair.server.api.reports import REPORTS, find_restricted_member_id
-from layerfair.server.node import NODE
+from layerfair.server.api.reports import find_restricted_member_id
+from layerfair.server.api.served_model import get_model_context, get_served_model
 
 routes = web.RouteTableDef()
 
@@ -32,7 +32,7 @@ def _get_candidate_number(request: web.Request) -> int:
 @routes.get("/v1/release")
 async def get_release(request: web.Request) -> web.StreamResponse:
     async def select_release(is_requested: Callable[[ModelSelection], bool]) -> ModelSelection:
-        snapshot = await request.app[NODE].metadata.read(keys.RELEASES, keys.PUBLISHED)
+        snapshot = await get_model_context(request).metadata.read(keys.RELEASES, keys.PUBLISHED)
         releases = get_releases(snapshot)
         if (release := releases.current) is None:
             raise RequestError("not_found", "there is no release yet")
@@ -54,7 +54,7 @@ async def get_candidate(request: web.Request) -> web.StreamResponse:
     number = _get_candidate_number(request)
 
     async def select_candidate(is_requested: Callable[[ModelSelection], bool]) -> ModelSelection:
-        snapshot = await request.app[NODE].metadata.read(keys.RELEASES, keys.PUBLISHED)
+        snapshot = await get_model_context(request).metadata.read(keys.RELEASES, keys.PUBLISHED)
         candidate = get_open_candidate(releases := get_releases(snapshot), number)
         steps = get_record(snapshot, keys.PUBLISHED, Published).steps + releases.steps
         steps += (candidate.step,) if candidate.step else ()
@@ -83,7 +83,7 @@ async def put_evaluations(request: web.Request) -> web.Response:
         return parse_evaluation(member_id, number, value)
 
     await record_pair(
-        request.app[NODE].metadata,
+        get_model_context(request).metadata,
         number,
         parse_field("candidate"),
         None if document.get("release") is None else parse_field("release"),
@@ -103,7 +103,7 @@ def _get_report_kind(request: web.Request) -> ReportKind:
 async def _get_report_number(request: web.Request) -> int:
     if (text := request.match_info["number"]) != "latest":
         return parse_integer("number", text)
-    releases = get_releases(await request.app[NODE].metadata.read(keys.RELEASES))
+    releases = get_releases(await get_model_context(request).metadata.read(keys.RELEASES))
     is_release = _get_report_kind(request) == "releases"
     if latest := releases.current if is_release else releases.last_candidate:
         return latest.number
@@ -119,8 +119,10 @@ def _create_response(document: object) -> web.Response:
 @routes.get("/v1/candidates/{number}")
 async def get_report(request: web.Request) -> web.Response:
     number, reader = await _get_report_number(request), await _identify_reader(request)
-    async with request.app[REPORTS].pace_build():
-        reporter = await request.app[NODE].releases.get_reporter(_get_report_kind(request), number)
+    async with get_served_model(request).reports.pace_build():
+        reporter = await get_model_context(request).releases.get_reporter(
+            _get_report_kind(request), number
+        )
         return _create_response(reporter.build_report(reader))
 
 
@@ -128,6 +130,6 @@ async def get_report(request: web.Request) -> web.Response:
 @routes.get("/v1/candidates")
 async def list_summaries(request: web.Request) -> web.Response:
     kind, reader = _get_report_kind(request), await _identify_reader(request)
-    async with request.app[REPORTS].pace_build():
-        reporters = await request.app[NODE].releases.list_recent(kind)
+    async with get_served_model(request).reports.pace_build():
+        reporters = await get_model_context(request).releases.list_recent(kind)
         return _create_response({kind: [reporter.summarize(reader) for reporter in reporters]})

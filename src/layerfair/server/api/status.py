@@ -7,8 +7,8 @@ from layerfair.protocol.moves import FORWARDED_HEADER, REVOKED_SERIALS_HEADER
 from layerfair.protocol.readiness import DISK_FAILING_HEADER
 from layerfair.server.api.access import CALLER
 from layerfair.server.api.problems import create_problem
+from layerfair.server.api.served_model import get_served_model
 from layerfair.server.api.server_states import is_peer_table_current
-from layerfair.server.api.status_reader import STATUS_READER
 from layerfair.server.node import NODE
 
 routes = web.RouteTableDef()
@@ -51,7 +51,7 @@ async def get_readiness(request: web.Request) -> web.Response:
 
 @routes.get("/v1/status", name="confirming-status")
 async def get_status(request: web.Request) -> web.Response:
-    status = await request.app[STATUS_READER].read_status(request[CALLER])
+    status = await get_served_model(request).status_reader.read_status(request[CALLER])
     if credential := request[CALLER].named_credential:
         fields: dict[str, object] = {
             "credential_name": credential.name,

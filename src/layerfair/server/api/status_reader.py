@@ -8,8 +8,6 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
-from aiohttp import web
-
 from layerfair.metadata import Range, Snapshot
 from layerfair.protocol.status import ReleaseStatus, Status
 from layerfair.rounds import keys
@@ -29,7 +27,7 @@ from layerfair.server.api.release_status import (
     update_release_age,
 )
 from layerfair.server.api.status_document import STATUS_RANGES, build_status
-from layerfair.server.node import Node
+from layerfair.server.model_context import ModelContext
 
 # While this many credentials have asked within _RECENT_SECONDS, batches start at intervals.
 _MIN_PACED_CALLER_COUNT = 10
@@ -49,7 +47,7 @@ class _BatchResult:
 
 @dataclass
 class StatusReader:
-    node: Node
+    context: ModelContext
     _next_batch: asyncio.Task[_BatchResult] | None = None
     _next_callers: set[Caller] = field(default_factory=set)
     _started_at: float = 0.0
@@ -63,7 +61,7 @@ class StatusReader:
     """The counts of these ranges are cached like revisions."""
 
     def __post_init__(self) -> None:
-        self._rounds = RoundStateReader(self.node.metadata)
+        self._rounds = RoundStateReader(self.context.metadata)
 
     async def read_status(self, caller: Caller) -> Status:
         self._request_times.pop(caller.credential_key, None)
@@ -90,7 +88,7 @@ class StatusReader:
         self._started_at = time.monotonic()
         state, snapshot, releases = await self._read_metadata(callers)
         statuses = {
-            is_administrator: build_status(self.node, state, snapshot, is_administrator)
+            is_administrator: build_status(self.context.node, state, snapshot, is_administrator)
             for is_administrator in {caller.member_id is None for caller in callers}
         }
         return _BatchResult(statuses, releases)
@@ -123,8 +121,7 @@ class StatusReader:
         for caller in uncached:
             member_id = caller.member_id
             if is_credential_valid(snapshot, caller.credential_key, member_id):
-                releases[caller] = await read_release_status(self.node, state, snapshot, member_id)
+                releases[caller] = await read_release_status(
+                    self.context, state, snapshot, member_id
+                )
         return state, snapshot, releases
-
-
-STATUS_READER = web.AppKey("status_reader", StatusReader)

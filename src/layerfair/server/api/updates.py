@@ -20,6 +20,7 @@ from layerfair.server.api.parsing import (
     parse_update_id,
     read_json_object,
 )
+from layerfair.server.api.served_model import get_model_context
 from layerfair.server.ingest import UpdateStream, ensure_disk_space, ingest_update, open_update_file
 from layerfair.server.node import NODE
 from layerfair.server.spool import get_upload_path, get_upload_size, open_spool
@@ -58,40 +59,42 @@ def _parse_extent(request: web.Request) -> tuple[int, int]:
 
 @routes.put(_UPDATE_PATH, name="confirming-update")
 async def put_update(request: web.Request) -> web.Response:
-    node, submission = request.app[NODE], _parse_submission(request)
+    context, submission = get_model_context(request), _parse_submission(request)
     member_id, (offset, size) = submission.base.member_id, _parse_extent(request)
     upload_id = request.headers.get("Layerfair-Upload-Id")
     path = (
-        None if upload_id is None else get_upload_path(node.scratch.uploads, member_id, upload_id)
+        None
+        if upload_id is None
+        else get_upload_path(context.node.scratch.uploads, member_id, upload_id)
     )
 
     # A duplicate gets its receipt however stale it has become, and however full the disk is.
-    snapshot = await node.metadata.read(*submission.list_keys())
+    snapshot = await context.metadata.read(*submission.list_keys())
     confirm_member(snapshot, submission.credential_key, member_id)
-    outcome = await node.lookup.find_outcome(member_id, submission.update_id, snapshot)
+    outcome = await context.lookup.find_outcome(member_id, submission.update_id, snapshot)
     if outcome is None:
         check_admissible(snapshot, submission)
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
-    if not node.schema_version == schema_version <= submission.base.version:
-        node = replace(node, schema=await node.read_schema(submission.base.version))
-    if size > (limit := get_max_file_size(node.schema)):
+    if not context.schema_version == schema_version <= submission.base.version:
+        context = replace(context, schema=await context.read_schema(submission.base.version))
+    if size > (limit := get_max_file_size(context.schema)):
         raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
     if outcome is None:
-        await ensure_disk_space(node, size)
+        await ensure_disk_space(context.node, size)
 
     identity = f"{submission.base.version} {submission.update_id}"
     async with open_spool(
-        node.scratch.uploads, path, identity, request.content, offset, size
+        context.node.scratch.uploads, path, identity, request.content, offset, size
     ) as spool:
-        file = await open_update_file(node, spool)
+        file = await open_update_file(context.schema, spool)
         slots, connection = request.app[INGEST_SLOTS], request.get_extra_info("socket")
         stream = UpdateStream(submission, spool, file, slots, connection)
         if outcome is None:
-            receipt = await ingest_update(node, submission, snapshot, spool, stream, offset > 0)
+            receipt = await ingest_update(context, submission, snapshot, spool, stream, offset > 0)
         else:
-            digest = await stream.process_batches(node)
+            digest = await stream.process_batches(context)
             # Receiving the body may have taken minutes, in which the receipt can have changed.
-            outcome = await node.lookup.find_outcome(member_id, submission.update_id) or outcome
+            outcome = await context.lookup.find_outcome(member_id, submission.update_id) or outcome
             receipt = match_duplicate(outcome, digest)
     return web.json_response(vars(receipt))
 
@@ -99,7 +102,7 @@ async def put_update(request: web.Request) -> web.Response:
 @routes.get(_UPDATE_PATH)
 async def get_receipt(request: web.Request) -> web.Response:
     member_id, update_id = get_member_id(request), _get_update_id(request)
-    outcome = await request.app[NODE].lookup.find_outcome(member_id, update_id)
+    outcome = await get_model_context(request).lookup.find_outcome(member_id, update_id)
     if outcome is None:
         raise RequestError("update_not_found", f"update_id {update_id!r} has not been admitted")
     return web.json_response(vars(outcome.receipt))
@@ -119,5 +122,7 @@ async def put_evaluation(request: web.Request) -> web.Response:
         parse_integer("version", request.match_info["version"]),
     )
     bound = parse_evaluation(member_id, version, await read_json_object(request))
-    await record_evaluation(request.app[NODE].metadata, bound, request[CALLER].credential_key)
+    await record_evaluation(
+        get_model_context(request).metadata, bound, request[CALLER].credential_key
+    )
     return web.Response(status=204, headers={SAVED_HEADER: "true"})

@@ -11,7 +11,7 @@ from layerfair.protocol.long_polls import INTERIM_HEADER, INTERIM_VALUE
 from layerfair.rounds import keys
 from layerfair.rounds.records import Published, get_record
 from layerfair.server.api.server_states import is_peer_table_current
-from layerfair.server.node import Node
+from layerfair.server.model_context import ModelContext
 
 _CHECK_SECONDS = 1.0
 # The version is read again at this age, in case the watch has stalled.
@@ -34,7 +34,7 @@ def align_timeout(timeout: float, now: float) -> float:
 class VersionWatcher:
     """It only ends waits. A read through the Raft log then chooses each response."""
 
-    node: Node
+    context: ModelContext
     version: int = -1
     """The latest version that was read."""
     _waiters: dict[asyncio.Future[None], tuple[web.Request, int]] = field(default_factory=dict)
@@ -60,7 +60,7 @@ class VersionWatcher:
     async def _follow_version(self) -> None:
         try:
             while self._waiters:
-                snapshot = await self.node.metadata.read(keys.PUBLISHED)
+                snapshot = await self.context.metadata.read(keys.PUBLISHED)
                 self.version = get_record(snapshot, keys.PUBLISHED, Published).version
                 await self._wait_until_read_is_due(snapshot.revision)
         except Exception as error:
@@ -69,12 +69,12 @@ class VersionWatcher:
 
     async def _wait_until_read_is_due(self, revision: int) -> None:
         """A server that is not ready reads at every check, so that its waiters get the error."""
-        node = self.node
+        node, metadata = self.context.node, self.context.metadata
         for _ in range(round(_MAX_READ_AGE_SECONDS / _CHECK_SECONDS)):
             self._release_waiters()
             timeout = get_seconds_until_tick(_CHECK_SECONDS)
             if (
-                await node.metadata.wait_for_change(keys.PUBLISHED, revision, timeout)
+                await metadata.wait_for_change(keys.PUBLISHED, revision, timeout)
                 or not node.table.get_health(node.config.server_index).is_ready
                 or not is_peer_table_current(node)
             ):
@@ -98,6 +98,3 @@ class VersionWatcher:
                 waiter.set_result(None)
             if waiter.done():
                 del self._waiters[waiter]
-
-
-WATCHER = web.AppKey("watcher", VersionWatcher)
