@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, get_args
 import typer
 
 from layerfair.errors import ConfigurationError
-from layerfair.protocol import policy
+from layerfair.protocol import policy, primary_metric
 from layerfair.protocol.encodings import DEFAULT_STEP_ENCODING, STEP_BIT_COUNTS
 
 if TYPE_CHECKING:
@@ -95,6 +95,21 @@ ReleaseApproval = Annotated[
     typer.Option(
         help="One of automatic, manual. With manual, only an administrator releases a model.",
         show_default="automatic",
+    ),
+]
+PrimaryMetric = Annotated[
+    str | None,
+    typer.Option(
+        help="The score of reports and releases: "
+        f"{', '.join(get_args(primary_metric.PrimaryMetric))}.",
+        show_default=primary_metric.DEFAULT_PRIMARY_METRIC,
+    ),
+]
+AlertRate = Annotated[
+    float | None,
+    typer.Option(
+        help="For recall_at_alert_rate: the share of the rows that a member flags.",
+        show_default=str(primary_metric.DEFAULT_ALERT_RATE),
     ),
 ]
 
