@@ -8,7 +8,7 @@
 # its update to write (see docs/members.md), and the JSON file of its evaluation to write.
 # Its environment variable LAYERFAIR_SETTINGS holds the operator's settings as a JSON object.
 # If LAYERFAIR_EVALUATE_ONLY is set, the model is a candidate or a release, and needs no training.
-# Once a server machine has been replaced, this script also needs openssl.
+# Once a server machine has been replaced, this script also needs openssl. --release needs flock.
 set -euo pipefail
 
 kit_directory=${1:?usage: member.sh KIT_DIRECTORY TRAINING_COMMAND...}
@@ -28,10 +28,8 @@ server_urls=$(grep -oE '"server_urls":\[("[^"]*",?)*' <<< "$kit" |
 mkdir "$work_directory/no-certificates"
 # The serials of replaced machines' certificates are kept in the kit or, if it is read-only, at home.
 ca_digest=$(sha256sum < "$kit_directory/ca.pem")
-serials_paths=(
-  "$kit_directory/revoked-serials"
-  "${XDG_STATE_HOME:-${HOME:-}/.local/state}/layerfair/revoked-serials-${ca_digest:0:16}"
-)
+state_directory=${XDG_STATE_HOME:-${HOME:-}/.local/state}/layerfair
+serials_paths=("$kit_directory/revoked-serials" "$state_directory/revoked-serials-${ca_digest:0:16}")
 revoked_serials=$(cat "${serials_paths[@]}" 2> /dev/null || true)
 
 # run_curl trusts only ca.pem, unless the kit says otherwise. Exit status 60 is an unknown CA.
@@ -121,12 +119,17 @@ require_success() {
   [[ $status == 2?? ]] || { echo "$(cat "$response")" >&2; exit 1; }
 }
 
+# choose_writable_path KIT_PATH STATE_PATH prints the first path, unless the kit is read-only.
+choose_writable_path() {
+  if [[ -w $1 || (! -e $1 && -w $kit_directory) ]]; then echo "$1"; else echo "$2"; fi
+}
+
 # read_status sets $server_status, and saves the revocations that it lists.
 read_status() {
-  local serial path=${serials_paths[0]}
+  local serial path
   require_success /v1/status
   server_status=$(cat "$response")
-  [[ -w $path || (! -e $path && -w $kit_directory) ]] || path=${serials_paths[1]}
+  path=$(choose_writable_path "${serials_paths[@]}")
   for serial in $(grep -o '"revoked_serials": *\[[^]]*' "$response" | cut -d [ -f 2 | tr ',"' '  '); do
     grep -qxF "$serial" <<< "$revoked_serials" && continue
     revoked_serials+=$'\n'$serial
@@ -145,6 +148,30 @@ save_model() {
   digest=$(get_header Layerfair-Digest)
   mv "$response" "$model"
   echo "$digest  $model" | sha256sum --check --quiet
+}
+
+# record_release raises the high-water mark to the last response's release, or exits if that is older.
+# It holds a lock until the script exits, so that a slower run cannot overwrite a newer release.
+record_release() {
+  local number name paths path known_number known_digest
+  number=$(get_header Layerfair-Release)
+  # The first certificate identifies the deployment. A proxy's CA may follow it.
+  name=release-mark-$(sed /-----END/q "$kit_directory/ca.pem" | tr -d '\r' | sha256sum | cut -c -16)
+  paths=("$kit_directory/$name" "$state_directory/$name")
+  path=$(choose_writable_path "${paths[@]}")
+  { mkdir -p "${path%/*}" && exec 9>> "$path"; } ||
+    { echo "cannot save the release's number in $path; set XDG_STATE_HOME" >&2; exit 1; }
+  flock 9
+  read -r known_number known_digest <<< \
+    "$(grep -ashxE '[0-9]+ [0-9a-f]{64}' "${paths[@]}" | sort -n | tail -n 1)"
+  [[ "$number $digest" != "$known_number $known_digest" ]] || return 0
+  if [ "$number" -le "${known_number:-0}" ]; then
+    echo "the server offers release $number with digest $digest, but this member has received" \
+      "release $known_number with digest $known_digest (recorded in $path)" >&2
+    exit 1
+  fi
+  printf '\n%s\n' "$number $digest" >&9
+  sync -- "$path" "${path%/*}"
 }
 
 # run_program NAME runs the program on $model, and writes its evaluation with $digest to NAME.json.
@@ -184,6 +211,7 @@ if [[ ${1-} == --release ]]; then
   output_path=${2:?usage: member.sh KIT_DIRECTORY --release OUTPUT_FILE}
   require_success /v1/release
   save_model
+  record_release
   [[ ! -d $output_path ]] || output_path+=/model.safetensors
   # Across file systems, mv would delete the previous release before it copies.
   staged_path=$output_path.${work_directory##*/}

@@ -1,11 +1,14 @@
 import hashlib
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 from safetensors.numpy import load_file
-from support.cluster import start_cluster, wait_until
+from support.cluster import restart_server, start_cluster, wait_until
+from support.commands import run_command
+from support.raw_api import connect_members
 
 from layerfair import Client
 
@@ -39,3 +42,35 @@ def test_the_curl_member_compares_candidates_and_saves_the_release(tmp_path):
         number, release = int(run_member("--release", path).stdout), client.fetch_release()
     assert number == release.number
     assert hashlib.sha256(path.read_bytes()).hexdigest() == release.digest
+
+
+def test_the_curl_member_refuses_an_older_or_reused_release_number(tmp_path):
+    def release_next_version(seed):
+        model = member.fetch_model()
+        member.put_update(f"update-{seed}", model, model.create_delta(seed))
+        member.put_evaluation(model := member.fetch_model(model.version))
+        member.wait_for_report(model.version)
+        run_command(cluster.admin_kit, "model", "release", model.version)
+
+    def download_release():
+        command = [CURL_DIRECTORY / "member.sh", member.kit.directory, "--release", path]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    with start_cluster(tmp_path / "cluster") as cluster:
+        (server,), member, path = cluster.servers, connect_members(cluster)[0], tmp_path / "release"
+        release_next_version(1)
+        server.stop()
+        shutil.copytree(server.data_directory, tmp_path / "old-disk")
+        restart_server(server)
+        release_next_version(2)
+        assert [download_release().stdout for _ in range(2)] == ["2\n"] * 2
+        content = path.read_bytes()
+        server.stop()
+        shutil.rmtree(server.data_directory)
+        (tmp_path / "old-disk").rename(server.data_directory)
+        restart_server(server)
+        for number in (1, 2):
+            result = download_release()
+            assert (result.returncode, path.read_bytes() == content) == (1, True)
+            assert f"the server offers release {number}" in result.stderr
+            release_next_version(2 + number)
