@@ -166,6 +166,11 @@ class ArchiveIndex:
                 contents[number] = tables.read_content(connection, number)
         return is_indexed, contents
 
+    def list_round_ranges(self, watermark: int) -> tuple[tuple[int, int], ...]:
+        """Return the inclusive ranges of the indexed rounds, once they include `watermark`."""
+        with self._open_shared_transaction() as connection:
+            return _read_coverage(connection, watermark).ranges
+
     def list_summaries(
         self, numbers: range, member_id: str | None
     ) -> list[tuple[Summary, OwnResults | None]]:

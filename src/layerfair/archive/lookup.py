@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain, islice
 from typing import TypeVar
 
 from layerfair._support.serialization import decode_json, encode_json
@@ -209,6 +210,29 @@ class RoundLookup:
             committed = await self.read_round_without_index(network, version)
             return committed.evaluations if committed else ()
         return list_evaluations(await self.metadata.read(keys.build_range(keys.EVALUATIONS, 0)), 0)
+
+    async def select_page(self, first_round: int | None, limit: int) -> tuple[range, int | None]:
+        """Return the rounds that span `limit` reports, and the number of the next report, if any.
+
+        The page starts at `first_round`, or else ends at the latest report.
+        """
+        snapshot = await self.metadata.read(keys.ARCHIVE, keys.COMMITTED)
+        archive, stop = get_archive(snapshot), get_record(snapshot, keys.COMMITTED, int) + 1
+        start, archive_stop = max(1, first_round or 0), archive.watermark + 1
+
+        def select_numbers(*runs: range) -> list[int]:
+            numbers = chain(*map(reversed, reversed(runs))) if first_round is None else chain(*runs)
+            reported = (number for number in numbers if not is_round_lost(archive, number))
+            return sorted(islice(reported, limit if first_round is None else limit + 1))
+
+        numbers = select_numbers(recent := range(max(start, archive_stop), stop))
+        if start < archive_stop and (first_round is not None or len(numbers) < limit):
+            query = partial(self.index.list_round_ranges, archive.watermark)
+            bounds = await _poll_index(query, _SUMMARY_WAIT_SECONDS)
+            archived = (range(max(start, low), min(archive_stop, high + 1)) for low, high in bounds)
+            numbers = select_numbers(*archived, recent)
+        page, next_round = numbers[:limit], next(iter(numbers[limit:]), None)
+        return range(page[0], page[-1] + 1) if page else range(0), next_round
 
     async def list_summaries(
         self, numbers: range, member_id: str | None = None
