@@ -129,3 +129,14 @@ def revoke_member(member_id: str) -> Action:
 
     ranges = (*_RANGES, keys.OPEN_ROUND, keys.REVOCATIONS, keys.build_range(keys.ADMISSIONS))
     return Action("member.revoke", member_id, ranges, plan_change)
+
+
+def confirm_members() -> Action:
+    """End the suspension that follows a restore without the old servers' final access list."""
+
+    def plan_change(snapshot: Snapshot) -> Change | None:
+        if snapshot.get(keys.SUSPENSION) is None:
+            return None
+        return Change(Transaction(deletes=[keys.SUSPENSION]), {})
+
+    return Action("member.confirm", None, [keys.SUSPENSION], plan_change)

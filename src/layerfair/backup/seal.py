@@ -2,9 +2,11 @@
 
 Sealing fails every later write to what a backup copies, so the next snapshot is final (P1).
 Activation also fails every later read, which could return an older version than the new servers
-have served (P2).
+have served (P2). Every read includes the final seal, so that each check of a credential sees it.
 """
 
+import asyncio
+import sqlite3
 from dataclasses import replace
 
 from layerfair.backup.snapshot import EXCLUDED_PREFIXES
@@ -12,10 +14,13 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.moves import Move
 from layerfair.rounds import keys
+from layerfair.rounds.final_seal import FinalSeal, check_unsealed
 from layerfair.rounds.records import find_record
 from layerfair.rounds.schedule import SEALED_REASON
 from layerfair.storage.catalog import INTENT_PREFIX
 from layerfair.storage.large_values import LargeValueStore
+
+_RETRY_SECONDS = 1.0
 
 
 class MovedError(UnavailableError):
@@ -24,33 +29,49 @@ class MovedError(UnavailableError):
         self.move = move
 
 
-def _needs_fence(transaction: Transaction) -> bool:
+def _find_fence_key(transaction: Transaction) -> str | None:
+    """Return the key whose existence must fail `transaction`."""
     written_keys = [*transaction.puts, *transaction.deletes, *transaction.delete_prefixes]
     # Only upgraded servers can end the seal, and they need the migration, which changes no training
     # state. A model replacement also writes the identity, but none is pending during a seal.
-    if keys.MOVE in written_keys or keys.DEPLOYMENT in written_keys:
-        return False
+    if keys.DEPLOYMENT in written_keys:
+        return None
+    if keys.MOVE in written_keys:  # Abandoning a move deletes `keys.SEAL`.
+        return keys.FINAL_SEAL
     # Refusing an intent fails an upload before its shards are written.
-    return any(key.startswith(INTENT_PREFIX) for key in transaction.puts) or not all(
+    is_fenced = any(key.startswith(INTENT_PREFIX) for key in transaction.puts) or not all(
         key.startswith(EXCLUDED_PREFIXES) for key in written_keys
     )
+    return keys.SEAL if is_fenced else None
 
 
 class SealableStore(LargeValueStore):
     last_seen_move: Move | None = None
+    last_seen_final_seal: FinalSeal | None = None
 
     async def read(self, *ranges: Range | str) -> Snapshot:
-        snapshot = await super().read(*ranges, keys.MOVE)
+        snapshot = await super().read(*ranges, keys.MOVE, keys.FINAL_SEAL)
+        if seal := find_record(snapshot, keys.FINAL_SEAL, FinalSeal):
+            self.last_seen_final_seal = seal
         move = self.last_seen_move = find_record(snapshot, keys.MOVE, Move)
         if move and move.state == "activated":
             raise MovedError(move)
         return snapshot
 
     async def commit(self, transaction: Transaction) -> int | None:
-        if not _needs_fence(transaction):
+        if (key := _find_fence_key(transaction)) is None:
             return await super().commit(transaction)
-        expected_revisions = {**transaction.expected_revisions, keys.SEAL: 0}
+        expected_revisions = {**transaction.expected_revisions, key: 0}
         revision = await super().commit(replace(transaction, expected_revisions=expected_revisions))
-        if revision is None and (await self.read(keys.SEAL)).get(keys.SEAL):
+        if revision is None and (snapshot := await self.read(key)).get(key):
+            check_unsealed(snapshot)
             raise UnavailableError(SEALED_REASON)
         return revision
+
+    async def watch_final_seal(self) -> None:
+        """Return once `last_seen_final_seal` is set, also in a process that reads nothing else."""
+        while not self.last_seen_final_seal:
+            try:
+                await self.wait_for_change(keys.FINAL_SEAL, (await self.read()).revision)
+            except (UnavailableError, OSError, sqlite3.DatabaseError):
+                await asyncio.sleep(_RETRY_SECONDS)

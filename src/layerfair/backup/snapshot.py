@@ -50,7 +50,9 @@ async def _audit_snapshot(
 ) -> None:
     """Add an audit entry, unless one names this caller for this backup or move already."""
     hold_key = keys.build_key(keys.HOLDS, backup_id)
-    snapshot = await metadata.read(hold_key, keys.MOVE)
+    snapshot = await metadata.read(hold_key, keys.MOVE, keys.FINAL_SEAL)
+    if snapshot.get(keys.FINAL_SEAL):
+        return
     held, move = find_record(snapshot, hold_key, Hold), find_record(snapshot, keys.MOVE, Move)
     if held and (held.credential_name, held.request_id) == (hold.credential_name, hold.request_id):
         return

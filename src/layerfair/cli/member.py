@@ -162,4 +162,16 @@ def revoke_member(
         access.save_access_list(session)
 
 
+@app.command("confirm")
+def confirm_members(kit: KitDirectory = None, timeout: Timeout = WRITE_TIMEOUT_SECONDS) -> None:
+    """After a restore, confirm that the member list lacks no revocation, and admit the members."""
+    from layerfair.admin.access import save_access_list
+
+    with connect(kit, timeout) as session:
+        session.apply("POST", "/v1/admin/members/confirm")
+        members = save_access_list(session)["members"]
+    member_count = sum(member["revoked_at"] is None for member in members)
+    typer.echo(f"Confirmed the access of {format_count(member_count, 'member')}.")
+
+
 app.command("settings")(set_member_settings)

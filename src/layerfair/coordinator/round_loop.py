@@ -43,7 +43,7 @@ _MIN_WAIT_SECONDS = 0.01
 _MAX_WAIT_SECONDS = 0.5
 # The state is read again at this age, in case a watch has stalled.
 _MAX_STATE_AGE_SECONDS = 10.0
-_STATE_KEYS = (*transitions.STATE_KEYS, keys.SEAL)
+_STATE_KEYS = (*transitions.STATE_KEYS, keys.SEAL, keys.SUSPENSION)
 _RETRY_SECONDS = 0.1
 # After a failed stage, the reports that show its cause precede the next attempt.
 _FAILURE_DETECTION_SECONDS = 1.2 * HEARTBEAT_SECONDS

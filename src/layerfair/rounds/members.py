@@ -8,7 +8,9 @@ from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Snapshot
 from layerfair.rounds import keys
 from layerfair.rounds.credentials import NamedCredential
+from layerfair.rounds.final_seal import check_unsealed
 from layerfair.rounds.records import Identity, Member, find_record, get_record, list_records
+from layerfair.rounds.schedule import SUSPENDED_REASON
 
 MEMBER_COUNT_RANGES = (
     keys.build_range(keys.CREDENTIALS, count_only=True),
@@ -45,7 +47,11 @@ def create_authentication_error() -> RequestError:
 
 
 def is_credential_valid(snapshot: Snapshot, credential_key: str, member_id: str | None) -> bool:
-    """Return whether `snapshot` has the credential, as that of `member_id` if there is one."""
+    """Return whether `snapshot` has the credential, as that of `member_id` if there is one.
+
+    Raise FinalSealError if the deployment accepts no credential any more.
+    """
+    check_unsealed(snapshot)
     entry = snapshot.get(credential_key)
     return entry is not None and (
         member_id is None or decode_json(Identity, entry.value).member_id == member_id
@@ -61,11 +67,16 @@ async def authenticate(metadata: MetadataStore, credential_hash: str) -> Caller:
     """Return the credential's owner. The read is linearizable, so a revocation applies at once."""
     key = keys.build_key(keys.CREDENTIALS, credential_hash)
     named_key = keys.build_key(keys.NAMED_CREDENTIALS, credential_hash)
-    snapshot = await metadata.read(key, named_key, keys.DEPLOYMENT)
+    snapshot = await metadata.read(
+        key, named_key, keys.DEPLOYMENT, keys.FINAL_SEAL, keys.SUSPENSION
+    )
+    check_unsealed(snapshot)
     # Before the migration, a request could write records that the running majority cannot read.
     if not get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity).is_current:
         raise UnavailableError("this server runs another release than its deployment")
     if identity := find_record(snapshot, key, Identity):
+        if snapshot.get(keys.SUSPENSION):  # A 401 would end the member's loop.
+            raise UnavailableError(SUSPENDED_REASON)
         return Caller(identity.member_id, key)
     if credential := find_record(snapshot, named_key, NamedCredential):
         return Caller(None, named_key, credential)

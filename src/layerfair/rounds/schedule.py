@@ -11,6 +11,10 @@ SEALED_REASON = (
     "the deployment is sealed for a move, and accepts no changes until an administrator "
     "finishes or abandons the move"
 )
+SUSPENDED_REASON = (
+    "a backup was restored, and members are suspended until an administrator checks the member "
+    "list and runs `layerfair member confirm`"
+)
 
 # After its publication, a version gets this long for the evaluation that its report needs (P5).
 # Members may be unable to evaluate a broken version, so a rollback waits no longer.
@@ -33,6 +37,7 @@ class RoundState:
     """The unpublished round that replaces the model."""
     releases: Releases = field(default_factory=Releases)
     is_sealed: bool = False
+    is_suspended: bool = False
     replacement_requested_at: float | None = None
 
     @property
@@ -68,6 +73,8 @@ def decide_action(state: RoundState, open_seconds: float, published_seconds: flo
     """The two durations are the ages of the open round and of the published version."""
     if state.is_sealed:
         return Decision("wait", SEALED_REASON)
+    if state.is_suspended:  # A pending update may be that of a revoked member.
+        return Decision("wait", SUSPENDED_REASON)
     version, number, settings = state.published.version, state.open_round.number, state.settings
     evaluation_wait = None
     if state.committed_version < version:

@@ -44,7 +44,7 @@ class RoundStateReader:
         """Return the state, and the snapshot whose revisions a transition from it must compare."""
         metadata, prefetched = self.metadata, self._prefetched
         snapshot = counts = await metadata.read(
-            *STATE_KEYS, keys.SEAL, keys.AUDIT_COUNT, *prefetched, *other_ranges
+            *STATE_KEYS, keys.SEAL, keys.SUSPENSION, keys.AUDIT_COUNT, *prefetched, *other_ranges
         )
         open_round = get_record(snapshot, keys.OPEN_ROUND, OpenRound)
         published = get_record(snapshot, keys.PUBLISHED, Published)
@@ -78,6 +78,7 @@ class RoundStateReader:
             replacement_version=replacement.version if replacement else None,
             replacement_requested_at=replacement.requested_at if replacement else None,
             is_sealed=snapshot.get(keys.SEAL) is not None,
+            is_suspended=snapshot.get(keys.SUSPENSION) is not None,
         )
         return state, snapshot
 

@@ -24,6 +24,7 @@ from layerfair.server.listener import start_listener
 from layerfair.server.metadata_monitor import MetadataMonitor
 from layerfair.server.model_context import ModelContext
 from layerfair.server.model_tasks import ModelTasks
+from layerfair.server.seal_sender import seal_old_servers
 from layerfair.server.storage_tasks import StorageTasks
 from layerfair.tls.contexts import create_peer_server_context, describe_certificate_problem
 
@@ -100,6 +101,7 @@ class ControlPlane:
         loops: list[Awaitable[None]] = [
             repeat_forever(self._run_election, 0),
             repeat_forever(self._load_backup, _MAINTENANCE_SECONDS),
+            seal_old_servers(self._node),
             self._model.run(),
             self._storage.run(),
         ]

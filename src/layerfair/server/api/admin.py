@@ -188,6 +188,11 @@ async def revoke_member(request: web.Request) -> web.Response:
     return await _apply_action(request, enrollment.revoke_member(body.member_id))
 
 
+@routes.post("/v1/admin/members/confirm")
+async def confirm_members(request: web.Request) -> web.Response:
+    return await _apply_action(request, enrollment.confirm_members())
+
+
 @routes.put("/v1/admin/credential")
 async def rotate_administrator_credential(request: web.Request) -> web.Response:
     credential_hash = (await _read_body(request, documents.AdministratorCredential)).credential_hash

@@ -289,6 +289,11 @@ _ADMINISTRATOR_OPERATIONS = (
         _as_json("MemberReference"),
     ),
     Operation(
+        "POST /v1/admin/members/confirm", "confirmMembers", "administrator",
+        "End the members' suspension after a restore",
+        _NO_CONTENT, ["conflict"], [_REQUEST_ID],
+    ),
+    Operation(
         "PUT /v1/admin/credential", "rotateAdministratorCredential", "administrator",
         "Replace the administrator's own credential",
         _NO_CONTENT, ["conflict"], [_REQUEST_ID],

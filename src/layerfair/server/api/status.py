@@ -26,6 +26,8 @@ async def get_readiness(request: web.Request) -> web.Response:
     table, name = node.table, node.config.address.name
     if not is_peer_table_current(node):
         return create_problem("unavailable", f"the control process of {name} does not respond")
+    if seal := node.metadata.last_seen_final_seal:
+        return create_problem("unavailable", seal.reason)
     health = table.get_health(node.config.server_index)
     reachable = [
         node.config.servers[index] for index in table.list_reachable(node.config.server_index)

@@ -118,7 +118,7 @@ def build_status(
         published_replacement_version=state.published.schema_version or None,
         move=find_record(snapshot, keys.MOVE, Move),
         lost_rounds=get_archive(snapshot).lost_rounds,
-        is_accepting_updates=not storage_reasons and not state.is_sealed,
+        is_accepting_updates=not (storage_reasons or state.is_sealed or state.is_suspended),
         failed_attempt_count=failed_attempt_count,
         blocked_layer_count=state.published.blocked_layer_count,
         member_id=None,

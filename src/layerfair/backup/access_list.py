@@ -1,0 +1,95 @@
+"""Who has access to a deployment at one moment."""
+
+import time
+from dataclasses import dataclass, replace
+from typing import Literal
+
+from layerfair._support.serialization import encode_json
+from layerfair.admin_actions.audit import get_entry_count
+from layerfair.admin_actions.credentials import RETIRED_RANGE
+from layerfair.metadata import Snapshot
+from layerfair.rounds import keys
+from layerfair.rounds.credentials import (
+    NamedCredential,
+    encode_credentials,
+    encode_retired_hashes,
+    list_named_credentials,
+    list_retired_hashes,
+)
+from layerfair.rounds.members import list_member_records
+from layerfair.rounds.records import Member, Published, get_record, list_records
+
+ACCESS_RANGES = (
+    keys.PUBLISHED,
+    keys.AUDIT_COUNT,
+    keys.build_range(keys.MEMBERS),
+    keys.build_range(keys.NAMED_CREDENTIALS),
+    RETIRED_RANGE,
+)
+
+
+@dataclass(frozen=True)
+class AccessList:
+    """The administrator kit holds a copy."""
+
+    format_version: Literal[1, 2]
+    published_version: int
+    audit_entry_count: int
+    members: tuple[Member, ...]
+    credentials: tuple[NamedCredential, ...] = ()
+    """Empty in the lists of 0.2."""
+    retired_hashes: frozenset[str] = frozenset()
+
+    @property
+    def order(self) -> tuple[int, int]:
+        """Versions increase across restores, and audit entries order the changes within one."""
+        return self.published_version, self.audit_entry_count
+
+    def list_valid_hashes(self) -> set[str]:
+        members = (member for member in self.members if member.revoked_at is None)
+        return {member.credential_hash for member in members} | {
+            credential.credential_hash for credential in self.credentials
+        }
+
+    def list_revoked_hashes(self) -> frozenset[str]:
+        members = (member for member in self.members if member.revoked_at is not None)
+        return self.retired_hashes.union(member.credential_hash for member in members)
+
+    def revoke_hashes(self, hashes: frozenset[str]) -> "AccessList":
+        members = tuple(
+            replace(member, revoked_at=time.time())
+            if member.revoked_at is None and member.credential_hash in hashes
+            else member
+            for member in self.members
+        )
+        credentials = tuple(item for item in self.credentials if item.credential_hash not in hashes)
+        hashes |= self.retired_hashes
+        return replace(self, members=members, credentials=credentials, retired_hashes=hashes)
+
+    def list_holders(self) -> set[str]:
+        """Describe everyone who has access."""
+        members = (member for member in self.members if member.revoked_at is None)
+        return {
+            *(f"member {member.member_id!r}" for member in members),
+            *(f"credential {credential.name!r}" for credential in self.credentials),
+        }
+
+    def encode_records(self) -> dict[str, bytes]:
+        values = encode_credentials(*self.credentials) | encode_retired_hashes(*self.retired_hashes)
+        for member in self.members:
+            values[keys.build_key(keys.MEMBERS, member.member_id)] = encode_json(member)
+            if member.revoked_at is None:
+                values |= list_member_records(member)
+        return values
+
+
+def get_access_list(snapshot: Snapshot) -> AccessList:
+    """`snapshot` must include `ACCESS_RANGES`."""
+    return AccessList(
+        1,
+        get_record(snapshot, keys.PUBLISHED, Published).version,
+        get_entry_count(snapshot),
+        tuple(list_records(snapshot, keys.MEMBERS, Member)),
+        tuple(list_named_credentials(snapshot)),
+        frozenset(list_retired_hashes(snapshot)),
+    )
