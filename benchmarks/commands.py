@@ -71,7 +71,10 @@ def time_command(command: str, kit: Path, directory: Path) -> tuple[float, float
 def time_restored_start(directory: Path, expected_summaries: list[dict]) -> float:
     """Return the seconds until a restored deployment serves every report, which is checked."""
     started_at = time.monotonic()
-    with LocalCluster.open(directory) as cluster, Transport(cluster.admin_kit) as admin:
+    with (
+        LocalCluster.open(directory, is_new=True) as cluster,
+        Transport(cluster.admin_kit) as admin,
+    ):
         summaries = admin.request_json("GET", "/v1/report-summaries?first_round=1")["summaries"]
         if summaries[: len(expected_summaries)] != expected_summaries:
             raise SystemExit(f"{directory} has other reports than its source")

@@ -34,6 +34,12 @@ from layerfair.protocol.policy import (
     POLICY_SETTINGS,
     Strategy,
 )
+from layerfair.protocol.primary_metric import (
+    DEFAULT_ALERT_RATE,
+    DEFAULT_PRIMARY_METRIC,
+    MIN_ALERT_RATE,
+    PrimaryMetric,
+)
 from layerfair.protocol.releases import ReleaseApproval
 from layerfair.protocol.report import Visibility
 
@@ -107,6 +113,8 @@ class RoundSettings(Settings):
     report_visibility: Visibility = "anonymous"
     release_interval: Count = DEFAULT_RELEASE_INTERVAL
     release_approval: ReleaseApproval = "automatic"
+    primary_metric: PrimaryMetric = DEFAULT_PRIMARY_METRIC
+    alert_rate: float = Field(default=DEFAULT_ALERT_RATE, ge=MIN_ALERT_RATE, lt=1)
 
     def get_policy_settings(self) -> dict[str, float]:
         return {name: getattr(self, name) for name in POLICY_SETTINGS}
@@ -273,11 +281,6 @@ class ServerConfig:
     @property
     def bootstrap_path(self) -> Path:
         return self.directory / "bootstrap.json"
-
-    @property
-    def bootstrap_marker_path(self) -> Path:
-        """Exists until the first start. It is outside `data_directory`, which may be lost."""
-        return self.directory / "first-start.marker"
 
     @property
     def ca_path(self) -> Path:

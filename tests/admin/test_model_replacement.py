@@ -190,7 +190,7 @@ def test_wiped_server_and_restored_backup_use_the_new_schema(tmp_path):
     arguments = [f"--{name}={value}" for name, value in options.items()]
     run_command(None, "backup", "restore", tmp_path / "backup", *arguments)
     with (
-        LocalCluster.open(tmp_path / "restored") as restored,
+        LocalCluster.open(tmp_path / "restored", is_new=True) as restored,
         Client(restored.member_kits["member-001"], upload_dtype="float32") as client,
     ):
         assert list(list_layers(check_round_moves_every_weight(client))) == ["block"]

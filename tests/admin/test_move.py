@@ -40,7 +40,7 @@ from layerfair.backup.snapshot import EXCLUDED_PREFIXES
 from layerfair.client import StaleUpdateError
 from layerfair.protocol.moves import Move
 from layerfair.rounds import keys
-from layerfair.supervisor.standalone import prepare_database
+from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.stores import open_metadata_store
 from layerfair.tensors.model_file import write_model
 
@@ -269,7 +269,7 @@ def test_abandoned_move_never_opens(tmp_path, stack):
 
 async def test_activated_deployment_refuses_reads_before_its_servers_notice(tmp_path):
     with closing(start_cluster(tmp_path)) as cluster:
-        prepare_database(config := cluster.servers[0].config)
+        create_metadata(config := cluster.servers[0].config)
     store = SealableStore(open_metadata_store(config), network=None)
     for state in ("copying", "sealed", "activated"):
         await store.read(keys.PUBLISHED)

@@ -208,7 +208,7 @@ def _provision_in_namespaces(directory, weights, server_count, member_count):
         document = tomlkit.parse(path.read_text())
         document["data_directory"] = str(disk.mount_point / "data")
         path.write_text(tomlkit.dumps(document))
-    testbed = Testbed(directory, LocalCluster(deployment, []))
+    testbed = Testbed(directory, LocalCluster(deployment, [], is_new=True))
     namespaces.create_bridge()
     for index, server in enumerate(testbed.servers):
         testbed.disks[server] = disks[index]

@@ -47,7 +47,7 @@ def test_rehearsal_that_is_prepared_during_an_outage_receives_no_update(tmp_path
             moved.servers[0].start()
             moved.wait_until_ready()
             source.close()
-            with LocalCluster.open(tmp_path / "rehearsal"):
+            with LocalCluster.open(tmp_path / "rehearsal", is_new=True):
                 status = member.put_update("in-rehearsal", member.fetch_model()).status
     check_promise(status != 200, "the rehearsal acknowledged an update")
 

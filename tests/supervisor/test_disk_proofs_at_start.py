@@ -33,6 +33,7 @@ from support.metadata_cluster import (
 
 from layerfair._support import files
 from layerfair.errors import UnavailableError
+from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.disk_check import BARRIER_TIMEOUT_SECONDS
 from layerfair.supervisor.disk_proof import PositionCopies
 from layerfair.supervisor.etcd_process import get_etcd_directory
@@ -122,13 +123,11 @@ async def test_machine_that_is_reverted_to_before_its_first_start_does_not_vote(
 
     a, b, c = (cluster := create_metadata_cluster(tmp_path, 3)).servers
     try:
-        marker_content = a.config.bootstrap_marker_path.read_bytes()
         await start_servers([b, c])
         await write_value(b, b"1")
         await wait_until_recorded(c, [b, c])
         c.kill()
         a.start()
-        await asyncio.to_thread(wait_until, lambda: not a.config.bootstrap_marker_path.exists())
         run_command(None, "server", a.config.directory, "--confirm-disk")
         await write_value(b, b"2")
         a.kill(), b.kill()
@@ -136,7 +135,7 @@ async def test_machine_that_is_reverted_to_before_its_first_start_does_not_vote(
         copies = PositionCopies(a.config)
         for path in (copies.memory_path, copies.directory_path, a.log_path):
             path.unlink()
-        a.config.bootstrap_marker_path.write_bytes(marker_content)
+        create_metadata(a.config)
         a.start(), c.start()
         await retry_until(has_decided)
         await start_servers([b])

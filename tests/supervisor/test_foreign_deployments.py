@@ -26,6 +26,7 @@ from support.released import extract_fixture
 
 from layerfair.cluster.local import LocalServer
 from layerfair.config import load_server_config
+from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.peers import Peers
 
 
@@ -45,7 +46,6 @@ def assert_data_is_refused(server):
         error = run_command(None, "server", server.config.directory, *options, expected_code=1)
         assert "holds the data of another deployment" in error
     assert read_files(server.data_directory) == files
-    assert server.config.bootstrap_marker_path.exists()
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
@@ -109,7 +109,7 @@ async def test_predecessor_with_a_valid_certificate_is_no_peer(
     for config in successor.load_server_configs()[:2]:
         bootstrap = json.loads(config.bootstrap_path.read_bytes())
         config.bootstrap_path.write_text(json.dumps(bootstrap | {"nonce": "successor"}))
-        config.bootstrap_marker_path.touch()
+        create_metadata(config)
         servers.append(LocalServer(config, config.directory / "server.log"))
         use_metadata_server(servers[-1])
     cluster.servers += servers

@@ -75,7 +75,6 @@ def test_replacement_keeps_settings_and_refuses_a_used_address(tmp_path):
     assert (config.address.host, config.address.generation) == ("new.example", 2)
     assert config.rounds.min_updates == 7
     assert config_path.read_text().startswith("# Rack 12")
-    assert not config.bootstrap_marker_path.exists()
     assert load_server_config(cluster.servers[2].config.directory).servers[0] == first.address
     assert deployment.list_addresses()[0] == config.address
     assert load_kit(cluster.member_kits["member-001"]).server_urls[0] == config.address.url

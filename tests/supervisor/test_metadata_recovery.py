@@ -22,6 +22,7 @@ from support.metadata_cluster import (
 
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Transaction
+from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.etcd_process import get_etcd_directory
 
 OBSERVATION_SECONDS = 8  # Longer than every start-up timeout of the supervisor.
@@ -52,7 +53,7 @@ def list_etcd_processes(server):
     return [child for child in psutil.Process(server.pid).children() if child.name() == "etcd"]
 
 
-@pytest.mark.parametrize("disk", ["empty", "old", "empty with the marker copied again"])
+@pytest.mark.parametrize("disk", ["empty", "old", "empty and activated again"])
 async def test_acknowledged_write_survives_the_lost_write_sequence(start_metadata_cluster, disk):
     cluster = await start_metadata_cluster(5)
     a, b, c, d, e = cluster.servers
@@ -65,7 +66,7 @@ async def test_acknowledged_write_survives_the_lost_write_sequence(start_metadat
     if disk == "old":
         restore_disk(c, copy_directory)
     elif disk != "empty":
-        c.config.bootstrap_marker_path.touch()
+        create_metadata(c.config)
 
     c.start()
     await asyncio.sleep(3)  # Alone, it must keep waiting for the peers that know better.

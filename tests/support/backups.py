@@ -14,5 +14,5 @@ def restore_cluster(source, backup_directory, directory, *options, server_count=
     arguments = ("--from", source.directory, "--directory", directory, *options)
     run_command(None, "backup", "restore", backup_directory, *arguments)
     if reservations:  # Another test could take the ports between two reservations.
-        return LocalCluster(Deployment(directory.absolute()), reservations.values())
-    return LocalCluster.open(directory)
+        return LocalCluster(Deployment(directory.absolute()), reservations.values(), is_new=True)
+    return LocalCluster.open(directory, is_new=True)

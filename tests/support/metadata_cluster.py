@@ -14,6 +14,7 @@ from support.cluster import start_cluster, wait_until
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.supervisor import etcd_cluster
+from layerfair.supervisor.activation import create_metadata
 from layerfair.supervisor.disk import DiskRecord
 from layerfair.supervisor.etcd_process import get_database_path
 from layerfair.supervisor.leadership import EtcdLeadership
@@ -203,6 +204,7 @@ def create_metadata_cluster(directory, server_count, **settings):
     cluster = start_cluster(directory, server_count=server_count, member_count=0, **settings)
     for server in cluster.servers:
         use_metadata_server(server)
+        create_metadata(server.config)  # These servers have no API through which to activate them.
     return cluster
 
 

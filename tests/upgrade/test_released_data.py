@@ -60,7 +60,7 @@ def test_released_backup_is_restored(release, tmp_path):
     options = {"from": source.directory, "directory": tmp_path / "restored", "server": address}
     arguments = [f"--{name}={value}" for name, value in options.items()]
     run_command(None, "backup", "restore", tmp_path / "backup", "--last-version=50", *arguments)
-    with LocalCluster.open(tmp_path / "restored") as cluster:
+    with LocalCluster.open(tmp_path / "restored", is_new=True) as cluster:
         administrator = RawApi(cluster.admin_kit)
         for number in range(1, LAST_VERSION + 1):
             path = f"/v1/reports/{number}"
@@ -148,7 +148,7 @@ def test_model_that_init_now_refuses_is_restored_and_moved(tmp_path, monkeypatch
     with monkeypatch.context() as context:
         context.setenv("PYTHONPATH", extract_release("0.3.0", tmp_path / "old")["PYTHONPATH"])
         run_command(None, *command, "--directory", tmp_path / "deployment")
-    cluster = LocalCluster(Deployment(tmp_path / "deployment"), reservations.values())
+    cluster = LocalCluster(Deployment(tmp_path / "deployment"), reservations.values(), is_new=True)
     with ExitStack() as stack:
         stack.enter_context(cluster)
         digest = connect_members(cluster)[0].fetch_model().digest

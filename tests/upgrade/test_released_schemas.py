@@ -53,7 +53,7 @@ def create_cluster(tmp_path, run_release):
         options = [f"--server=127.0.0.1:{port}" for port in reservations]
         options += [f"--model={path}", f"--members={MEMBER_COUNT}", f"--directory={directory}"]
         run_release("-m", "layerfair.cli", "init", *options)
-        return LocalCluster(Deployment(directory), reservations.values())
+        return LocalCluster(Deployment(directory), reservations.values(), is_new=True)
 
     return provision_cluster
 

@@ -37,6 +37,7 @@ from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.state import lock_file
 from layerfair.client.transport import Transport
+from layerfair.cluster.activation import activate_cluster
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.maintenance import check_deployment_id
 from layerfair.cluster.provisioning import Deployment, stage_deployment
@@ -289,6 +290,7 @@ def finish_move(
         )
     source = Deployment((deployment.directory / os.fsdecode(source_path.read_bytes())).resolve())
     copied = None
+    activate_cluster(deployment, timeout, lambda problem: on_step(f"Waiting: {problem}"))
     with open_session(kit_directory, timeout) as target:
         target.transport.pool.probe_path = "/healthz"  # An empty deployment is not ready.
         try:

@@ -1,5 +1,6 @@
 """`layerfair cluster`."""
 
+import shlex
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -20,11 +21,42 @@ from layerfair.cli.session_options import (
 app = typer.Typer(no_args_is_help=True, help="Change settings and maintain servers.")
 
 
+def _print_wait(problem: str) -> None:
+    typer.echo(f"Waiting: {problem}", err=True)
+
+
 def _patch_settings(kit: Path | None, timeout: float, patch: dict[str, Any]) -> Any:
     from layerfair.admin.settings import patch_settings
 
     with connect(kit, timeout) as session:
         return patch_settings(session, patch)
+
+
+@app.command("activate")
+def activate_servers(
+    directory: machines.DeploymentDirectory = Path("deployment"),
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds until it fails.")] = 600,
+    never_started: Annotated[
+        bool,
+        typer.Option(
+            "--never-started",
+            help="For a directory from before 0.5: state that none of its servers has ever run.",
+        ),
+    ] = False,
+) -> None:
+    """Create the cluster from its running servers, once after `init` or a restore.
+
+    If it is interrupted, run it again.
+    """
+    from layerfair.cluster.activation import activate_cluster
+    from layerfair.cluster.provisioning import Deployment
+
+    deployment = Deployment(directory)
+    activate_cluster(deployment, timeout, _print_wait, never_started)
+    typer.echo(
+        "The cluster is active. A server that starts later joins it. Wait until all are healthy "
+        f"with: layerfair cluster wait --kit {shlex.quote(str(deployment.admin_kit))}"
+    )
 
 
 @app.command("pause")
@@ -92,9 +124,7 @@ def wait_for_health(
     from layerfair.admin.health import wait_until_healthy
 
     with connect(kit, timeout) as session:
-        server_count = wait_until_healthy(
-            session, timeout, lambda problem: typer.echo(f"Waiting: {problem}", err=True)
-        )
+        server_count = wait_until_healthy(session, timeout, _print_wait)
     if spare_count := get_minority_count(server_count):
         typer.echo(f"All {server_count} servers are healthy; {spare_count} can be stopped.")
     else:

@@ -1,5 +1,6 @@
 """`layerfair init`."""
 
+import shlex
 from pathlib import Path
 from typing import Annotated
 
@@ -27,6 +28,8 @@ def initialize_deployment(
     step_encoding: options.StepEncoding = None,
     release_interval: options.ReleaseInterval = None,
     release_approval: options.ReleaseApproval = None,
+    primary_metric: options.PrimaryMetric = None,
+    alert_rate: options.AlertRate = None,
 ) -> None:
     """Provision a deployment: certificates, server directories and kits.
 
@@ -44,6 +47,8 @@ def initialize_deployment(
         step_encoding=step_encoding,
         release_interval=release_interval,
         release_approval=release_approval,
+        primary_metric=primary_metric,
+        alert_rate=alert_rate,
     )
     plan = DeploymentPlan(
         model_path=model,
@@ -62,6 +67,8 @@ def initialize_deployment(
     )
     for server in plan.servers:
         typer.echo(f"  {deployment.servers_directory / server.name}  ->  {server.url}")
+    typer.echo("Then create the cluster, once, from this machine:")
+    typer.echo(f"  layerfair cluster activate --directory {shlex.quote(str(directory))}")
     typer.echo(f"Members: {len(plan.member_ids)}. Send each its own kit, privately.")
     typer.echo(f"  {deployment.members_directory}")
     typer.echo(f"Administrator kit:\n  {deployment.admin_kit}")

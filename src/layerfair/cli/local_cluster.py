@@ -71,6 +71,8 @@ def run_local_cluster(
     step_encoding: options.StepEncoding = None,
     release_interval: options.ReleaseInterval = None,
     release_approval: options.ReleaseApproval = None,
+    primary_metric: options.PrimaryMetric = None,
+    alert_rate: options.AlertRate = None,
 ) -> None:
     """Provision a deployment and run all of its servers on this machine."""
     from layerfair.cluster.local import LocalCluster
@@ -86,6 +88,8 @@ def run_local_cluster(
         step_encoding=step_encoding,
         release_interval=release_interval,
         release_approval=release_approval,
+        primary_metric=primary_metric,
+        alert_rate=alert_rate,
     )
     if Deployment(directory).servers_directory.exists():
         cluster = LocalCluster.open(directory)

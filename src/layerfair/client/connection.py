@@ -194,7 +194,7 @@ def select_proxy(server: SplitResult) -> SplitResult | None:
     return None if _is_loopback(server.hostname) and not _is_loopback(proxy.hostname) else proxy
 
 
-def _create_http_connection(
+def create_http_connection(
     url: str, context: ssl.SSLContext, timeout: float
 ) -> http.client.HTTPSConnection:
     server = urlsplit(url)
@@ -220,7 +220,7 @@ class Connection:
 
     def __init__(self, url: str, context: ssl.SSLContext, connect_timeout: float) -> None:
         self._host, self._path_prefix = urlsplit(url)[1:3]
-        self._http = _create_http_connection(url, context, connect_timeout)
+        self._http = create_http_connection(url, context, connect_timeout)
         with _translate_network_errors():
             try:
                 self._http.connect()

@@ -28,6 +28,9 @@ _COMMENTS = {
     "step_encoding": 'Bits per value of a step: "int4", "int5", "int6", "int8" or "float32".',
     "report_visibility": '"anonymous", or "named" to let members read the results of all others.',
     "release_interval": "Rounds between the candidates that members compare with the release.",
+    "primary_metric": 'The score of reports and releases: "auc", "average_precision",\n'
+    '# "recall_at_alert_rate", "balanced_accuracy" or "accuracy".',
+    "alert_rate": 'For "recall_at_alert_rate": the share of the rows that a member flags.',
     "release_approval": '"automatic", or "manual" to let only an administrator release a model.',
     "member_concurrency": "Simultaneous requests from one member.",
     "member_requests_per_second": "Sustained request rate of one member.",

@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 import psutil
 
 from layerfair._support.cpus import count_usable_cpus
+from layerfair.cluster.activation import Activator
 from layerfair.cluster.ports import LOOPBACK_HOST, reserve_block, reserve_free_blocks
 from layerfair.cluster.provisioning import (
     Deployment,
@@ -53,6 +54,8 @@ class LocalServer:
         self.url = config.address.url
         self.data_directory = config.data_directory
         self.command = [sys.executable, "-m", "layerfair.cli", "server", str(config.directory)]
+        self.on_wait: Callable[[], None] = lambda: None
+        """Called at intervals while a caller waits for this server to become ready."""
         self._process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -145,6 +148,7 @@ def wait_for_servers(servers: Sequence[LocalServer], timeout: float) -> None:
                 raise UnavailableError(exited[0].describe_failure("exited"))
             if time.monotonic() > deadline:
                 raise UnavailableError(server.describe_failure(f"is not ready after {timeout:g} s"))
+            server.on_wait()
             time.sleep(POLL_INTERVAL_SECONDS)
 
 
@@ -163,7 +167,10 @@ def stop_servers(servers: Sequence[LocalServer]) -> None:
 class LocalCluster:
     """As a context manager: starts all servers, waits until they are ready, and stops them."""
 
-    def __init__(self, deployment: Deployment, reservations: Iterable[socket.socket]) -> None:
+    def __init__(
+        self, deployment: Deployment, reservations: Iterable[socket.socket], is_new: bool = False
+    ) -> None:
+        """`is_new` states that `deployment` has never run. Waiting for a server activates it."""
         self.directory = deployment.directory
         self.admin_kit = deployment.admin_kit
         self.member_kits = {
@@ -174,6 +181,9 @@ class LocalCluster:
             for config in deployment.load_server_configs()
         ]
         self._reservations = list(reservations)
+        self._is_activation_due = is_new
+        for server in self.servers:
+            server.on_wait = self._advance_activation
 
     @classmethod
     def create(
@@ -205,10 +215,10 @@ class LocalCluster:
         reservations = reserve_free_blocks(server_count)
         servers = parse_addresses([f"{LOOPBACK_HOST}:{port}" for port in reservations])
         plan = DeploymentPlan(model_path, servers, member_ids, settings, layers, buffers, frozen)
-        return cls(provision_deployment(directory, plan), reservations.values())
+        return cls(provision_deployment(directory, plan), reservations.values(), is_new=True)
 
     @classmethod
-    def open(cls, directory: Path) -> Self:
+    def open(cls, directory: Path, is_new: bool = False) -> Self:
         """Prepare to resume a cluster that `create` provisioned earlier."""
         deployment = Deployment(directory.absolute())
         reservations = []
@@ -220,7 +230,13 @@ class LocalCluster:
                     f"a port of {config.address.name} is in use, so the cluster in {directory} "
                     f"may already be running: {error}"
                 ) from error
-        return cls(deployment, reservations)
+        return cls(deployment, reservations, is_new)
+
+    def _advance_activation(self) -> None:
+        if self._is_activation_due:
+            running_names = [s.config.address.name for s in self.servers if s.is_running()]
+            activator = Activator(Deployment(self.directory), is_unused=True)
+            self._is_activation_due = activator.advance(running_names) is not None
 
     def start(self, timeout: float = READY_TIMEOUT_SECONDS) -> None:
         for server in self.servers:

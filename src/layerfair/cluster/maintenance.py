@@ -10,7 +10,8 @@ from typing import Any
 
 import tomlkit
 
-from layerfair._support.files import delete_file, replace_file
+from layerfair._support.files import replace_file
+from layerfair.cluster.activation_record import get_activation_path, record_running_cluster
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.provisioning import Deployment, parse_address, write_identity
 from layerfair.cluster.replacements import Replacement, read_replacements, write_replacement
@@ -24,10 +25,10 @@ from layerfair.config import (
 )
 from layerfair.deployment_id import read_deployment_id
 from layerfair.errors import ConfigurationError
-from layerfair.protocol.kit import is_same_certificate, load_kit, write_kit_urls
+from layerfair.protocol.kit import load_kit, write_kit_urls
 from layerfair.protocol.status import ServerStatus, Status
 from layerfair.supervisor.address_hints import read_address_hints, write_address_hints
-from layerfair.tls.certificates import Authority, load_authority, read_serial
+from layerfair.tls.certificates import read_serial
 
 logger = logging.getLogger(__name__)
 
@@ -38,15 +39,6 @@ def _find_server(configs: Sequence[ServerConfig], server_name: str) -> ServerCon
             return config
     names = ", ".join(config.address.name for config in configs)
     raise ConfigurationError(f"there is no server named {server_name!r}; expected one of {names}")
-
-
-def _load_authority(deployment: Deployment, config: ServerConfig) -> Authority:
-    authority = load_authority(deployment.authority_directory)
-    if not is_same_certificate(authority.certificate_pem, config.ca_path.read_bytes()):
-        raise ConfigurationError(
-            f"{deployment.authority_directory} is not the authority that {config.ca_path} trusts"
-        )
-    return authority
 
 
 def _get_serials_path(deployment: Deployment, config: ServerConfig) -> Path:
@@ -212,7 +204,7 @@ def _replace_machine(
 ) -> ServerConfig:
     configs = deployment.load_server_configs()
     target = _find_server(configs, server_name)
-    authority = _load_authority(deployment, target)
+    authority = deployment.load_trusted_authority(target)
     index, addresses = target.server_index, _list_confirmed_addresses(configs, target, status)
     previous = [target.address, addresses[index], *(config.servers[index] for config in configs)]
     address = max(previous, key=lambda address: address.generation)
@@ -243,7 +235,6 @@ def _replace_machine(
         if config is target or config.address.generation:
             write_address_hints(config, [*known, address])
     _record_replacement(deployment, target, address, {item.url for item in previous})
-    delete_file(target.bootstrap_marker_path)
     replace_file(target.directory / CONFIG_FILE_NAME, content, 0o644)
     replacement = load_server_config(target.directory)
     write_identity(replacement, authority)
@@ -270,6 +261,9 @@ def record_joined_machines(deployment: Deployment, status: Status) -> None:
     configs = deployment.load_server_configs()
     if status.deployment_id != read_deployment_id(configs[0]):
         return
+    record_running_cluster(
+        get_activation_path(deployment.authority_directory, status.deployment_id)
+    )
     for index, server in enumerate(status.servers):
         if any(item.configured_servers[index].generation < server.generation for item in configs):
             with _lock_deployment(deployment):
@@ -289,7 +283,7 @@ def cancel_replacement(deployment: Deployment, server_name: str, status: Status)
             )
         configs = deployment.load_server_configs()
         target = _find_server(configs, server_name)
-        authority = _load_authority(deployment, target)
+        authority = deployment.load_trusted_authority(target)
         addresses = _list_confirmed_addresses(configs, target, status)
         address, known = addresses[target.server_index], _list_known_addresses(configs)
         running = status.servers[target.server_index]
@@ -329,7 +323,7 @@ def renew_identities(deployment: Deployment, server_names: Sequence[str]) -> lis
         configs = deployment.load_server_configs()
         selected = [_find_server(configs, name) for name in server_names] or configs
         for config in selected:
-            authority = _load_authority(deployment, config)
+            authority = deployment.load_trusted_authority(config)
             _record_serials(deployment, config)
             write_identity(config, authority)
     return selected

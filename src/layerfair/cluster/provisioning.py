@@ -15,6 +15,11 @@ from typing import Any
 from layerfair._support.files import create_directory, delete_file, replace_file, sync_path
 from layerfair._support.serialization import encode_json
 from layerfair.backup.manifest import compute_file_digest
+from layerfair.cluster.activation_record import (
+    ActivationRecord,
+    get_activation_path,
+    write_activation_record,
+)
 from layerfair.cluster.config_template import render_config
 from layerfair.config import (
     CONFIG_FILE_NAME,
@@ -26,6 +31,7 @@ from layerfair.config import (
     merge_addresses,
     parse_settings,
 )
+from layerfair.deployment_id import read_deployment_id
 from layerfair.deployment_identity import IDENTITY_FILE_NAME, build_identity
 from layerfair.errors import ConfigurationError, InvalidModelError
 from layerfair.protocol.kit import (
@@ -34,22 +40,19 @@ from layerfair.protocol.kit import (
     derive_directory_name,
     generate_credential,
     hash_credential,
+    is_same_certificate,
     load_kit,
     validate_member_id,
     write_kit,
 )
 from layerfair.tensors.model_file import import_model
 from layerfair.tensors.schema import ModelSchema
-from layerfair.tls.certificates import Authority, create_authority, issue_identity
+from layerfair.tls.certificates import Authority, create_authority, issue_identity, load_authority
 
 _SYNC_THREAD_COUNT = 16  # Concurrent syncs share commits of the file system's journal.
 _STAGING_PREFIX = ".layerfair-staging-"
 _MOVED_NAMES_FILE_NAME = (
     "moved-names"  # Written before the first part leaves the staging directory.
-)
-_MARKER_TEXT = (
-    "This file lets the server start a new deployment with an empty data directory, once.\n"
-    "The first start deletes it.\n"
 )
 
 
@@ -103,6 +106,14 @@ class Deployment:
         """Return each server's latest address. Only its own directory has a replacement's."""
         configs = self.load_server_configs()
         return merge_addresses(configs[0].servers, (s for c in configs for s in c.servers))
+
+    def load_trusted_authority(self, config: ServerConfig) -> Authority:
+        authority = load_authority(self.authority_directory)
+        if not is_same_certificate(authority.certificate_pem, config.ca_path.read_bytes()):
+            raise ConfigurationError(
+                f"{self.authority_directory} is not the authority that {config.ca_path} trusts"
+            )
+        return authority
 
     def load_named_kits(self) -> list[Kit]:
         paths = sorted(self.credentials_directory.glob("*/kit.json"))
@@ -191,7 +202,6 @@ def _write_servers(deployment: Deployment, plan: DeploymentPlan) -> list[ServerC
         encoded_schema = encode_json(_import_initial_model(plan, model_path))
     for config in configs:
         write_schema(config, encoded_schema)
-        config.bootstrap_marker_path.write_text(_MARKER_TEXT)
     for config in configs[1:]:
         link_file(model_path, config.initial_model_path)
     return configs
@@ -261,6 +271,9 @@ def _delete_interrupted_attempts(deployment: Deployment) -> None:
 def _move_staged_parts(staged: Deployment, deployment: Deployment) -> None:
     origin = os.fsencode(deployment.admin_kit.resolve())
     (staged.admin_kit / ORIGIN_FILE_NAME).write_bytes(origin)
+    deployment_id = read_deployment_id(staged.load_server_configs()[0])
+    activation_path = get_activation_path(staged.authority_directory, deployment_id)
+    write_activation_record(activation_path, ActivationRecord())
     with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
         list(pool.map(sync_path, staged.directory.rglob("*")))
     parts = [part for part in (staged.credentials_directory, *staged.list_parts()) if part.exists()]

@@ -4,12 +4,14 @@ import ctypes
 
 
 class MetadataCondition(ctypes.Structure):
-    """Lives in shared memory. Workers write only `is_comparison_due`. No string is shared."""
+    """Lives in shared memory. Workers write only the requests. No string is shared."""
 
     _fields_ = (
         ("is_blocked", ctypes.c_bool),  # No request may use the local etcd member.
         ("is_comparison_due", ctypes.c_bool),  # A peer's member has returned other entries.
         ("discard_count", ctypes.c_int64),  # Damaged databases that requests may have used.
+        ("activation_nonce", ctypes.c_uint64),  # 0 unless this empty server can be activated.
+        ("is_activation_requested", ctypes.c_bool),  # The authority has signed that nonce.
     )
     problem = ""
     """Why the local member does not run, may not be used, or would not survive a restart."""

@@ -14,6 +14,7 @@ from layerfair.errors import ConfigurationError
 from layerfair.rpc import PeerTable
 from layerfair.server import dashboard
 from layerfair.server.api import (
+    activation,
     admin,
     admin_backups,
     admin_model,
@@ -89,7 +90,13 @@ def create_api_application(
     context: ModelContext, memory: SharedMemory, worker_index: int
 ) -> web.Application:
     application = web.Application(
-        middlewares=[count_requests, report_problems, refuse_while_congested, control_access],
+        middlewares=[
+            count_requests,
+            report_problems,
+            activation.refuse_while_empty,
+            refuse_while_congested,
+            control_access,
+        ],
         client_max_size=MAX_JSON_BYTES,
     )
     # Updates smaller than a batch get more slots, which keeps the bytes in flight the same.
@@ -102,7 +109,7 @@ def create_api_application(
     application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
     application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
     application[downloads.SEND_LOCK] = asyncio.Lock()
-    for module in (*API_MODULES, move_target, dashboard):
+    for module in (*API_MODULES, activation, move_target, dashboard):
         application.add_routes(module.routes)
     return application
 

@@ -35,6 +35,7 @@ from layerfair.rounds.settings_agreement import (
 from layerfair.rpc import PeerClient, PeerError, PeerTable
 from layerfair.rpc.handshake import IDENTITY_PATH
 from layerfair.server.model_context import ModelContext
+from layerfair.supervisor.activation import has_metadata
 from layerfair.supervisor.disk import read_record
 from layerfair.supervisor.stores import get_sqlite_path, open_metadata_store
 from layerfair.supervisor.waiting import WaitLog
@@ -56,7 +57,7 @@ def check_local_files(config: ServerConfig) -> None:
     decode_stored_json(ModelSchema, config.schema_path.read_bytes(), config.schema_path)
     path, model_path = config.bootstrap_path, config.initial_model_path
     bootstrap = decode_stored_json(BootstrapFile, path.read_bytes(), path)
-    if config.bootstrap_marker_path.exists():
+    if not has_metadata(config):
         bootstrap.check_initial_model(model_path, compute_file_digest(model_path))
     for path, encoded in read_stored_identities(config).items():
         check_stored_identity(config, encoded, str(path))
@@ -84,8 +85,8 @@ async def check_single_server(config: ServerConfig) -> None:
         snapshot = await metadata.read(keys.DEPLOYMENT, keys.PUBLISHED)
     finally:
         await metadata.close()
-    is_first_start = config.bootstrap_marker_path.exists()
-    if not _check_metadata(config, snapshot) and snapshot.get(keys.PUBLISHED) and is_first_start:
+    is_unmarked = not (config.data_directory / IDENTITY_FILE_NAME).exists()
+    if not _check_metadata(config, snapshot) and snapshot.get(keys.PUBLISHED) and is_unmarked:
         check_deployment_id(config, None, _METADATA_SOURCE)  # Format 1 stored no identity.
 
 

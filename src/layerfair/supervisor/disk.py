@@ -16,7 +16,6 @@ from pydantic import BaseModel, ConfigDict, ValidationError
 from layerfair._support.checksummed_json import add_checksum, read_json_file
 from layerfair._support.files import delete_file, replace_file, sync_descriptor, sync_path
 from layerfair.config import ServerConfig
-from layerfair.deployment_id import read_deployment_id
 from layerfair.deployment_identity import check_deployment_id
 from layerfair.errors import ConfigurationError
 
@@ -118,13 +117,8 @@ def read_record(config: ServerConfig) -> DiskRecord | None:
 
 
 def load_record(config: ServerConfig) -> DiskRecord | None:
-    """Return the record if it is this server's. Consumes the bootstrap marker."""
+    """Return the record if it is this server's."""
     record, name = read_record(config), config.address.name
-    if config.bootstrap_marker_path.exists():
-        if not any(config.data_directory.glob(f"{config.metadata_directory.name}*/[!.]*")):
-            record = DiskRecord(server_name=name, deployment_id=read_deployment_id(config))
-            save_record(config, record)
-        delete_file(config.bootstrap_marker_path)
     return record if record and record.server_name == name else None
 
 

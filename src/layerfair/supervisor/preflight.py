@@ -1,7 +1,6 @@
 """Start-up checks of a server directory. They change nothing."""
 
 import ctypes
-import os
 from multiprocessing.sharedctypes import RawValue
 
 from layerfair.config import ServerConfig
@@ -26,11 +25,6 @@ def check_server_directory(config: ServerConfig) -> None:
     for path in (config.initial_model_path, config.schema_path, config.bootstrap_path):
         if not path.is_file():
             raise ConfigurationError(f"{path} is missing; copy the whole server directory")
-    if config.bootstrap_marker_path.exists() and not os.access(config.directory, os.W_OK):
-        raise ConfigurationError(
-            f"{config.directory} must be writable for the first start, "
-            f"which deletes {config.bootstrap_marker_path.name}"
-        )
     _check_shared_memory()
     create_api_context(config)
     check_own_certificate(config)

@@ -24,6 +24,7 @@ from layerfair.errors import ConfigurationError, UnavailableError
 from layerfair.metadata.condition import MetadataCondition
 from layerfair.metadata.etcd import EtcdStore
 from layerfair.supervisor import disk, etcd_cluster
+from layerfair.supervisor.activation import wait_for_cluster
 from layerfair.supervisor.child_sockets import reset_accepted_connections
 from layerfair.supervisor.comparison import Outcome
 from layerfair.supervisor.disk import DiskRecord, Position
@@ -457,7 +458,9 @@ async def supervise_metadata(
     `wait_for_confirmation` delays etcd. Meanwhile, peers can announce their addresses.
     Raises ConfigurationError when only an operator can make this server run.
     """
+    condition = condition or MetadataCondition()
     if len(config.servers) == 1:
+        await wait_for_cluster(config, condition)
         await wait_for_database(config)
         # Neither returns. SQLite needs no process.
         await get_first_result([watch_database(config), warn_before_expiry(config.identity_path)])
@@ -466,8 +469,9 @@ async def supervise_metadata(
     expiry_task = asyncio.create_task(warn_before_expiry(config.identity_path))
     try:
         peers.learn_addresses(())
-        supervisor = _Supervisor(config, peers, condition or MetadataCondition(), list_machines)
+        supervisor = _Supervisor(config, peers, condition, list_machines)
         async with serve_report(config, peers, supervisor.get_report, supervisor.record_revision):
+            await wait_for_cluster(config, condition, peers)
             if wait_for_confirmation:
                 await wait_for_confirmation()
             await supervisor.run()

@@ -6,11 +6,11 @@ from pathlib import Path
 from typing import NoReturn
 
 from layerfair._support.concurrency import sleep_until_tick
-from layerfair._support.files import create_directory, delete_file, stage_file, sync_path
+from layerfair._support.files import delete_file, stage_file
 from layerfair.config import ServerConfig
-from layerfair.deployment_identity import mark_data_directory
+from layerfair.deployment_identity import IDENTITY_FILE_NAME
 from layerfair.errors import ConfigurationError, UnavailableError
-from layerfair.metadata.sqlite import create_database, upgrade_database
+from layerfair.metadata.sqlite import upgrade_database
 from layerfair.supervisor.stores import get_sqlite_path
 from layerfair.supervisor.waiting import WaitLog
 
@@ -19,7 +19,8 @@ _LOCK_TIMEOUT_SECONDS = 10.0
 
 
 def check_database(config: ServerConfig) -> None:
-    if not get_sqlite_path(config).exists() and not config.bootstrap_marker_path.exists():
+    has_run = (config.data_directory / IDENTITY_FILE_NAME).exists()
+    if has_run and not get_sqlite_path(config).exists():
         raise ConfigurationError(
             f"{get_sqlite_path(config)} is missing, and this server has run before. Starting "
             "again at version 0 would give members a different model under a version that they "
@@ -27,24 +28,12 @@ def check_database(config: ServerConfig) -> None:
         )
 
 
-def prepare_database(config: ServerConfig) -> None:
-    check_database(config)
-    path = get_sqlite_path(config)
-    if not path.exists():
-        mark_data_directory(config)
-        create_directory(path.parent)
-        create_database(path)
-        sync_path(path.parent)
-    upgrade_database(path)
-    delete_file(config.bootstrap_marker_path)
-
-
 async def wait_for_database(config: ServerConfig) -> None:
-    """Run `prepare_database` until the disk accepts its writes. A damaged file is an error."""
+    """Upgrade the database once the disk accepts writes. A damaged file is an error."""
     wait_log = WaitLog("open the metadata database")
     while True:
         try:
-            return prepare_database(config)
+            return upgrade_database(get_sqlite_path(config))
         except (UnavailableError, OSError, sqlite3.OperationalError) as error:
             if not isinstance(error.__cause__ or error, OSError | sqlite3.OperationalError):
                 raise

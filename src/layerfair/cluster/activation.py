@@ -1,0 +1,170 @@
+"""Create a deployment's cluster from its running, empty servers, at most once.
+
+An activation is valid for one server process, so no copy of a server directory can replay it. It is
+recorded beside the key that signs it, before it is sent. See journal/activation.md.
+"""
+
+import ssl
+import time
+from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import replace
+
+from layerfair._support.quorum import get_majority_count
+from layerfair._support.serialization import decode_json
+from layerfair.client.connection import create_http_connection
+from layerfair.cluster.activation_record import (
+    ActivationRecord,
+    get_activation_path,
+    read_activation_record,
+    record_running_cluster,
+    write_activation_record,
+)
+from layerfair.cluster.locks import lock_directory
+from layerfair.cluster.provisioning import Deployment
+from layerfair.config import ServerAddress
+from layerfair.deployment_id import read_deployment_id
+from layerfair.errors import ConfigurationError, UnavailableError
+from layerfair.protocol.activation import ACTIVATION_PATH, ActivationState
+from layerfair.tls.signatures import sign_message
+
+_REQUEST_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.1
+# Servers start a moment apart, and one that misses the activation needs a rejoin and a repair.
+_ABSENT_SERVER_TIMEOUT_SECONDS = 3.0
+
+
+def choose_founders(
+    record: ActivationRecord, states: Collection[ActivationState], server_count: int
+) -> list[ActivationState] | None:
+    """Return the empty servers to activate now, or None if only a second cluster could form.
+
+    No server in `states` is active. Once a majority may have been activated, they may have
+    acknowledged writes, and no other process may found the cluster under one of their names.
+    """
+    majority_count = get_majority_count(server_count)
+    founding_names = {state.server_name for state in states if state.stage == "founding"}
+    empty_states = [state for state in states if state.stage == "empty"]
+    may_have_run = len(founding_names.union(record.nonces)) >= majority_count
+
+    def is_eligible(state: ActivationState) -> bool:
+        is_other_process = record.nonces.get(state.server_name, state.nonce) != state.nonce
+        return not (record.has_run or (may_have_run and is_other_process))
+
+    founders = list(filter(is_eligible, empty_states))
+    if len(founding_names) + len(founders) >= majority_count:
+        return founders
+    excluded_count = len(empty_states) - len(founders)
+    return None if server_count - excluded_count < majority_count else []
+
+
+class Activator:
+    def __init__(self, deployment: Deployment, is_unused: bool = False) -> None:
+        """`is_unused` states that a deployment from before 0.5, which has no record, never ran."""
+        self._config = deployment.load_server_configs()[0]
+        self._deployment = deployment
+        self._deployment_id = read_deployment_id(self._config)
+        self._record_path = get_activation_path(deployment.authority_directory, self._deployment_id)
+        self._addresses = {address.name: address for address in deployment.list_addresses()}
+        self._context = ssl.create_default_context(cafile=self._config.ca_path)
+        self._is_unused = is_unused
+
+    def advance(self, awaited_names: Collection[str] | None = None) -> str | None:
+        """Take the next step. Return what to wait for, or None once the cluster exists.
+
+        Nothing is sent until `awaited_names` listen, which by default are all servers.
+        """
+        states, problems = self._send_requests(dict.fromkeys(self._addresses))
+        if any(state.stage == "active" for state in states):
+            record_running_cluster(self._record_path)
+            return None
+        absent_names = [name for name in problems if isinstance(problems[name], ConnectionError)]
+        if not any(awaited_names is None or name in awaited_names for name in absent_names):
+            problems |= self._send_requests(self._sign_activations(states))[1]
+        descriptions = [
+            f"{name} at {self._addresses[name].url}: {problems[name]}" for name in problems
+        ]
+        return "; ".join(descriptions) or (
+            "the servers are forming the cluster. If this lasts, their logs say why"
+        )
+
+    def _sign_activations(self, states: Collection[ActivationState]) -> dict[str, str | None]:
+        directory, path = self._deployment.directory, self._record_path
+        authority = self._deployment.load_trusted_authority(self._config)
+        with lock_directory(self._deployment.authority_directory):
+            if not (path.exists() or self._is_unused):
+                raise ConfigurationError(
+                    f"{path} is missing, as in directories from before 0.5, so the servers may "
+                    "have run. If they have, start them with their data directories, or restore a "
+                    "backup. If they never have, add --never-started"
+                )
+            record = read_activation_record(path) or ActivationRecord()
+            if (founders := choose_founders(record, states, len(self._addresses))) is None:
+                names = ", ".join(state.server_name for state in states if state.stage == "empty")
+                raise ConfigurationError(
+                    f"the deployment of {directory} was activated before, and its data is missing "
+                    f"on {names}. A second cluster would use version numbers again, and accept "
+                    "revoked credentials. Start the servers with their data directories, or "
+                    "restore a backup. If it has never served a member, write a new directory with "
+                    "`layerfair init`, `backup restore`, or `move abandon` and `move prepare`"
+                )
+            nonces = record.nonces | {state.server_name: state.nonce for state in founders}
+            if nonces != record.nonces:
+                write_activation_record(path, replace(record, nonces=nonces))
+        return {s.server_name: sign_message(authority, s.encode_message()) for s in founders}
+
+    def _send_requests(
+        self, signatures: Mapping[str, str | None]
+    ) -> tuple[list[ActivationState], dict[str, BaseException]]:
+        """Activate each named server, or only read its state. Also return the errors by name."""
+        with ThreadPoolExecutor(len(self._addresses)) as executor:
+            futures = {
+                name: executor.submit(self._send_request, self._addresses[name], signature)
+                for name, signature in signatures.items()
+            }
+        problems = {name: error for name, f in futures.items() if (error := f.exception())}
+        return [f.result() for name, f in futures.items() if name not in problems], problems
+
+    def _send_request(self, address: ServerAddress, signature: str | None) -> ActivationState:
+        connection = create_http_connection(address.url, self._context, _REQUEST_TIMEOUT_SECONDS)
+        with closing(connection):
+            connection.request("POST" if signature else "GET", ACTIVATION_PATH, signature)
+            response = connection.getresponse()
+            body = response.read()
+        if response.status != 200:
+            raise UnavailableError(f"status {response.status}: {body.decode(errors='replace')}")
+        state = decode_json(ActivationState, body, is_partial=True)
+        if (state.deployment_id, state.server_name) != (self._deployment_id, address.name):
+            raise UnavailableError(
+                f"{state.server_name} of deployment {state.deployment_id} answers there; "
+                f"expected deployment {self._deployment_id}"
+            )
+        return state
+
+
+def activate_cluster(
+    deployment: Deployment,
+    timeout: float,
+    on_wait: Callable[[str], None] = lambda problem: None,
+    is_unused: bool = False,
+) -> None:
+    """Return once the cluster exists, which needs a majority of its servers. It may not be ready.
+
+    This can be repeated, also after an interruption. Raises ConfigurationError instead of creating
+    a second cluster, and UnavailableError after `timeout` seconds.
+    """
+    activator, start_time, last_problem = Activator(deployment, is_unused), time.monotonic(), None
+    while True:
+        elapsed_seconds = time.monotonic() - start_time
+        awaits_all = elapsed_seconds < min(_ABSENT_SERVER_TIMEOUT_SECONDS, timeout / 2)
+        if (problem := activator.advance(None if awaits_all else ())) is None:
+            return
+        if elapsed_seconds >= timeout:
+            raise UnavailableError(
+                f"no cluster after {timeout:g} s: {problem}. Start a majority of the servers with "
+                "`layerfair server DIRECTORY`, and run this command again"
+            )
+        if problem != last_problem and not awaits_all:
+            on_wait(last_problem := problem)
+        time.sleep(_POLL_SECONDS)
