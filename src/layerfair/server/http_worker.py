@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from aiohttp import web
 
 from layerfair._support.channel import Channel
-from layerfair._support.concurrency import PrioritySemaphore
+from layerfair._support.concurrency import PrioritySemaphore, gather_or_cancel
 from layerfair.compute.disk_reserve import get_reserved_bytes
 from layerfair.compute.row_objects import get_row_size
 from layerfair.config import ServerConfig
@@ -20,6 +20,7 @@ from layerfair.server.api import (
     admin_model,
     admin_moves,
     downloads,
+    final_seal,
     metrics,
     move_target,
     openapi,
@@ -109,7 +110,7 @@ def create_api_application(
     application.on_response_prepare.extend([close_unauthenticated, admin_moves.add_server_urls])
     application[updates.INGEST_SLOTS] = PrioritySemaphore(min(_MAX_SLOT_COUNT, batch_ratio))
     application[downloads.SEND_LOCK] = asyncio.Lock()
-    for module in (*API_MODULES, activation, move_target, dashboard):
+    for module in (*API_MODULES, activation, move_target, final_seal, dashboard):
         application.add_routes(module.routes)
     return application
 
@@ -152,4 +153,4 @@ async def serve_http(
         await parent.receive()  # Until it is killed. The parent would log an exit as a crash.
         return
     await parent.send(None)
-    await reload_certificates(config)
+    await gather_or_cancel([reload_certificates(config), node.metadata.watch_final_seal()])
