@@ -2,12 +2,14 @@
 
 import os
 import random
+import subprocess
 
 import numpy as np
 import pytest
 from support.cluster import start_cluster, wait_until
-from support.raw_api import RawApi
-from support.volumes import mount_volume
+from support.commands import run_command
+from support.raw_api import RawApi, connect_members
+from support.volumes import mount_memory_directory, mount_volume
 
 from layerfair import Client, Evaluation
 from layerfair.config import Limits
@@ -187,3 +189,56 @@ def test_server_that_found_a_corrupt_shard_is_healthy_only_without_unread_ones(t
         wait_until(lambda: get_state() == "repairing" or model_path.read_bytes() == model_content)
         wait_until(lambda: get_state() == "healthy")
         assert model_path.read_bytes() == model_content
+
+
+@pytest.fixture
+def idle_cluster(tmp_path):
+    """Three healthy servers at version 2, so that no request reads the shards of version 0."""
+    with start_cluster(tmp_path, server_count=3, round_seconds=0.1) as cluster:
+        for _ in range(2):
+            connect_members(cluster)[0].complete_round()
+        run_command(cluster.admin_kit, "cluster", "wait")
+        yield cluster
+
+
+def corrupt_oldest_model_shard(server):
+    """Return the shard's path, and its intact content."""
+    path = min(list_shards(server, "model"), key=lambda path: path.stat().st_mtime)
+    content = path.read_bytes()
+    flip_last_bit(path)
+    return path, content
+
+
+def test_restarted_server_is_healthy_only_without_corrupt_shards(idle_cluster):
+    (server := idle_cluster.servers[0]).stop()
+    path, content = corrupt_oldest_model_shard(server)
+    server.start()
+    server.wait_until_ready()
+    wait_until(lambda: get_server_status(idle_cluster, 0)["state"] == "healthy", interval=0.01)
+    assert path.read_bytes() == content
+
+
+def test_deleted_shard_makes_the_server_verify_the_others(idle_cluster):
+    path, content = corrupt_oldest_model_shard(server := idle_cluster.servers[0])
+    for other_path in set(list_shards(server, "model")) - {path}:
+        other_path.unlink()
+    wait_until(lambda: path.read_bytes() == content, timeout=30)
+
+
+def test_damage_that_a_full_disk_cannot_mark_is_not_forgotten(tmp_path):
+    with start_cluster(tmp_path, server_count=3, min_updates=2, round_seconds=0.1) as cluster:
+        server, first = cluster.servers[0], connect_members(cluster)[0]
+        assert first.put_update("first", first.fetch_model()).status == 200
+        path = wait_until(lambda: list_shards(server))[0]
+        run_command(cluster.admin_kit, "cluster", "wait")
+        content, directory = path.read_bytes(), path.parents[1] / "damaged"
+        with mount_memory_directory(directory, 4096):
+            subprocess.run(["mount", "-o", "remount,nr_inodes=1", directory], check=True)
+            path.write_bytes(bytes(len(content)))
+            cluster.servers[2].pause()  # The backup's HTTP worker must read the corrupt shard.
+            admin = RawApi(cluster.admin_kit)
+            wait_until(lambda: admin.request("PUT", "/v1/admin/backups/test").status == 200)
+            admin.request("GET", f"/v1/admin/backups/test/objects/{path.stem}")
+            cluster.servers[2].resume()
+        run_command(cluster.admin_kit, "cluster", "wait")
+        assert path.read_bytes() == content

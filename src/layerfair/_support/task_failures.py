@@ -16,7 +16,8 @@ _MIN_STALL_SECONDS = 30.0
 class TaskFailures:
     _first_failure_times: dict[str, float] = field(default_factory=dict)
     _descriptions: dict[str, str] = field(default_factory=dict)
-    _call_start_times: dict[str, float] = field(default_factory=dict)
+    _disk_calls: list[tuple[str, float]] = field(default_factory=list)
+    """The task name and the start time of each call in progress."""
 
     def track_task(self, name: str, step: Step) -> Step:
         """Return `step`, with its consecutive failures recorded under `name`."""
@@ -40,18 +41,18 @@ class TaskFailures:
     @contextmanager
     def track_disk_call(self, name: str) -> Iterator[None]:
         """Report the task `name` while a call that normally returns at once is blocked."""
-        self._call_start_times[name] = time.monotonic()
+        self._disk_calls.append(call := (name, time.monotonic()))
         try:
             yield
         finally:
-            self._call_start_times.pop(name, None)
+            self._disk_calls.remove(call)
 
     def list_descriptions(self) -> list[str]:
         """Members read these, so the errors' messages are only logged."""
+        min_start_time = time.monotonic() - _MIN_STALL_SECONDS
         return [*self._descriptions.values()] + [
             f"{name} has waited more than {_MIN_STALL_SECONDS:.0f} s for the disk"
-            for name, started_at in self._call_start_times.items()
-            if time.monotonic() - started_at > _MIN_STALL_SECONDS
+            for name in sorted({name for name, start in self._disk_calls if start < min_start_time})
         ]
 
     def clear_failures(self) -> None:

@@ -28,6 +28,9 @@ class RunningStages:
         finally:
             self._entries.remove(entry)
 
+    def is_running(self) -> bool:
+        return bool(self._entries)
+
     def list_ids(self) -> tuple[str, ...]:
         """Omit short stages, since every peer must decode a report that has changed."""
         max_start_time = time.monotonic() - SETTLING_SECONDS

@@ -30,7 +30,7 @@ class ServerHealth:
     """It holds nearly all of its shards, so it can compute its own coordinate ranges."""
     missing_shard_count: int = 0
     has_unverified_shards: bool = False
-    """It has found a damaged shard, and has not yet scrubbed the others."""
+    """It has not verified every shard since its start, or since it last found damage."""
     free_disk_bytes: int = 0
     metadata_bytes: int = 0
     problems: tuple[ServerProblem, ...] = ()

@@ -53,6 +53,8 @@ class PeerTable:
         self.majority_count = get_majority_count(server_count)
         self._rows = RawArray(_Row, server_count)
         self.metadata_condition = RawValue(MetadataCondition)
+        # Set by any process that finds a corrupt shard and cannot mark it, as on a full disk.
+        self.has_unmarked_damage = RawValue(ctypes.c_bool)
         # Each process caches the decoded rows with their write counts, and the latest roles.
         self._decoded = [(0, ServerHealth())] * server_count
         self._roles: tuple[object, Roles] | None = None

@@ -1,9 +1,10 @@
 """The control process's tasks for the disk: collect, repair and scrub shards, and evict files."""
 
 import asyncio
-from collections.abc import Awaitable
+import time
+from contextlib import suppress
 
-from layerfair._support.concurrency import gather_or_cancel, repeat_forever
+from layerfair._support.concurrency import gather_or_cancel, get_seconds_until_tick, repeat_forever
 from layerfair._support.task_failures import TaskFailures
 from layerfair.compute.row_objects import get_row_encoding
 from layerfair.server.model_tasks import ModelTasks
@@ -11,36 +12,38 @@ from layerfair.server.node import Node
 from layerfair.server.spool import delete_expired_uploads, evict_partial_uploads
 from layerfair.storage.catalog import SCANNED_OBJECTS_PER_SECOND
 from layerfair.storage.maintenance import ShardMaintainer
+from layerfair.storage.scrubber import ShardScrubber
 
 _MAINTENANCE_SECONDS = 1.0
-_MAX_FIRST_SCRUB_SECONDS = 600
 
 
 class StorageTasks:
     def __init__(self, node: Node, model: ModelTasks, task_failures: TaskFailures) -> None:
         self._node = node
         self._model = model
+        self._scrubber = ShardScrubber(node.network, task_failures, model.stages.is_running)
         self.maintainer = ShardMaintainer(
             node.network,
             node.metadata,
             node.config.limits.repair_bytes_per_second,
             node.reserved_bytes,
+            self._scrubber,
             task_failures,
         )
         self._were_all_complete = False
+        self._scrubbed_at = time.monotonic()
 
     async def run(self) -> None:
         maintainer, track_task = self.maintainer, self.maintainer.task_failures.track_task
         steps = (
             self._delete_partial_uploads,
             track_task("garbage collection", self._collect_garbage),
+            track_task("verifying shards", self._verify_shards),
+            track_task("scrubbing", self._scrub_if_due),
             maintainer.repair_shards,
             track_task("deleting extra shards", maintainer.release_extra_shards),
         )
-        loops: list[Awaitable[None]] = [
-            repeat_forever(step, _MAINTENANCE_SECONDS) for step in steps
-        ]
-        await gather_or_cancel([*loops, self._scrub_periodically()])
+        await gather_or_cancel(repeat_forever(step, _MAINTENANCE_SECONDS) for step in steps)
 
     async def _delete_partial_uploads(self) -> None:
         uploads = self._node.scratch.uploads
@@ -72,17 +75,20 @@ class StorageTasks:
         await asyncio.to_thread(self._node.scratch.delete_decoded_except, needed_ids)
         await asyncio.sleep(len(maintainer.objects) / SCANNED_OBJECTS_PER_SECOND)
 
-    async def _scrub_periodically(self) -> None:
-        interval = self._node.config.limits.scrub_interval_seconds
-        # The first pass comes early, so that a server that restarts often is scrubbed too.
-        await self.maintainer.wait_for_scrub_request(min(interval, _MAX_FIRST_SCRUB_SECONDS))
-        scrub_shards = self.maintainer.task_failures.track_task(
-            "scrubbing", self.maintainer.scrub_shards
-        )
+    async def _verify_shards(self) -> None:
+        scrubber = self._scrubber
+        # No request is made when a repair ends, or when the object of a listed shard is recorded.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(get_seconds_until_tick(_MAINTENANCE_SECONDS)):
+                await scrubber.verification_requested.wait()
+        scrubber.verification_requested.clear()
+        if scrubber.has_unverified_shards(objects := self.maintainer.objects):
+            await scrubber.verify_shards(objects)
+            if not scrubber.has_unverified_shards(objects):
+                await self._model.scrub_archive_index()
 
-        async def scrub_and_wait() -> None:
-            await scrub_shards()
+    async def _scrub_if_due(self) -> None:
+        if time.monotonic() - self._scrubbed_at >= self._node.config.limits.scrub_interval_seconds:
+            await self._scrubber.scrub_shards(self.maintainer.objects)
             await self._model.scrub_archive_index()
-            await self.maintainer.wait_for_scrub_request(interval)
-
-        await repeat_forever(scrub_and_wait, _MAINTENANCE_SECONDS)
+            self._scrubbed_at = time.monotonic()

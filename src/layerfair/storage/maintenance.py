@@ -1,12 +1,10 @@
-"""Bring one server's shards in line with the catalog: collect, repair and scrub."""
+"""Bring one server's shards in line with the catalog: collect garbage, and repair shards."""
 
 import asyncio
-import itertools
 import logging
 import time
 import uuid
 from collections import defaultdict
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from layerfair._support.task_failures import TaskFailures
@@ -20,7 +18,8 @@ from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork, ShardQuery
 from layerfair.storage.placement import plan_extra_shards
 from layerfair.storage.reader import FragmentRequest, ObjectReader, open_reader, query_holders
-from layerfair.storage.shards import REPAIR_WRITER_PREFIX, ShardWrite
+from layerfair.storage.scrubber import ShardScrubber
+from layerfair.storage.shards import REPAIR_WRITER_PREFIX, ShardId, ShardWrite, flatten_shards
 
 logger = logging.getLogger(__name__)
 _REPAIR_CONCURRENCY = 8
@@ -28,7 +27,6 @@ _REPAIR_GROUP_SIZE = 64
 # A repair that failed waits this multiple of the time that it took.
 _REPAIR_BACKOFF_FACTOR = 10
 _MAX_REPAIR_BACKOFF_SECONDS = 20.0
-_SCRUB_BYTES_PER_SECOND = 50e6
 _OBJECTS = Range(OBJECT_PREFIX, is_prefix=True)
 _INTENTS = Range(INTENT_PREFIX, is_prefix=True)
 
@@ -43,14 +41,13 @@ class ShardMaintainer:
     metadata: MetadataStore
     repair_bytes_per_second: float
     reserved_bytes: int
-    task_failures: TaskFailures = field(default_factory=TaskFailures)
+    scrubber: ShardScrubber
+    task_failures: TaskFailures
     objects: dict[str, ObjectReference] = field(default_factory=dict)
     missing: list[ObjectReference] | None = None
     """The objects whose home shard this server lacks. None until the first collection."""
-    has_unverified_shards: bool = False
-    """A shard was found damaged, and no scrub that started after that has ended."""
-    _scrub_requested: asyncio.Event = field(default_factory=asyncio.Event)
-    _reported_damaged: set[tuple[str, int]] = field(default_factory=set)
+    _released_ids: set[ShardId] = field(default_factory=set)
+    """Extra shards that were deleted on purpose, until a collection has noticed."""
     _throttled_until: float = 0.0
     _retry_times: dict[str, float] = field(default_factory=dict)
     _repair_errors: dict[str, Exception] = field(default_factory=dict)
@@ -62,12 +59,21 @@ class ShardMaintainer:
     _revision: int = 0
     _change_times: list[int] | None = None
     _full_read_due_at: float = 0.0
-    _damaged: set[tuple[str, int]] = field(default_factory=set)
+    _damaged: set[ShardId] = field(default_factory=set)
+    _shard_ids: set[ShardId] | None = None
     _extras: dict[str, set[int]] = field(default_factory=dict)
 
     @property
     def is_complete(self) -> bool:
         return self.missing is not None and len(self.missing) <= max(4, len(self.objects) // 10)
+
+    @property
+    def has_unverified_shards(self) -> bool:
+        return (
+            self._shard_ids is None
+            or self.network.table.has_unmarked_damage.value
+            or self.scrubber.has_unverified_shards(self.objects)
+        )
 
     @property
     def missing_shard_count(self) -> int:
@@ -84,6 +90,7 @@ class ShardMaintainer:
         return (
             change_times != self._change_times
             or bool(self._unchecked_ids)
+            or self.network.table.has_unmarked_damage.value
             or await self.metadata.wait_for_change(OBJECT_PREFIX, self._revision, 0)
             or time.monotonic() >= self._full_read_due_at
         )
@@ -135,23 +142,17 @@ class ShardMaintainer:
 
     async def _classify_shards(self) -> None:
         local, own_index = self.network.local, self.network.server_index
-
-        def list_shards() -> tuple[list[ObjectReference], dict[str, set[int]]]:
-            shards, self._damaged = local.list_shards(), local.list_damaged_shards()
-            missing = [
-                reference
-                for object_id, reference in self.objects.items()
-                if own_index not in shards.get(object_id, ())
-                or (object_id, own_index) in self._damaged
-            ]
-            return missing, {
-                object_id: set(indexes) - {own_index}
-                for object_id, indexes in shards.items()
-                if indexes != [own_index] and object_id in self.objects
-            }
-
-        missing, extras = await asyncio.to_thread(list_shards)
-        self._request_scrub_for_new_damage(self._damaged)
+        shards, damaged_ids = await asyncio.to_thread(
+            lambda: (local.list_shards(), local.list_damaged_shards())
+        )
+        self._record_listing(shard_ids := flatten_shards(shards), damaged_ids)
+        intact_ids = shard_ids - damaged_ids
+        missing = [r for r in self.objects.values() if (r.object_id, own_index) not in intact_ids]
+        extras = {
+            object_id: set(indexes) - {own_index}
+            for object_id, indexes in shards.items()
+            if indexes != [own_index] and object_id in self.objects
+        }
         if self.missing is None:  # Extra shards are recorded nowhere, so any may have been lost.
             await self._find_deficient_objects(set(self.objects))
         self._unchecked_ids.intersection_update(self.objects)
@@ -168,6 +169,25 @@ class ShardMaintainer:
             self._unchecked_ids |= unchecked_ids
             raise
         self._unchecked_ids -= unchecked_ids
+        self.scrubber.retain_shards(shard_ids)  # Only now do the deleted ones count as missing.
+
+    def _record_listing(self, shard_ids: set[ShardId], damaged_ids: set[ShardId]) -> None:
+        """Have every shard verified at the start, and after any sign of damage.
+
+        The fault that corrupted or deleted one shard may have damaged others that nothing reads.
+        """
+        has_unmarked_damage = self.network.table.has_unmarked_damage
+        deleted_ids = (self._shard_ids or set()) - shard_ids - self._released_ids
+        if (
+            self._shard_ids is None
+            or has_unmarked_damage.value
+            or damaged_ids - self._damaged
+            or any(object_id in self.objects for object_id, _ in deleted_ids)
+        ):
+            has_unmarked_damage.value = False
+            self.scrubber.request_verification(shard_ids | deleted_ids)
+        self._shard_ids, self._damaged = shard_ids, damaged_ids
+        self._released_ids &= shard_ids
 
     async def _find_deficient_objects(self, object_ids: set[str]) -> None:
         """Ask the other servers whether this one holds enough shards of these objects.
@@ -276,37 +296,8 @@ class ShardMaintainer:
         for object_id, shard_indexes in extras.items():
             if home_shards <= set(reader.holders.get(object_id, ())):
                 for shard_index in shard_indexes:
+                    self._released_ids.add((object_id, shard_index))
                     await asyncio.to_thread(local.delete_shard, object_id, shard_index)
-
-    def _request_scrub_for_new_damage(self, damaged: set[tuple[str, int]]) -> None:
-        """The fault that damaged one shard may have damaged others, which no request reads."""
-        if damaged - self._reported_damaged:
-            self.has_unverified_shards = True
-            self._scrub_requested.set()
-        self._reported_damaged = damaged
-
-    async def wait_for_scrub_request(self, timeout: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout):
-                await self._scrub_requested.wait()
-
-    async def scrub_shards(self) -> None:
-        """Read every record from the device once, and mark the shards that are corrupt."""
-        self._scrub_requested.clear()
-        local, track_call = self.network.local, self.task_failures.track_disk_call
-        with track_call("scrubbing"):
-            shards = await asyncio.to_thread(local.list_shards)
-        for object_id, shard_indexes in shards.items():
-            if (reference := self.objects.get(object_id)) is None:
-                continue
-            layout = self.network.get_layout(reference)
-            for shard_index, stripes in itertools.product(shard_indexes, layout.list_batches()):
-                with track_call("scrubbing"):
-                    await asyncio.to_thread(local.scrub_records, reference, shard_index, stripes)
-                await asyncio.sleep(len(stripes) * layout.record_size / _SCRUB_BYTES_PER_SECOND)
-        with track_call("scrubbing"):
-            self._request_scrub_for_new_damage(await asyncio.to_thread(local.list_damaged_shards))
-        self.has_unverified_shards = self._scrub_requested.is_set()
 
     async def _rebuild_shard(
         self, reader: ObjectReader, reference: ObjectReference, shard_index: int

@@ -73,5 +73,5 @@ class ShardNetwork:
 
 
 def open_shard_network(config: ServerConfig, table: PeerTable) -> ShardNetwork:
-    store = ShardStore(config.data_directory, table.server_count)
+    store = ShardStore(config.data_directory, table.server_count, table.has_unmarked_damage)
     return ShardNetwork(config.server_index, store, PeerClient(config, table, "peer_port"))

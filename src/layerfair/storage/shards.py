@@ -1,5 +1,6 @@
 """One server's shard files. Every method blocks, and is safe across threads and processes."""
 
+import ctypes
 import errno
 import logging
 import os
@@ -26,6 +27,9 @@ _DROPPED_SECONDS = 60
 REPAIR_WRITER_PREFIX = "repair-"
 # Reading a shorter gap between records takes less time than another request to the disk.
 _MAX_GAP_BYTES = 128 * 1024
+
+ShardId = tuple[str, int]
+"""An object ID and a shard index."""
 
 
 @dataclass(frozen=True)
@@ -54,7 +58,14 @@ class RecordAddress:
 
 
 class ShardStore:
-    def __init__(self, data_directory: Path, server_count: int) -> None:
+    def __init__(
+        self,
+        data_directory: Path,
+        server_count: int,
+        has_unmarked_damage: ctypes.c_bool | None = None,
+    ) -> None:
+        """`has_unmarked_damage` is set when a damaged shard's mark cannot be written."""
+        self._has_unmarked_damage = has_unmarked_damage
         self._server_count = server_count
         self._root = data_directory / "shards-v1"
         self._sealed = self._root / "sealed"
@@ -189,13 +200,22 @@ class ShardStore:
             for span in parity:  # It would evict chunks from the page cache.
                 os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_DONTNEED)
 
-    def scrub_records(self, reference: ObjectReference, shard_index: int, stripes: range) -> None:
-        """Mark the shard unless these records are intact on the device."""
+    def scrub_records(self, reference: ObjectReference, shard_index: int, stripes: range) -> bool:
+        """Return whether these records are intact on the device.
+
+        Mark a shard that is corrupt, and raise OSError if the mark cannot be written.
+        """
         object_id = reference.object_id
-        path = self.get_path(object_id, shard_index)
-        with suppress(FileNotFoundError), self._record_damage(object_id, shard_index):
-            if not self._are_records_intact(path, reference, shard_index, stripes):
-                self.mark_damaged(object_id, shard_index)
+        try:
+            path = self.get_path(object_id, shard_index)
+            if self._are_records_intact(path, reference, shard_index, stripes):
+                return True
+        except FileNotFoundError:
+            return False
+        except OSError as error:
+            _check_damage_error(error, object_id, shard_index)
+        self._write_mark(object_id, shard_index)
+        return False
 
     def _are_records_intact(
         self, path: Path | str, reference: ObjectReference, shard_index: int, stripes: range
@@ -219,16 +239,24 @@ class ShardStore:
         try:
             yield
         except OSError as error:
-            if error.errno not in DAMAGE_ERRORS:
-                raise
-            logger.warning("cannot read shard %s.%d: %s", object_id, shard_index, error)
+            _check_damage_error(error, object_id, shard_index)
             self.mark_damaged(object_id, shard_index)
 
     def mark_damaged(self, object_id: str, shard_index: int) -> None:
         """Schedule a repair. The shard stays readable, since its other records may be needed."""
         with suppress(OSError):
+            self._write_mark(object_id, shard_index)
+
+    def _write_mark(self, object_id: str, shard_index: int) -> None:
+        try:
             (self._damaged / f"{object_id}.{shard_index}").touch(exist_ok=False)
-            logger.warning("shard %s.%d is corrupt and will be rebuilt", object_id, shard_index)
+        except FileExistsError:
+            return
+        except OSError:
+            if self._has_unmarked_damage is not None:
+                self._has_unmarked_damage.value = True
+            raise
+        logger.warning("shard %s.%d is corrupt and will be rebuilt", object_id, shard_index)
 
     def get_change_times(self) -> list[int]:
         """Return timestamps that change when a file is created, renamed or deleted."""
@@ -243,9 +271,8 @@ class ShardStore:
         sync_path(self._sealed)
         return _group_by_object(names)
 
-    def list_damaged_shards(self) -> set[tuple[str, int]]:
-        shards = _group_by_object(os.listdir(self._damaged))
-        return {(object_id, index) for object_id, indexes in shards.items() for index in indexes}
+    def list_damaged_shards(self) -> set[ShardId]:
+        return flatten_shards(_group_by_object(os.listdir(self._damaged)))
 
     def list_object_ids(self) -> set[str]:
         return {name.partition(".")[0] for _, name in self._list_files()}
@@ -274,6 +301,13 @@ class ShardStore:
         """Return (directory, name) pairs. Building a path for each would dominate the cost."""
         directories = (self._sealed, self._incoming, self._damaged)
         return [(directory, name) for directory in directories for name in os.listdir(directory)]
+
+
+def _check_damage_error(error: OSError, object_id: str, shard_index: int) -> None:
+    """Log an error of a read that shows damage, and raise any other."""
+    if error.errno not in DAMAGE_ERRORS:
+        raise error
+    logger.warning("cannot read shard %s.%d: %s", object_id, shard_index, error)
 
 
 def _has_hole(path: Path) -> bool:
@@ -322,3 +356,7 @@ def _group_by_object(names: Iterable[str]) -> dict[str, list[int]]:
         if shard_index.isdecimal():
             shards[object_id].append(int(shard_index))
     return dict(shards)
+
+
+def flatten_shards(shards: dict[str, list[int]]) -> set[ShardId]:
+    return {(object_id, index) for object_id, indexes in shards.items() for index in indexes}
