@@ -138,6 +138,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     revoked.put_update("rejected", model)
     member.put_update("first", model)
     admin.send_json("POST", "/v1/admin/members/revoke", {"member_id": revoked.member_id})
+    admin.send_json("POST", "/v1/admin/members/confirm", {})
     admin.send_json("PATCH", "/v1/admin/settings", {"paused": None})
     model = member.fetch_model(0)
     member.put_evaluation(model, confusion_matrix=[[70, 10], [10, 10]])
