@@ -1,16 +1,7 @@
 """Cases that the adapters cannot yet tell from valid ones. See the README's known issues."""
 
-from itertools import islice
-
 import numpy as np
-from support.gradients import capture_uploads, create_model
 from support.known_issues import check_promise, mark_known_issue
-from support.torch_models import (
-    adapter,
-    create_cluster,
-    evaluate,
-    train,
-)
 
 from layerfair import FairAggregator, MemberUpdate
 
@@ -30,29 +21,3 @@ def test_an_undeclared_tie_between_copied_modules_is_kept():
     updates = [MemberUpdate(str(index), create_weights(10), 1 + index, 10) for index in range(30)]
     weights = aggregator.aggregate(updates).weights
     check_promise(np.array_equal(weights["0.weight"], weights["1.weight"]), "the weights differ")
-
-
-@mark_known_issue("a retained wrapper does not tell the iterator of a new `for` statement")
-def test_iterating_again_over_a_wrapper_discards_the_training(tmp_path, monkeypatch):
-    model, uploads = create_model(), capture_uploads(monkeypatch)
-    with create_cluster(tmp_path, model) as cluster:
-        rounds = enumerate(
-            adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
-        )
-        for is_first_attempt in (True, False):
-            for _ in rounds:
-                if is_first_attempt:
-                    train(model)
-                    break
-    check_promise(not uploads[0]["0.weight"].any(), "the interrupted training was uploaded")
-
-
-@mark_known_issue("the end of a slice looks like a `break`")
-def test_the_last_training_of_a_slice_is_uploaded(tmp_path, monkeypatch):
-    model, uploads = create_model(), capture_uploads(monkeypatch)
-    with create_cluster(tmp_path, model) as cluster:
-        rounds = adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, once=True)
-        for _ in islice(rounds, 1):
-            train(model)
-        rounds.close()
-    check_promise(len(uploads) == 1, "the completed training was discarded")

@@ -1,19 +1,24 @@
 """What the member loop counts, saves and restores, through late updates and interruptions."""
 
+from itertools import islice
+
 import pytest
 from support.commands import run_command
 from support.gradients import capture_uploads, create_model
 from support.members import list_committed_updates, publish_next_version
-from support.torch_models import adapter, create_cluster, evaluate, torch
+from support.torch_models import adapter, create_cluster, evaluate, torch, train
 
 from layerfair import Client
 from layerfair.client import member
+from layerfair.client.errors import UpdateRefusedError
 from layerfair.errors import InvalidModelError
 
 
-@pytest.mark.parametrize("outcome", ["late", "rejected"])
-def test_round_count_counts_only_updates_that_are_in_a_version(tmp_path, monkeypatch, outcome):
-    model, fetch_model = create_model(), Client.fetch_model
+@pytest.mark.parametrize(("outcome", "committed_count"), [("late", 2), ("rejected", 1)])
+def test_round_count_counts_late_and_rejected_updates(
+    tmp_path, monkeypatch, outcome, committed_count
+):
+    model, fetch_model, versions = create_model(), Client.fetch_model, []
 
     def set_min_updates(count):
         run_command(cluster.admin_kit, "cluster", "set", f"min_updates={count}")
@@ -31,28 +36,18 @@ def test_round_count_counts_only_updates_that_are_in_a_version(tmp_path, monkeyp
         for version in adapter.iterate_rounds(
             cluster.member_kits["a"], model, evaluate, round_count=2
         ):
+            versions.append(version)
             model[0].bias.data += 0.01
             if version == 0:
                 with Client(cluster.member_kits["b"]) as other_client:
                     publish_next_version(other_client)
                 set_min_updates(2)
-        assert len(list_committed_updates(client, client.fetch_model().version)) == 2
+        assert len(list_committed_updates(client, client.fetch_model().version)) == committed_count
+    assert versions == [0, 2]
 
 
-@pytest.mark.filterwarnings("ignore::UserWarning")
-def test_with_opacus_a_refused_update_counts(tmp_path, monkeypatch):
-    opacus, model, uploads = (
-        pytest.importorskip("opacus"),
-        create_model(),
-        capture_uploads(monkeypatch),
-    )
-    opacus.optimizers.DPOptimizer(
-        torch.optim.SGD(model.parameters()),
-        noise_multiplier=1,
-        max_grad_norm=1,
-        expected_batch_size=8,
-    )
-    versions = []
+def test_a_refused_update_counts(tmp_path, monkeypatch):
+    model, uploads, versions = create_model(), capture_uploads(monkeypatch), []
     with (
         create_cluster(tmp_path, model, max_staleness=1) as cluster,
         Client(cluster.member_kits["b"]) as other_client,
@@ -64,6 +59,34 @@ def test_with_opacus_a_refused_update_counts(tmp_path, monkeypatch):
             for _ in range(3 if version == 0 else 0):
                 publish_next_version(other_client)
     assert (versions, len(uploads)) == ([0, 3], 2 + 3)
+
+
+def test_a_loop_whose_last_update_is_refused_ends_with_the_published_weights(tmp_path, monkeypatch):
+    def refuse_update(*arguments):
+        raise UpdateRefusedError("the update is invalid", 422, "invalid_update")
+
+    monkeypatch.setattr(Client, "submit_file", refuse_update)
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        adapter.run_member(cluster.member_kits["a"], model, train, evaluate, round_count=1)
+    assert torch.equal(model[0].bias, create_model()[0].bias)
+
+
+@pytest.mark.parametrize(
+    "limit_rounds",
+    [lambda rounds: islice(rounds, 2), lambda rounds: zip(range(2), rounds, strict=False)],
+    ids=["islice", "zip"],
+)
+def test_islice_and_zip_end_the_loop_like_break(tmp_path, monkeypatch, limit_rounds):
+    model, uploads = create_model(), capture_uploads(monkeypatch)
+    with create_cluster(tmp_path, model) as cluster:
+        kit_directory = cluster.member_kits["a"]
+        rounds = adapter.iterate_rounds(kit_directory, model, evaluate)
+        for number, _ in enumerate(limit_rounds(rounds), 1):
+            model[0].bias.data += number
+        for version in adapter.iterate_rounds(kit_directory, model, evaluate, round_count=1):
+            assert version == 1
+            model[0].bias.data += 3
+    assert [upload["0.bias"][0] for upload in uploads] == pytest.approx([1, 3])
 
 
 @pytest.mark.parametrize("is_update_saved", [False, True])

@@ -172,7 +172,7 @@ def test_a_stale_update_is_reported_and_the_loop_continues(cluster, caplog):
     versions, tied_names = [], ("encoder.weight", "decoder.weight")
     kit_directory = cluster.member_kits["a"]
     with Client(cluster.member_kits["b"]) as other_client:
-        for version in adapter.iterate_rounds(kit_directory, Network(), evaluate, round_count=1):
+        for version in adapter.iterate_rounds(kit_directory, Network(), evaluate, round_count=2):
             versions.append(version)
             for _ in range(3 if version == 0 else 0):
                 publish_next_version(other_client, tied_names)

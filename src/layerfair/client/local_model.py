@@ -51,7 +51,7 @@ class LocalModel(Protocol):
         return
 
     def has_privacy_budget(self) -> bool:
-        """Return whether every update that is sent spends a budget, even if it is refused."""
+        """Return whether the training is known to be differentially private."""
         return False
 
     def discard_training(self) -> None:

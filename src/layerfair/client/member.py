@@ -29,6 +29,7 @@ from layerfair.client.lineage import record_update_round
 from layerfair.client.local_model import LocalModel as LocalModel
 from layerfair.client.local_model import TrainingCancelledError
 from layerfair.client.loop_lock import iterate_exclusively
+from layerfair.client.noise import NoiseFunction, compute_noisy_changes
 from layerfair.client.outbox import discard_damaged_update, get_update_id, load_update, save_update
 from layerfair.client.progress import ConsoleReporter
 from layerfair.client.staged_tensors import commit_staged_tensors, delete_staged_tensors
@@ -44,6 +45,7 @@ from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
 from layerfair.tensors.deltas import DivergedUpdateError
+from layerfair.tensors.gradients import Delta
 
 logger = logging.getLogger("layerfair.client")
 
@@ -59,7 +61,10 @@ _FINAL_REFUSAL_CODES: set[ErrorCode] = {
 
 class MemberOptions(TypedDict, total=False):
     round_count: int | None
-    """Stop after this many updates, once the version that includes the last one is loaded."""
+    """Stop after sending this many updates, once the version of the last one's round is loaded.
+    With `add_noise` or Opacus, the private updates of earlier runs count too."""
+    add_noise: NoiseFunction | None
+    """Receives every update before it is saved, and returns the one to send instead."""
     once: bool
     """Contribute to the latest version unless already done, and never wait for a version."""
     evaluate_candidates: bool
@@ -75,6 +80,12 @@ class MemberOptions(TypedDict, total=False):
     upload_dtype: UploadDtype
 
 
+def get_update_direction(options: MemberOptions) -> UpdateDirection:
+    """Noise that is calibrated for a weight change may not protect a gradient sum."""
+    default = "gradient" if options.get("add_noise") is None else "weights"
+    return parse_update_direction(options.get("update_direction", default))
+
+
 def iterate_versions(
     kit_directory: str | PathLike[str], local_model: LocalModel, **options: Unpack[MemberOptions]
 ) -> Iterator[int]:
@@ -82,14 +93,22 @@ def iterate_versions(
     if unknown_names := sorted(options.keys() - MemberOptions.__optional_keys__):
         raise TypeError(f"unexpected keyword argument {unknown_names[0]!r}")
     round_count, once = options.get("round_count"), options.get("once", False)
-    if round_count is not None and (once or round_count < 1):
+    add_noise = options.get("add_noise")
+    if not (add_noise is None or callable(add_noise)):
+        raise TypeError(f"add_noise must be a function, received {add_noise!r:.80}")
+
+    def is_private() -> bool:
+        return add_noise is not None or local_model.has_privacy_budget()
+
+    if round_count is not None and (round_count < 1 or (once and not is_private())):
         raise ValueError(
-            f"round_count must be at least 1 and excludes once, received {round_count=}, {once=}"
+            "round_count must be at least 1 and excludes once, except with add_noise or Opacus, "
+            f"received {round_count=}, {once=}"
         )
     keep_best_of = options.get("keep_best_of")
     if keep_best_of is not None and (type(keep_best_of) is not int or keep_best_of < 1):
         raise ValueError(f"keep_best_of must be a positive integer, received {keep_best_of!r}")
-    parse_update_direction(options.get("update_direction", "gradient"))
+    direction = get_update_direction(options)
     reporter = ConsoleReporter(options.get("show_progress", True))
     client = Client(
         kit_directory,
@@ -103,8 +122,12 @@ def iterate_versions(
             raise ConfigurationError(
                 f"{kit_directory} is the administrator kit; training needs a member's kit"
             )
-        loop = _MemberLoop(client, local_model, reporter, keep_best_of, options.get("settings", {}))
-        versions = loop.run(round_count, once, options.get("evaluate_candidates", True))
+        settings = options.get("settings", {})
+        counter = UpdateCounter(client.transport.state_directory, round_count, is_private)
+        loop = _MemberLoop(
+            client, local_model, reporter, counter, add_noise, direction, keep_best_of, settings
+        )
+        versions = loop.run(once, options.get("evaluate_candidates", True))
         yield from iterate_exclusively(client.transport.state_directory, versions, once)
 
 
@@ -113,25 +136,24 @@ class _MemberLoop:
     client: Client
     local_model: LocalModel
     reporter: ConsoleReporter
+    counter: UpdateCounter
+    add_noise: NoiseFunction | None
+    update_direction: UpdateDirection
     keep_best_of: int | None
     settings: dict[str, Any]
     default_settings: dict[str, Any] = field(default_factory=dict)
     rejection_counts: Counter[int] = field(default_factory=Counter)
     """By version: the updates that were rejected while their round was open."""
 
-    def run(
-        self, round_count: int | None, once: bool, evaluate_candidates: bool
-    ) -> Generator[int, None, None]:
+    def run(self, once: bool, evaluate_candidates: bool) -> Generator[int, None, None]:
         self.default_settings.update(self.settings)
         try:
-            yield from self._run_rounds(round_count, once, evaluate_candidates)
+            yield from self._run_rounds(once, evaluate_candidates)
         finally:  # A later loop with this dict would take the operator's values for defaults.
             self.settings.clear()
             self.settings.update(self.default_settings)
 
-    def _run_rounds(
-        self, round_count: int | None, once: bool, evaluate_candidates: bool
-    ) -> Generator[int, None, None]:
+    def _run_rounds(self, once: bool, evaluate_candidates: bool) -> Generator[int, None, None]:
         discard_damaged_update(self._outbox_path, self.client.upload_dtype)
         if self._outbox_path.exists():  # An interrupted loop may have staged local tensors.
             commit_staged_tensors(self.client.transport.state_directory)
@@ -146,8 +168,8 @@ class _MemberLoop:
             self.reporter.print_message(f"version {version}: this member has already contributed")
             if once:
                 return
-        counter, is_first = UpdateCounter(self.client, round_count), True
-        while not counter.is_complete(version):
+        counter, is_first = self.counter, True
+        while True:
             # Without after_version, once=True fails during an outage instead of waiting.
             base = self.client.fetch_model(None if once else version)
             version = base.version
@@ -155,17 +177,22 @@ class _MemberLoop:
                 base = self._load_model(base)
             track_local_tensors(self.client, self.local_model, base)
             evaluation = self._evaluate(base)
-            counter.remove_rejected_updates(version)
-            if counter.is_complete(version):
+            if counter.has_pending_update(version):  # Another update would supersede it.
+                continue
+            if counter.is_exhausted():
+                if message := counter.describe_earlier_runs():
+                    logger.warning("%s", message)
                 if evaluate_candidates:
                     self._compare_last_candidate(base)
                 return
-            if counter.has_pending_update(version):  # Another update would supersede it.
-                continue
             if evaluation.loss is None and evaluation.sample_count:
                 self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
             else:
                 yield version
+                if counter.is_exhausted():  # The training has created an optimizer of Opacus.
+                    self.local_model.discard_training()
+                    version -= 1
+                    continue
                 try:
                     self._save_update(base, evaluation, is_first)
                 except TrainingCancelledError:
@@ -179,13 +206,15 @@ class _MemberLoop:
                     continue
             del base
             receipt = self._send_saved_update()
-            counter.add_update(receipt, self.local_model.has_privacy_budget())
+            counter.add_update(receipt)
             is_first = is_first and not receipt
             if evaluate_candidates:
                 with self._explain_replacement(math.inf):
                     compare_candidate(self.client, self.local_model, self.reporter, version)
             if once:
                 return
+            if counter.is_exhausted() and not counter.has_pending_update(version):
+                version -= 1  # The last update was refused, so no later version may follow.
 
     def _has_contributed(self, status: Mapping[str, Any]) -> bool:
         """A revocation rejects an update at once, so a member that is added again owes another."""
@@ -278,6 +307,11 @@ class _MemberLoop:
         attempt_number, dtype = self.rejection_counts[base.version] + 1, self.client.upload_dtype
         trained = join_tied_changes(base, trained)
         names = self.local_model.list_local_names()
+        if self.add_noise is not None:
+            # The direction of `trained` would disclose whether the training diverged.
+            changes = compute_noisy_changes(self.add_noise, base, trained, names)
+            trained = Delta(changes, self.update_direction)
+        self.counter.reserve_update()
         save_update(self._outbox_path, base, trained, evaluation, dtype, attempt_number, names)
 
     def _send_saved_update(self) -> Receipt | None:

@@ -22,7 +22,14 @@ logger = logging.getLogger("layerfair.client")
 
 FORMAT_VERSION = 1
 _CLIENT_FILE_NAME = "client.json"
-_FIELD_TYPES = {"version": int, "release": int, "server_urls": list, "revoked_serials": list}
+PRIVACY_FILE_NAME, PRIVATE_COUNT_KEY = "privacy.json", "private_update_count"
+_FIELD_TYPES = {
+    PRIVATE_COUNT_KEY: int,
+    "version": int,
+    "release": int,
+    "server_urls": list,
+    "revoked_serials": list,
+}
 _FIRST_WARNING_SECONDS = 10.0
 
 

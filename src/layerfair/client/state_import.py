@@ -15,6 +15,8 @@ from pathlib import Path
 from layerfair._support.files import delete_file, inherit_owner, stage_file
 from layerfair.client.staged_tensors import LOCAL_FILE_NAME, STAGED_FILE_NAME
 from layerfair.client.state import (
+    PRIVACY_FILE_NAME,
+    PRIVATE_COUNT_KEY,
     StateFile,
     get_state_directory,
     lock_state,
@@ -39,7 +41,11 @@ _LOCK_NAME_BY_PREFIX = {
 }
 # Holds the modification time and digest of each file of the other directory, at its last import.
 _RECORD_FILE_NAME = "imported.json"
-_MARK_KEY_BY_FILE_NAME = {"client.json": "version", "release.json": "release"}
+_MARK_KEY_BY_FILE_NAME = {
+    "client.json": "version",
+    "release.json": "release",
+    PRIVACY_FILE_NAME: PRIVATE_COUNT_KEY,
+}
 _LOCK_TIMEOUT_SECONDS = 300.0
 _ACCESS_ERRORS = (errno.EACCES, errno.EPERM, errno.EROFS)
 

@@ -1,45 +1,58 @@
-"""Count a member loop's updates toward its `round_count`."""
+"""Count the updates that a member loop sends toward its `round_count`.
 
-import logging
+The servers can read an update that they refuse, so it counts too. For a private loop, `round_count`
+is a privacy budget, which every run with the same state directory shares.
+"""
 
-from layerfair.client.api import Client
+from collections.abc import Callable
+from pathlib import Path
+
+from layerfair.client.state import PRIVACY_FILE_NAME, PRIVATE_COUNT_KEY, StateFile
 from layerfair.protocol.receipts import Receipt
-
-logger = logging.getLogger("layerfair.client")
 
 
 class UpdateCounter:
-    """Counts the updates that are in a version, and those that spent a privacy budget."""
+    """`is_private` can become true in a training, which may create the optimizer of Opacus."""
 
-    def __init__(self, client: Client, round_count: int | None) -> None:
-        self._client, self._round_count = client, round_count
-        self._count, self._last_round_number = 0, 0
-        self._unconfirmed_receipt: Receipt | None = None
+    def __init__(
+        self, state_directory: Path, round_count: int | None, is_private: Callable[[], bool]
+    ) -> None:
+        self._state_file = StateFile(state_directory, PRIVACY_FILE_NAME)
+        self._round_count, self._is_private = round_count, is_private
+        self._sent_count, self._last_round_number = 0, 0
+        self._has_reservation = False
 
-    def add_update(self, receipt: Receipt | None, is_budget_spent: bool) -> None:
+    def reserve_update(self) -> None:
+        """Durably count a private update before it is saved. Idempotent until `add_update`."""
+        if self._is_private() and not self._has_reservation:
+            with self._state_file.edit() as state:
+                state[PRIVATE_COUNT_KEY] = state.get(PRIVATE_COUNT_KEY, 0) + 1
+            self._has_reservation = True
+
+    def add_update(self, receipt: Receipt | None) -> None:
         """Record an update that was sent. `receipt` is None if it was refused."""
-        if self._round_count is None:
-            return
-        is_admitted = receipt is not None and receipt.state != "rejected"
-        self._count += is_admitted or is_budget_spent
-        if receipt and is_admitted:
+        self._sent_count += 1
+        self._has_reservation = False
+        if self._round_count is not None and receipt and receipt.state != "rejected":
             self._last_round_number = receipt.round_number
-            self._unconfirmed_receipt = None if is_budget_spent else receipt
 
     def has_pending_update(self, version: int) -> bool:
         """Return whether the last counted update's round follows `version`."""
         return version < self._last_round_number
 
-    def remove_rejected_updates(self, version: int) -> None:
-        """Once `version` has published the last update's round, check that it was applied."""
-        if not self._unconfirmed_receipt or self.has_pending_update(version):
-            return
-        update_id, self._unconfirmed_receipt = self._unconfirmed_receipt.update_id, None
-        receipt = self._client.get_receipt(update_id)
-        if receipt is None or receipt.state == "rejected":
-            self._count -= 1
-            reason = receipt.reason if receipt else "a backup was restored"
-            logger.warning("update %s does not count toward round_count: %s", update_id, reason)
+    def is_exhausted(self) -> bool:
+        """Return whether another update would exceed `round_count`."""
+        if self._round_count is None:
+            return False
+        state = self._state_file.read() if self._is_private() else {}
+        return max(self._sent_count, int(state.get(PRIVATE_COUNT_KEY, 0))) >= self._round_count
 
-    def is_complete(self, version: int) -> bool:
-        return self._count == self._round_count and not self.has_pending_update(version)
+    def describe_earlier_runs(self) -> str | None:
+        """Return why an exhausted loop has sent fewer than `round_count` updates, if it has."""
+        if self._sent_count == self._round_count:
+            return None
+        return (
+            f"the privacy budget of round_count={self._round_count} is spent, of which this run "
+            f"sent {self._sent_count}; to send more updates, raise round_count or, for entirely "
+            f"new training rows, delete {self._state_file.path}"
+        )

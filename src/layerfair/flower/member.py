@@ -10,7 +10,12 @@ from flwr.client import Client, NumPyClient
 from flwr.clientapp import ClientApp
 
 from layerfair.client import Model
-from layerfair.client.member import LocalModel, MemberOptions, iterate_versions
+from layerfair.client.member import (
+    LocalModel,
+    MemberOptions,
+    get_update_direction,
+    iterate_versions,
+)
 from layerfair.client.update_builder import Arrays, UpdateBuilder
 from layerfair.errors import InvalidModelError
 from layerfair.flower.clients import MessageTrainer, Trainer, create_trainer
@@ -65,7 +70,7 @@ def run_member(
     )
     for version in iterate_versions(kit_directory, model, **options):
         config = create_config(on_fit_config_fn, version + 1)
-        model.train_weights(trainer, config, options.get("update_direction") != "weights")
+        model.train_weights(trainer, config, get_update_direction(options) == "gradient")
 
 
 def _find_modules(client: object) -> dict[str, Any]:

@@ -233,7 +233,7 @@ class TorchModel:
         self._optimizers: WeakSet[Optimizer] = WeakSet()
         self._builder = UpdateBuilder()
         self._recorder: GradientRecorder | None = None
-        self._is_cancelled = False
+        self._is_cancelled = self._has_private_step = False
         self.is_sender = True
         self.on_unsaved_tensors: Callable[[set[str]], None] = lambda names: None
 
@@ -322,7 +322,7 @@ class TorchModel:
         self._local_weights = self.state.get_local_weights()
 
     def has_privacy_budget(self) -> bool:
-        return has_private_parameter(self.state.module.parameters())
+        return self._has_private_step or has_private_parameter(self.state.module.parameters())
 
     def cancel_training(self) -> None:
         """Revert a training that a `break` or an exception ended. `get_weights` then raises."""
@@ -358,6 +358,8 @@ class TorchModel:
             nonlocal is_base_checked
             if not has_any_parameter(optimizer, parameter_ids):
                 return
+            if optimizer not in self._optimizers:  # The body may remove Opacus before it ends.
+                self._has_private_step = self.has_privacy_budget()
             self._optimizers.add(optimizer)
             for name, parameter in () if is_base_checked else shared.items():
                 base = self._published_weights[name]

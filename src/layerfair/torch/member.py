@@ -13,7 +13,7 @@ from torch import nn
 from layerfair.client import Client, NoReleaseError
 from layerfair.client.best_versions import find_state_directory, load_best_version
 from layerfair.client.local_tensors import find_release_tensors
-from layerfair.client.member import MemberOptions, iterate_versions
+from layerfair.client.member import MemberOptions, get_update_direction, iterate_versions
 from layerfair.client.update_builder import Arrays
 from layerfair.client.version_tensors import find_undiscarded_tensors, record_applied_updates
 from layerfair.errors import ConfigurationError, InvalidModelError
@@ -64,7 +64,8 @@ def iterate_rounds(
 ) -> Generator[int, None, None]:
     """Like `run_member`, with the loop body as `train`. Yields the version that `model` holds.
 
-    The change is uploaded when the body ends. A `break` or an exception discards it.
+    The change is uploaded when the body ends. A `break`, an exception that leaves the body, or the
+    end of `islice` or `zip` discards it. Pass noise as `add_noise`, which no exception can skip.
     """
     return _Rounds(
         partial(
@@ -130,7 +131,7 @@ def _generate_rounds(
     )
     for version in versions:
         has_new_iteration.clear()
-        with local_model.observe_training(options.get("update_direction") != "weights"):
+        with local_model.observe_training(get_update_direction(options) == "gradient"):
             yield version
         if has_new_iteration.is_set():
             local_model.cancel_training()

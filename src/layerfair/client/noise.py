@@ -1,0 +1,55 @@
+"""Apply a member's `add_noise` function to an update. See docs/privacy.md."""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import Any
+
+import numpy as np
+
+from layerfair.client.download import Model
+from layerfair.client.tied_changes import compute_change
+from layerfair.client.update_builder import Arrays
+from layerfair.errors import InvalidUpdateError
+from layerfair.tensors import Weights, check_delta_layout
+from layerfair.tensors.deltas import check_delta_values, convert_to_array
+
+NoiseFunction = Callable[[Weights], Mapping[str, Any]]
+
+
+def compute_noisy_changes(
+    add_noise: NoiseFunction, base: Model, trained: Arrays, local_names: Collection[str]
+) -> Weights:
+    """Return each tensor's change, with no value of `trained` that bypassed `add_noise`.
+
+    `add_noise` receives one tensor of each tied group, because the mean of several noisy copies
+    would have less noise than it added.
+    """
+    changes = {name: compute_change(base, trained, name) for name in trained}
+    # A diverged adapter also changes the frozen weight that it merges into.
+    for name in sorted(changes, key=base.frozen_names.__contains__):
+        check_delta_values(name, changes[name], name in base.frozen_names)
+    unsent_names = {*base.frozen_names, *local_names}
+    source_by_name = {name: name for name in changes if name not in unsent_names}
+    for names in base.tied_groups:
+        if sent_names := [name for name in names if name not in unsent_names]:
+            source_by_name |= dict.fromkeys(names, sent_names[0])
+    shapes = {name: changes[name].shape for name in source_by_name.values()}
+    noisy = _validate_result(add_noise({name: np.array(changes[name]) for name in shapes}), shapes)
+    return {
+        name: noisy[source_by_name[name]].reshape(change.shape)
+        if name in source_by_name
+        else np.broadcast_to(np.float32(0), change.shape)
+        for name, change in changes.items()
+    }
+
+
+def _validate_result(result: object, shapes: Mapping[str, tuple[int, ...]]) -> Weights:
+    try:
+        if not isinstance(result, Mapping):
+            raise InvalidUpdateError(f"expected arrays by name, received {type(result).__name__}")
+        arrays = {name: convert_to_array(name, value) for name, value in result.items()}
+        check_delta_layout(shapes, {name: array.shape for name, array in arrays.items()})
+        for name, array in arrays.items():
+            check_delta_values(name, array)
+    except InvalidUpdateError as error:
+        raise InvalidUpdateError(f"add_noise returned an invalid update: {error}") from None
+    return arrays

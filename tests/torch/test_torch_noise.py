@@ -1,0 +1,216 @@
+"""No update bypasses `add_noise`, and all runs together stay within a private `round_count`."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+from support.gradients import capture_uploads, compute_loss, create_model
+from support.torch_models import (
+    FEATURES,
+    LABELS,
+    Network,
+    adapter,
+    create_cluster,
+    evaluate,
+    torch,
+    train,
+)
+
+import layerfair
+from layerfair import Client, InvalidUpdateError
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
+NOISE = 0.125
+PRIVACY_PAGE = Path(__file__).parents[2] / "docs/privacy.md"
+SNIPPETS = re.findall(r"```python\n(.*?)```", PRIVACY_PAGE.read_text(), re.DOTALL)
+
+
+def replace_with_noise(update):
+    return {name: np.full(array.shape, NOISE) for name, array in update.items()}
+
+
+def has_only_noise(upload):
+    return all((array == NOISE).all() for array in upload.values())
+
+
+def create_loader():
+    return torch.utils.data.DataLoader(torch.utils.data.TensorDataset(FEATURES, LABELS), 128)
+
+
+def train_epoch(model, optimizer, loader):
+    for batch in loader:
+        optimizer.zero_grad()
+        compute_loss(model, batch).backward()
+        optimizer.step()
+
+
+def catch_exception_in_body(rounds, model):
+    for _ in rounds:
+        try:
+            train(model)
+            raise MemoryError
+        except MemoryError:
+            continue
+
+
+def resume_kept_wrapper(rounds, model):
+    wrapper = enumerate(rounds)
+    for _ in wrapper:
+        train(model)
+        break
+    for _ in wrapper:
+        train(model)
+
+
+def diverge_in_second_round(rounds, model):
+    for version in rounds:
+        model[0].bias.data += torch.nan if version else 1
+
+
+@pytest.mark.parametrize("direction", ["gradient", "weights"])
+@pytest.mark.parametrize(
+    "run_loop", [catch_exception_in_body, resume_kept_wrapper, diverge_in_second_round]
+)
+def test_every_update_has_the_noise(tmp_path, monkeypatch, run_loop, direction):
+    model, uploads = create_model(), capture_uploads(monkeypatch)
+    options = {"add_noise": replace_with_noise, "round_count": 2, "update_direction": direction}
+    with create_cluster(tmp_path, model) as cluster:
+        run_loop(
+            adapter.iterate_rounds(cluster.member_kits["a"], model, evaluate, **options), model
+        )
+    assert [(has_only_noise(u), u.direction) for u in uploads] == [(True, direction)] * 2
+
+
+def test_add_noise_receives_the_weight_change_of_each_sent_tensor_once(tmp_path, monkeypatch):
+    model, uploads, received = Network(), capture_uploads(monkeypatch), {}
+
+    def add_noise(update):
+        received.update(update)
+        return replace_with_noise(update)
+
+    options = {"add_noise": add_noise, "once": True, "local_tensors": ["head.*"]}
+    with create_cluster(tmp_path, model) as cluster:
+        adapter.run_member(cluster.member_kits["a"], model, train, evaluate, **options)
+    base, trained = Network().state_dict(), model.state_dict()
+    omitted_names = {"frozen.weight", "frozen.bias", "head.weight", "head.bias", "encoder.weight"}
+    assert received.keys() == base.keys() - omitted_names
+    for name, array in received.items():
+        np.testing.assert_array_equal(array, trained[name] - base[name])
+    assert not any(uploads[0].pop(name).any() for name in ("head.weight", "head.bias"))
+    assert uploads[0].keys() == {*received, "encoder.weight"}
+    assert has_only_noise(uploads[0])
+
+
+def test_a_failed_noise_function_saves_and_spends_nothing(tmp_path, monkeypatch):
+    def run_member(add_noise):
+        adapter.run_member(kit, create_model(), train, evaluate, add_noise=add_noise, round_count=1)
+
+    uploads = capture_uploads(monkeypatch)
+    with create_cluster(tmp_path, create_model()) as cluster:
+        kit = cluster.member_kits["a"]
+        for add_noise, error_type, message in [
+            (0.1, TypeError, "add_noise must be a function"),
+            (lambda update: 1 / 0, ZeroDivisionError, "division"),
+            (lambda update: None, InvalidUpdateError, "add_noise.*NoneType"),
+            (lambda update: update.popitem() and update, InvalidUpdateError, "add_noise.*missing"),
+            (lambda u: {n: a * np.nan for n, a in u.items()}, InvalidUpdateError, "add_noise.*nan"),
+        ]:
+            with pytest.raises(error_type, match=message):
+                run_member(add_noise)
+        run_member(replace_with_noise)
+    assert list(map(has_only_noise, uploads)) == [True]
+
+
+def test_restarts_share_the_budget(tmp_path, monkeypatch, caplog):
+    def run_member(**options):
+        options |= {"add_noise": replace_with_noise, "round_count": 3}
+        adapter.run_member(kit_directory, model := create_model(), train, evaluate, **options)
+        return model
+
+    def interrupt_upload(*arguments):
+        raise KeyboardInterrupt
+
+    with create_cluster(tmp_path, create_model()) as cluster:
+        kit_directory = cluster.member_kits["a"]
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "submit_file", interrupt_upload)
+            with pytest.raises(KeyboardInterrupt):
+                run_member()
+        uploads = capture_uploads(monkeypatch)
+        last_model = run_member()
+        run_member(once=True)
+        assert torch.equal(run_member()[0].bias, last_model[0].bias)
+        assert len(uploads) == 3
+        assert "round_count=3 is spent, of which this run sent 0" in caplog.text
+        adapter.run_member(kit_directory, last_model, train, evaluate, round_count=1)
+    assert list(map(has_only_noise, uploads)) == [True, True, True, False]
+
+
+def test_an_opacus_optimizer_that_the_body_creates_shares_the_budget(tmp_path, monkeypatch):
+    opacus, uploads = pytest.importorskip("opacus"), capture_uploads(monkeypatch)
+
+    def train_privately(model):
+        wrapped, optimizer, loader = opacus.PrivacyEngine().make_private(
+            module=model,
+            optimizer=torch.optim.SGD(model.parameters(), lr=0.1),
+            data_loader=create_loader(),
+            noise_multiplier=1,
+            max_grad_norm=1,
+        )
+        train_epoch(wrapped, optimizer, loader)
+        wrapped.to_standard_module()
+
+    with create_cluster(tmp_path, create_model()) as cluster:
+        for _ in range(2):
+            kit_directory, model = cluster.member_kits["a"], create_model()
+            adapter.run_member(kit_directory, model, train_privately, evaluate, round_count=2)
+    assert len(uploads) == 2
+
+
+def test_a_flower_member_adds_noise_within_its_budget(tmp_path, monkeypatch):
+    flower, uploads = pytest.importorskip("layerfair.flower"), capture_uploads(monkeypatch)
+
+    class FlowerClient:
+        def fit(self, arrays, config):
+            return [array + 1 for array in arrays], 10, {}
+
+        def evaluate(self, arrays, config):
+            return 0.5, 10, {"accuracy": 0.5}
+
+    with create_cluster(tmp_path, model := create_model()) as cluster:
+        options = {"add_noise": replace_with_noise, "tensor_names": list(model.state_dict())}
+        for _ in range(2):
+            flower.run_member(cluster.member_kits["a"], FlowerClient(), round_count=2, **options)
+    assert list(map(has_only_noise, uploads)) == [True, True]
+
+
+@pytest.mark.parametrize("snippet", SNIPPETS, ids=["opacus", "add_noise"])
+def test_a_documented_snippet_keeps_its_budget_across_restarts(tmp_path, monkeypatch, snippet):
+    opacus, uploads = pytest.importorskip("opacus"), capture_uploads(monkeypatch)
+
+    def run_snippet(interrupted_upload_count=None):
+        def train_model(model):
+            if len(uploads) == interrupted_upload_count:
+                raise KeyboardInterrupt
+            train_epoch(model, namespace["optimizer"], namespace["training_loader"])
+
+        namespace = {
+            "layerfair": layerfair,
+            "opacus": opacus,
+            "model": (model := create_model()),
+            "optimizer": torch.optim.SGD(model.parameters(), lr=0.1),
+            "training_loader": create_loader(),
+            "train": train_model,
+            "evaluate": evaluate,
+        }
+        # Three rounds instead of 50 keep the test short.
+        program = snippet.replace("50", "3").replace("path/to/kit", str(cluster.member_kits["a"]))
+        exec(program, namespace)
+
+    with create_cluster(tmp_path, create_model()) as cluster:
+        with pytest.raises(KeyboardInterrupt):
+            run_snippet(interrupted_upload_count=2)
+        run_snippet()
+        run_snippet()
+    assert len(uploads) == 3
