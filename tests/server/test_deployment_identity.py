@@ -87,7 +87,11 @@ def test_server_with_swapped_addresses_is_refused_by_its_peers(cluster):
 @pytest.mark.parametrize(
     ("key", "fields", "expected_text"),
     [
-        ("deployment", {"format_version": 5, "region": 1}, "format_version 5; expected 2, 3 or 4"),
+        (
+            "deployment",
+            {"format_version": 6, "region": 1},
+            "format_version 6; expected 2, 3, 4 or 5",
+        ),
         ("deployment", {"protocol_version": 5}, "protocol version is 4 for this server, but 5"),
         ("deployment", {"policy_version": 99}, "for this server, but 99"),
         ("published", {"format_version": 4}, "has format_version 4; expected 1, 2 or 3"),
@@ -111,12 +115,12 @@ def test_newer_metadata_is_refused(single_server, key, fields, expected_text):
 @pytest.mark.parametrize("name", ["schema.json", "bootstrap.json", "data/deployment.json"])
 def test_newer_file_is_refused(single_server, name):
     def raise_format_version(document):
-        document["format_version"] = 5
+        document["format_version"] = 6
         if document.pop("checksum", None):
             document.update(json.loads(add_checksum(json.dumps(document).encode())))
 
     with edit_file(single_server.config.directory / name, raise_format_version):
-        assert_refused(single_server, f"{name} has format_version 5")
+        assert_refused(single_server, f"{name} has format_version 6")
 
 
 def test_record_with_an_unknown_field_is_not_decoded():

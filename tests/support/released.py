@@ -16,7 +16,7 @@ from layerfair.config import PORT_NAMES
 from layerfair.supervisor.disk_proof import PositionCopies
 
 REPOSITORY = Path(__file__).parents[2]
-COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1", "0.3.0": "ce98c64"}
+COMMIT_BY_RELEASE = {"0.1.0": "44ed8d9", "0.2.0": "328eec1", "0.3.0": "ce98c64", "0.4.0": "cd14299"}
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 

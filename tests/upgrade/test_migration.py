@@ -12,9 +12,10 @@ from support.released import extract_release, open_released_cluster
 from support.released_checks import check_responses, check_training_continues, get_when_available
 
 MISMATCH_BY_RELEASE = {
-    "0.1.0": "the protocol version is 1 for server-3, but 4 for server-1",
-    "0.2.0": "the requesting server has format_version 4; expected 2",
-    "0.3.0": "the requesting server has format_version 4; expected 2 or 3",
+    "0.1.0": "the protocol version is 1 for server-3, but 5 for server-1",
+    "0.2.0": "the requesting server has format_version 5; expected 2",
+    "0.3.0": "the requesting server has format_version 5; expected 2 or 3",
+    "0.4.0": "the requesting server has format_version 5; expected 2, 3 or 4",
 }
 
 
@@ -53,7 +54,7 @@ def test_released_single_server_refuses_migrated_data(release, tmp_path, release
         (server,) = cluster.servers
         server.stop()
         server.start(release_environment)
-        wait_until(lambda: "has format_version 4; expected" in server.log_path.read_text())
+        wait_until(lambda: "has format_version 5; expected" in server.log_path.read_text())
         assert not server.is_ready()
         check_server_is_locked_out(release, cluster, 0)
 

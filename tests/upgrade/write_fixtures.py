@@ -1,4 +1,4 @@
-"""Write the archives in `fixtures/RELEASE/` with the code of release 0.1.0, 0.2.0 or 0.3.0.
+"""Write the archives in `fixtures/RELEASE/` with the code of a release from 0.1.0 to 0.4.0.
 
     git archive COMMIT src | tar -x -C DIRECTORY    # `support/released.py` lists the commits.
     PYTHONPATH=DIRECTORY/src python tests/upgrade/write_fixtures.py RELEASE
@@ -76,7 +76,7 @@ def use_format_2_features(admin_kit, directory):
         ["cluster", "rotate-admin"],
     ):
         run_command(admin_kit, *arguments)
-    if RELEASE == "0.3.0":
+    if RELEASE >= "0.3.0":
         run_command(admin_kit, "credential", "add", "monitor", "--role=metrics")
     path.unlink()
 
@@ -147,7 +147,7 @@ def train_rounds(session, clients, directory):
             time.sleep(0.02)
         if version == 2:
             session.apply("PUT", "/v1/admin/versions/2/pin")
-        if version in RELEASED_VERSIONS and RELEASE == "0.3.0":
+        if version in RELEASED_VERSIONS and RELEASE >= "0.3.0":
             run_command(session.transport.kit.directory, "model", "release", str(version))
         if version == LAST_ROUND_BY_MEMBER["revoked"]:
             session.apply("POST", "/v1/admin/members/revoke", {"member_id": "revoked"})
@@ -168,7 +168,7 @@ def read_responses(session, clients, requests):
             request["receipt"] = vars(client.get_receipt(request["update_id"]))
     paths = [f"/v1/reports/{number}" for number in range(1, ROUND_COUNT + 1)]
     paths += [f"/v1/admin/{name}" for name in ("members", "versions", "settings", "audit")]
-    if RELEASE == "0.3.0":
+    if RELEASE >= "0.3.0":
         numbers = [release["number"] for release in session.get("/v1/releases")["releases"]]
         paths += ["/v1/admin/credentials", *(f"/v1/releases/{number}" for number in numbers)]
     return {

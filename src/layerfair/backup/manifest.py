@@ -20,14 +20,14 @@ from layerfair.storage.layout import ObjectReference
 MANIFEST_NAME = "backup.json"
 CHECKSUMS_NAME = "SHA256SUMS"
 OBJECTS_NAME = "objects"
-FORMAT_VERSION: Literal[4] = 4
+FORMAT_VERSION: Literal[5] = 5
 
 
 @dataclass(frozen=True)
 class Manifest:
     """One snapshot of the metadata, and the objects that it references."""
 
-    format_version: Literal[1, 2, 3, 4]
+    format_version: Literal[1, 2, 3, 4, 5]
     created_at: float
     published_version: int
     ca_certificate: str

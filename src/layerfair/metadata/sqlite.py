@@ -25,7 +25,7 @@ from layerfair.metadata.store import (
     normalize_ranges,
 )
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 MIN_CHANGE_INTERVAL_SECONDS = 0.02
 MAX_BATCH_SIZE = 256
 
