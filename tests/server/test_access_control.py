@@ -15,6 +15,7 @@ from support.raw_api import RawApi, connect_members, encode_delta, read_response
 from layerfair._support.serialization import decode_json
 from layerfair.config import PORT_NAMES
 from layerfair.protocol.kit import hash_credential
+from layerfair.protocol.uploads import build_resumption_headers
 from layerfair.rpc import PeerTable
 from layerfair.server.http_worker import SharedMemory, create_api_application
 from layerfair.server.model_context import open_model_context
@@ -139,7 +140,7 @@ def test_partial_upload_belongs_to_its_member(cluster):
     with other.start_update("partial", model, content, 1000, headers):
         offset = wait_until(lambda: other.get_json(f"/v1/uploads/{upload_id}")["offset"])
         assert member.get_json(f"/v1/uploads/{upload_id}") == {"offset": 0}
-        headers["Layerfair-Upload-Offset"] = offset
+        headers |= build_resumption_headers([content], offset)
         response = member.put_update("partial", model, content[offset:], headers)
         assert response.problem == (409, "upload_offset_mismatch")
 

@@ -3,6 +3,7 @@ import json
 import socket
 import ssl
 from contextlib import closing, suppress
+from hashlib import sha256
 from urllib.parse import urlsplit
 
 from safetensors.numpy import save
@@ -39,6 +40,7 @@ def test_bytes_that_arrive_before_the_body_is_read_survive_a_cut(tmp_path):
                 f"Authorization: Bearer {kit.credential}\r\n"
                 f"Layerfair-Base-Version: 0\r\nLayerfair-Evaluation: {json.dumps(evaluation)}\r\n"
                 f"Layerfair-Upload-Id: {UPLOAD_ID}\r\nLayerfair-Upload-Offset: {offset}\r\n"
+                f"Layerfair-Upload-Prefix-Digest: {sha256(content[:offset]).hexdigest()}\r\n"
                 f"Content-Length: {len(content) - offset}\r\n\r\n"
             )
             with open_connection() as connection:

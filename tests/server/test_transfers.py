@@ -11,6 +11,7 @@ from support.members import create_large_weights
 from support.raw_api import RawApi, connect_members, encode_delta, read_response
 
 from layerfair.config import Limits
+from layerfair.protocol.uploads import build_resumption_headers
 
 FAST_ROUNDS = {"round_seconds": 0.01, "evaluation_timeout": 0}
 
@@ -33,7 +34,7 @@ def start_partial_upload(member, model, content, size):
 
 
 def resume_upload(member, model, content, upload_id, offset):
-    headers = {"Layerfair-Upload-Id": upload_id, "Layerfair-Upload-Offset": offset}
+    headers = {"Layerfair-Upload-Id": upload_id} | build_resumption_headers([content], offset)
     return member.put_update(upload_id, model, content[offset:], headers)
 
 

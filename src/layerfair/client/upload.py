@@ -12,6 +12,7 @@ from layerfair.client.delta_file import DeltaFile
 from layerfair.client.errors import EvaluationWindowClosedError, RetryableError
 from layerfair.client.progress import ProgressCallback, TransferProgress
 from layerfair.client.transport import quote_path_segment
+from layerfair.protocol.uploads import build_resumption_headers
 
 RECEIPT_KEYS = ("update_id", "state", "round_number", "reason")
 # A busy server stops reading an upload until older ones have finished.
@@ -97,7 +98,7 @@ class Upload:
         self._confirmed_offsets[call.url] = max(offset, self._confirmed_offsets.get(call.url, 0))
         headers = self._headers | {"Content-Length": str(self._file.header.file_size - offset)}
         if offset:
-            headers["Layerfair-Upload-Offset"] = str(offset)
+            headers |= build_resumption_headers(self._file.iterate_blocks(), offset)
         body = self._iterate_body(call, offset, is_retry)
         with call.open_response(
             "PUT", self._target, headers, body, _STALL_TIMEOUT_SECONDS

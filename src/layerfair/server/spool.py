@@ -1,8 +1,8 @@
 """The local file that an upload is received into.
 
 It is never synced. It lets tensors arrive in any order, lets a write start over with more parity
-when a server fails, and lets a broken upload resume. A resumable upload's file has a trailer after
-the room for its content, which identifies the upload and describes the bytes received so far.
+when a server fails, and lets a broken upload resume. Each request writes a file of its own. One
+that resumes an upload first copies the earlier bytes, which must have the digest that it states.
 """
 
 import asyncio
@@ -12,20 +12,19 @@ import hashlib
 import os
 import re
 import shutil
-import struct
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
 
 from aiohttp import StreamReader
-from xxhash import xxh3_64, xxh3_64_digest, xxh3_64_intdigest
+from xxhash import xxh3_64
 
 from layerfair._support.device_reads import DAMAGE_ERRORS
 from layerfair.errors import InvalidUpdateError, RequestError
+from layerfair.protocol.uploads import PREFIX_DIGEST_HEADER
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS
 from layerfair.tensors.header import SafetensorsError
 
@@ -37,29 +36,28 @@ _MAX_WRITE_PIECES = 512
 _HASHED_READ_BYTES = 1 << 20
 _PARTIAL_UPLOADS_PER_MEMBER = 2
 _EXPIRY_SECONDS = 3600
-_TRAILER_FIELDS = struct.Struct("<QQQ")
-_TRAILER_BYTES = _TRAILER_FIELDS.size + 8  # Its own checksum follows.
 
 
-class _Trailer(NamedTuple):
-    identity_hash: int = 0
-    received_size: int = 0
-    content_hash: int = 0
+def _iterate_blocks(descriptor: int, size: int) -> Iterator[bytes]:
+    for offset in range(0, size, _HASHED_READ_BYTES):
+        yield os.pread(descriptor, min(_HASHED_READ_BYTES, size - offset), offset)
 
 
-def _read_trailer(descriptor: int) -> _Trailer:
-    """Return an empty trailer in place of a missing or corrupt one."""
-    offset = max(0, os.fstat(descriptor).st_size - _TRAILER_BYTES)
-    content = os.pread(descriptor, _TRAILER_BYTES, offset)
-    fields, checksum = content[: _TRAILER_FIELDS.size], content[_TRAILER_FIELDS.size :]
-    is_intact = checksum == xxh3_64_digest(fields)
-    return _Trailer(*_TRAILER_FIELDS.unpack(fields)) if is_intact else _Trailer()
-
-
-def _hash_range(descriptor: int, content_hash: xxh3_64, start: int, stop: int) -> xxh3_64:
-    for offset in range(start, stop, _HASHED_READ_BYTES):
-        content_hash.update(os.pread(descriptor, min(_HASHED_READ_BYTES, stop - offset), offset))
+def _hash_prefix(descriptor: int, size: int) -> xxh3_64:
+    content_hash = xxh3_64()
+    for block in _iterate_blocks(descriptor, size):
+        content_hash.update(block)
     return content_hash
+
+
+@dataclass(frozen=True)
+class Extent:
+    """Which part of a file a request's body holds."""
+
+    offset: int
+    total_size: int
+    prefix_digest: str | None
+    """The SHA-256 of the file's first `offset` bytes."""
 
 
 @dataclass
@@ -70,8 +68,6 @@ class Spool:
     total_size: int
     reserved_bytes: int = 0
     """Stays 0 for a duplicate, which must get its receipt however full the disk is."""
-    identity_hash: int | None = None
-    """Of a resumable upload: what a request must have in common with the one that it resumes."""
     content_hash: xxh3_64 = field(default_factory=xxh3_64)
     """Of the first `received_size` bytes, as they arrived."""
 
@@ -92,23 +88,26 @@ class Spool:
 
     async def verify_content(self) -> None:
         """Raise unless the file still has the bytes that arrived. Call it after the last read."""
-        actual_hash = await asyncio.to_thread(
-            _hash_range, self.descriptor, xxh3_64(), 0, self.received_size
-        )
+        actual_hash = await asyncio.to_thread(_hash_prefix, self.descriptor, self.received_size)
         if actual_hash.digest() != self.content_hash.digest():
             # A RequestError also discards the file, so that no retry resumes from it.
             raise RequestError("unavailable", "the received file changed on this server's disk")
 
-    def resume_content(self) -> bool:
-        """Hash the first `received_size` bytes. Return whether they are intact and match."""
-        trailer = _read_trailer(self.descriptor)
-        if trailer.identity_hash != self.identity_hash:
-            return False
-        _hash_range(self.descriptor, self.content_hash, 0, self.received_size)
-        whole_hash = _hash_range(
-            self.descriptor, self.content_hash.copy(), self.received_size, trailer.received_size
+    def copy_prefix(self, path: Path, extent: Extent) -> bool:
+        """Copy the bytes that the body omits. Return whether they have `extent.prefix_digest`."""
+        prefix_hash = hashlib.sha256()
+        try:
+            with path.open("rb", buffering=0) as file:
+                for block in _iterate_blocks(file.fileno(), extent.offset):
+                    prefix_hash.update(block)
+                    self._write_pieces([block])
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, *DAMAGE_ERRORS):
+                raise
+        return (self.received_size, prefix_hash.hexdigest()) == (
+            extent.offset,
+            extent.prefix_digest,
         )
-        return whole_hash.intdigest() == trailer.content_hash
 
     async def receive_buffered(self) -> None:
         """Write a bounded part of the buffered body, without waiting for more."""
@@ -135,7 +134,6 @@ class Spool:
             byte_count -= len(piece)
 
     def _write_pieces(self, pieces: list[bytes]) -> None:
-        # Requests that share a file need no lock: if their bytes differ, verification fails.
         stop, disk = self.received_size + sum(map(len, pieces)), os.fstatvfs(self.descriptor)
         if (
             disk.f_bavail * disk.f_frsize < self.reserved_bytes
@@ -145,9 +143,6 @@ class Spool:
         for piece in pieces:
             self.content_hash.update(piece)
         self.received_size = stop
-        if self.identity_hash is not None and stop > _read_trailer(self.descriptor).received_size:
-            fields = _TRAILER_FIELDS.pack(self.identity_hash, stop, self.content_hash.intdigest())
-            os.pwrite(self.descriptor, fields + xxh3_64_digest(fields), self.total_size)
 
 
 def get_upload_path(directory: Path, member_id: str, upload_id: str) -> Path:
@@ -162,43 +157,37 @@ def get_upload_path(directory: Path, member_id: str, upload_id: str) -> Path:
 def get_upload_size(path: Path) -> int:
     """Return 0 for a file that is missing or unreadable, so that the upload starts again."""
     try:
-        with path.open("rb", buffering=0) as file:
-            return _read_trailer(file.fileno()).received_size
+        return path.stat().st_size
     except OSError:
         return 0
 
 
 @asynccontextmanager
 async def open_spool(
-    directory: Path,
-    path: Path | None,
-    identity: str,
-    body: StreamReader,
-    offset: int,
-    total_size: int,
+    directory: Path, path: Path | None, body: StreamReader, extent: Extent
 ) -> AsyncIterator[Spool]:
-    """Yield the upload's spool, in the file at `path` or else in an anonymous one.
+    """Yield the upload's spool. It replaces the file at `path`, or else is anonymous.
 
-    A named file is kept after any failure that a retry could overcome. Only a request with the same
-    `identity` and `total_size` resumes it, and one at offset 0 starts a new file.
+    A named file is kept after any failure that a retry could overcome.
     """
-    if offset > (size := get_upload_size(path) if path and offset else 0):
+    if extent.offset > (size := get_upload_size(path) if path else 0):
         raise RequestError(
-            "upload_offset_mismatch", f"this server holds {size} bytes, not {offset}"
+            "upload_offset_mismatch", f"this server holds {size} bytes, not {extent.offset}"
         )
-    if path and not offset:
-        path.unlink(missing_ok=True)
-    with tempfile.TemporaryFile(dir=directory) if path is None else _open_named(path) as file:
-        identity_hash = xxh3_64_intdigest(f"{total_size} {identity}".encode()) if path else None
-        spool = Spool(file.fileno(), body, offset, total_size, identity_hash=identity_hash)
+    descriptor, name = tempfile.mkstemp(dir=directory)
+    with open(descriptor, "r+b", buffering=0) as file:
+        with suppress(BlockingIOError):  # It is being evicted, which only prevents a resumption.
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        spool = Spool(descriptor, body, 0, extent.total_size)
+        try:
+            if path:
+                if extent.offset:
+                    await _resume_upload(spool, path, extent)
+                _replace_partial_upload(Path(name), path)
+        finally:
+            Path(name).unlink(missing_ok=True)
         is_finished = False
         try:
-            if offset and not await asyncio.to_thread(spool.resume_content):
-                raise RequestError(
-                    "upload_offset_mismatch",
-                    f"this server holds 0 bytes, not {offset}: the partial upload was corrupt, or "
-                    "had another update ID, base version or size",
-                )
             yield spool
             is_finished = True
         except (InvalidUpdateError, SafetensorsError):
@@ -218,7 +207,22 @@ async def open_spool(
                         path.unlink()
 
 
-def _open_named(path: Path) -> BinaryIO:
+async def _resume_upload(spool: Spool, path: Path, extent: Extent) -> None:
+    if extent.prefix_digest is None:
+        cause = f"the request has no {PREFIX_DIGEST_HEADER}, which clients before 0.5 do not send"
+    elif await asyncio.to_thread(spool.copy_prefix, path, extent):
+        return
+    else:
+        cause = f"the partial upload did not match {PREFIX_DIGEST_HEADER}"
+    path.unlink(missing_ok=True)
+    raise RequestError(
+        "upload_offset_mismatch",
+        f"cannot resume at offset {extent.offset}: {cause}; send the whole file again",
+    )
+
+
+def _replace_partial_upload(source_path: Path, path: Path) -> None:
+    """Rename the file, and delete the member's oldest partial uploads."""
     # A glob would compile a pattern for each member.
     prefix, names = f"{path.stem}.", set(os.listdir(path.parent)) - {path.name}
     with suppress(FileNotFoundError):
@@ -226,10 +230,8 @@ def _open_named(path: Path) -> BinaryIO:
         others.sort(key=lambda other: other.stat().st_mtime, reverse=True)
         for other in others[_PARTIAL_UPLOADS_PER_MEMBER - 1 :]:
             other.unlink()
-    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-    with suppress(BlockingIOError):  # It is being evicted, which only prevents a later resumption.
-        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    return open(descriptor, "r+b", buffering=0)
+    with suppress(FileNotFoundError):  # It has been evicted.
+        source_path.replace(path)
 
 
 def _list_uploads(directory: Path) -> list[tuple[float, Path]]:

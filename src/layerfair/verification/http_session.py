@@ -13,6 +13,7 @@ from urllib.parse import quote, urlencode, urlsplit
 
 from layerfair.protocol.kit import Kit
 from layerfair.protocol.release_headers import CandidateNotice
+from layerfair.protocol.uploads import build_resumption_headers
 from layerfair.verification.content import Update
 from layerfair.verification.downloads import Download
 from layerfair.verification.history import (
@@ -117,7 +118,7 @@ class HttpSession:
             time.sleep(0.02)  # Lets the server store the first part, so that the offset is not 0.
             reply = self._send("GET", f"/v1/uploads/{upload_id}", server_url=url)
             offset = request["offset"] = self._record("upload", {}, reply).response.get("offset", 0)
-            headers["Layerfair-Upload-Offset"], body = str(offset), body[offset:]
+            headers, body = headers | build_resumption_headers([body], offset), body[offset:]
         return self._record("update", request, self._send("PUT", path, headers, body, url))
 
     def submit_evaluation(self, model: ReceivedModel, evaluation: Document) -> Event:

@@ -14,6 +14,7 @@ from layerfair.protocol.release_headers import (
     RELEASE_HEADER,
 )
 from layerfair.protocol.update_ids import MAX_UPDATE_ID_LENGTH
+from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.server.api.admin import MAX_AUDIT_ENTRY_COUNT
 from layerfair.server.api.downloads import MAX_HELD_DIGEST_COUNT, MAX_WAIT_SECONDS
 from layerfair.server.api.openapi_schemas import (
@@ -173,7 +174,11 @@ _MEMBER_OPERATIONS = (
                 "The Evaluation of that version, as JSON on one line.", True,
             ),
             Parameter("header", "Layerfair-Upload-Id", _UPLOAD_ID, "Makes the upload resumable."),
-            Parameter("header", "Layerfair-Upload-Offset", COUNT, "Where this body starts."),
+            Parameter("header", OFFSET_HEADER, COUNT, "Where this body starts."),
+            Parameter(
+                "header", PREFIX_DIGEST_HEADER, DIGEST,
+                "The SHA-256 of the file's bytes before that offset. Required if it is above 0.",
+            ),
         ],
         _BINARY,
     ),

@@ -1,5 +1,6 @@
 """The routes that members write to: updates, their receipts, and evaluations."""
 
+import re
 from dataclasses import replace
 
 from aiohttp import web
@@ -7,6 +8,7 @@ from aiohttp import web
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
 from layerfair.protocol.evaluation import SAVED_HEADER
+from layerfair.protocol.uploads import OFFSET_HEADER, PREFIX_DIGEST_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
 from layerfair.rounds.members import confirm_member
@@ -23,7 +25,7 @@ from layerfair.server.api.parsing import (
 from layerfair.server.api.served_model import get_model_context
 from layerfair.server.ingest import UpdateStream, ensure_disk_space, ingest_update, open_update_file
 from layerfair.server.node import NODE
-from layerfair.server.spool import get_upload_path, get_upload_size, open_spool
+from layerfair.server.spool import Extent, get_upload_path, get_upload_size, open_spool
 from layerfair.tensors.update_file import get_max_file_size
 
 INGEST_SLOTS = web.AppKey("ingest_slots", PrioritySemaphore)
@@ -48,25 +50,25 @@ def _parse_submission(request: web.Request) -> Submission:
     )
 
 
-def _parse_extent(request: web.Request) -> tuple[int, int]:
-    """Return the body's offset in the file, and the size of the whole file."""
-    text = request.headers.get("Layerfair-Upload-Offset", "0")
-    offset = parse_integer("Layerfair-Upload-Offset", text)
+def _parse_extent(request: web.Request) -> Extent:
+    offset = parse_integer(OFFSET_HEADER, request.headers.get(OFFSET_HEADER, "0"))
     if request.content_length is None:
         raise RequestError("length_required", "an upload needs a Content-Length header")
-    return offset, offset + request.content_length
+    digest = request.headers.get(PREFIX_DIGEST_HEADER)
+    if digest is not None and not re.fullmatch("[0-9a-f]{64}", digest):
+        raise RequestError(
+            "invalid_request",
+            f"{PREFIX_DIGEST_HEADER} must be 64 lowercase hex digits, received {digest!r:.80}",
+        )
+    return Extent(offset, offset + request.content_length, digest)
 
 
 @routes.put(_UPDATE_PATH, name="confirming-update")
 async def put_update(request: web.Request) -> web.Response:
     context, submission = get_model_context(request), _parse_submission(request)
-    member_id, (offset, size) = submission.base.member_id, _parse_extent(request)
-    upload_id = request.headers.get("Layerfair-Upload-Id")
-    path = (
-        None
-        if upload_id is None
-        else get_upload_path(context.node.scratch.uploads, member_id, upload_id)
-    )
+    member_id, extent = submission.base.member_id, _parse_extent(request)
+    upload_id, directory = request.headers.get("Layerfair-Upload-Id"), context.node.scratch.uploads
+    path = None if upload_id is None else get_upload_path(directory, member_id, upload_id)
 
     # A duplicate gets its receipt however stale it has become, and however full the disk is.
     snapshot = await context.metadata.read(*submission.list_keys())
@@ -77,20 +79,19 @@ async def put_update(request: web.Request) -> web.Response:
     schema_version = get_record(snapshot, keys.OPEN_ROUND, OpenRound).schema_version
     if not context.schema_version == schema_version <= submission.base.version:
         context = replace(context, schema=await context.read_schema(submission.base.version))
-    if size > (limit := get_max_file_size(context.schema)):
+    if (size := extent.total_size) > (limit := get_max_file_size(context.schema)):
         raise RequestError("body_too_large", f"the update has {size} bytes; the limit is {limit}")
     if outcome is None:
         await ensure_disk_space(context.node, size)
 
-    identity = f"{submission.base.version} {submission.update_id}"
-    async with open_spool(
-        context.node.scratch.uploads, path, identity, request.content, offset, size
-    ) as spool:
+    async with open_spool(directory, path, request.content, extent) as spool:
         file = await open_update_file(context.schema, spool)
         slots, connection = request.app[INGEST_SLOTS], request.get_extra_info("socket")
         stream = UpdateStream(submission, spool, file, slots, connection)
         if outcome is None:
-            receipt = await ingest_update(context, submission, snapshot, spool, stream, offset > 0)
+            receipt = await ingest_update(
+                context, submission, snapshot, spool, stream, extent.offset > 0
+            )
         else:
             digest = await stream.process_batches(context)
             # Receiving the body may have taken minutes, in which the receipt can have changed.
