@@ -17,8 +17,8 @@ from layerfair.supervisor.raft_log import delete_unused_log
 
 START_WITHOUT_PEERS = """
 import runpy, sys
-from layerfair.supervisor import disk_check
-disk_check._describe_obstacle = lambda *arguments: None
+from layerfair.supervisor import start_decision
+start_decision._describe_missing_disks = lambda *arguments: None
 sys.argv.pop(0); runpy.run_path(sys.argv[0], run_name='__main__')
 """
 HEADER_RECORD_COUNT = 3  # A checksum, the member's ID and an empty snapshot.

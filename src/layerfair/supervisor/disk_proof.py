@@ -234,13 +234,13 @@ class PositionCopies:
         return None
 
 
-def describe_recovery(config: ServerConfig, fault: str) -> str:
+def describe_recovery(server_directory: Path, fault: str) -> str:
     advice = "a rejoin needs a majority of servers with intact disks"
     if not _LOCAL_ROLLBACK_PATTERN.match(fault):
         return advice
     return (
         f"{advice}. If the disks of all servers were restored together, stop each server, and give "
-        f"up the later writes with: layerfair server {shlex.quote(str(config.directory))} "
+        f"up the later writes with: layerfair server {shlex.quote(str(server_directory))} "
         "--accept-rollback"
     )
 
@@ -265,7 +265,7 @@ def accept_disk_rollback(config: ServerConfig) -> bool:
     if record.fault and not _LOCAL_ROLLBACK_PATTERN.match(record.fault):
         raise ConfigurationError(
             f"cannot use {config.data_directory}, because {record.fault}; "
-            f"{describe_recovery(config, record.fault)}"
+            f"{describe_recovery(config.directory, record.fault)}"
         )
     if not (record.fault or PositionCopies(config).find_rollback(record)):
         return record.is_rollback_accepted
@@ -284,6 +284,6 @@ def save_disk_confirmation(config: ServerConfig) -> None:
     if fault := record.fault or copies.find_rollback(record):
         raise ConfigurationError(
             f"cannot confirm {config.data_directory}, because {fault}; "
-            f"{describe_recovery(config, fault)}"
+            f"{describe_recovery(config.directory, fault)}"
         )
     copies.save_confirmation(record.position)

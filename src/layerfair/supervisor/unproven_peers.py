@@ -4,8 +4,7 @@ Such a peer may have started etcd because this server would not. If it is then p
 a confirmation of this disk would give it a quorum without the latest log once it returns.
 """
 
-import shlex
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -38,38 +37,32 @@ def _create_marker(config: ServerConfig, path: Path) -> None:
         raise
 
 
+def select_unproven_peers(
+    marked_names: Iterable[str], reports: Mapping[str, PeerReport]
+) -> set[str]:
+    """Return the peers that need a marker. An absent peer keeps the one that it has."""
+    unproven = (
+        n for n, item in reports.items() if item.has_usable_disk and not item.is_disk_proven
+    )
+    return set(marked_names).difference(reports).union(unproven)
+
+
+def read_markers(config: ServerConfig, record: DiskRecord) -> dict[str, Path]:
+    return {name: path for name, path in _get_marker_paths(config, record).items() if path.exists()}
+
+
 def save_unproven_peers(
     config: ServerConfig, record: DiskRecord, reports: Mapping[str, PeerReport]
 ) -> tuple[str, ...]:
     """Return the names of the peers that have a marker, or no name after an I/O error."""
     marker_paths = _get_marker_paths(config, record)
     with suppress(OSError):
+        names = select_unproven_peers(read_markers(config, record), reports)
         existing = set(config.metadata_directory.glob(f"{_FILE_PREFIX}-*"))
-        expected = set()
-        for name, path in marker_paths.items():
-            report = reports.get(name)
-            if (
-                (report.has_usable_disk and not report.is_disk_proven)
-                if report
-                else path in existing
-            ):
-                expected.add(path)
+        expected = {marker_paths[name] for name in names}
         for path in existing - expected:
             path.unlink()
         for path in expected - existing:
             _create_marker(config, path)
-        return tuple(name for name, path in marker_paths.items() if path in expected)
+        return tuple(sorted(names))
     return ()
-
-
-def describe_absent_unproven_peers(
-    config: ServerConfig, record: DiskRecord, reports: Mapping[str, PeerReport]
-) -> str:
-    for name, path in _get_marker_paths(config, record).items():
-        if name not in reports and path.exists():
-            return (
-                f"this disk is confirmed, but {name} no longer answers, and may still run etcd on "
-                "a disk that has lost writes. Bring it back or, once none of its processes "
-                f"can resume, run on this machine: rm {shlex.quote(str(path))}"
-            )
-    return ""
