@@ -16,6 +16,7 @@ _TCP_NOTSENT_LOWAT_BY_PLATFORM = {"linux": 25, "darwin": 0x201}
 _TCP_RTO_MAX_MS = 44  # Linux 6.15 and later.
 _MAX_RETRANSMISSION_MILLISECONDS = 3000
 _TCPI_UNACKED = struct.Struct("24xI")  # The field of Linux's `struct tcp_info`.
+_TCPI_BYTES_ACKED_AND_RECEIVED = struct.Struct("120xQQ")
 _TCPI_MIN_RTT = struct.Struct("148xI")
 _MAX_LOCAL_RTT_MICROSECONDS = 10_000
 _SO_BUF_LOCK = 72  # Linux 5.15 and later.
@@ -75,6 +76,13 @@ def is_awaiting_acknowledgement(connection: socket.socket) -> bool:
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_UNACKED.size)
             return bool(_TCPI_UNACKED.unpack(info)[0])
     return connection.fileno() >= 0
+
+
+def count_transferred_bytes(connection: socket.socket) -> int:
+    """Return the bytes received plus those that the other end has acknowledged. Linux only."""
+    fields = _TCPI_BYTES_ACKED_AND_RECEIVED
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
+    return sum(fields.unpack(info))
 
 
 def reset_connection(transport: "asyncio.Transport") -> None:

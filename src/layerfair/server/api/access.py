@@ -20,6 +20,7 @@ from layerfair.rounds.final_seal import FinalSealError
 from layerfair.rounds.members import Caller, authenticate
 from layerfair.server.api.final_seal import is_signed_backup_request
 from layerfair.server.api.member_limits import MemberLimiter
+from layerfair.server.api.request_slot import SLOT, RequestSlot
 from layerfair.server.node import NODE
 from layerfair.tls.acceptor import is_authenticated, mark_authenticated
 
@@ -71,7 +72,8 @@ async def control_access(request: web.Request, handler: Handler) -> web.StreamRe
         raise RequestError(
             "unauthenticated", "expected the header Authorization: Bearer CREDENTIAL"
         )
-    with limiter.admit_request(credential_hash):
+    async with RequestSlot(limiter, credential_hash, request) as slot:
+        request[SLOT] = slot
         if caller and caller.member_id and route_name.startswith("confirming-"):
             request[CALLER] = caller
         else:

@@ -23,6 +23,7 @@ from layerfair.server.api.access import CALLER, confirm_caller, get_origin
 from layerfair.server.api.conditional import get_byte_range, is_not_modified, satisfies_if_match
 from layerfair.server.api.parsing import BODY_TIMEOUT_SECONDS, get_query_integer, parse_seconds
 from layerfair.server.api.problems import create_problem
+from layerfair.server.api.request_slot import SLOT
 from layerfair.server.api.served_model import get_model_context, get_served_model
 from layerfair.server.node import NODE
 from layerfair.storage.layout import StoredModel
@@ -75,7 +76,8 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     watcher = get_served_model(request).watcher
     if wait_seconds and watcher.version <= after_version:
         await confirm_caller(request)
-        await watcher.wait_for_version(request, after_version, wait_seconds)
+        async with request[SLOT].count_as_long_poll() as should_yield:
+            await watcher.wait_for_version(request, after_version, wait_seconds, should_yield)
     select_model = partial(
         select_version, context.metadata, request[CALLER], schema_version=context.schema_version
     )

@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from aiohttp import web
 
@@ -30,6 +32,12 @@ def align_timeout(timeout: float, now: float) -> float:
     return timeout - (now + timeout) % _EXPIRY_INTERVAL_SECONDS
 
 
+class _LongPoll(NamedTuple):
+    request: web.Request
+    after_version: int
+    should_yield: Callable[[], bool]
+
+
 @dataclass
 class VersionWatcher:
     """It only ends waits. A read through the Raft log then chooses each response."""
@@ -37,17 +45,21 @@ class VersionWatcher:
     context: ModelContext
     version: int = -1
     """The latest version that was read."""
-    _waiters: dict[asyncio.Future[None], tuple[web.Request, int]] = field(default_factory=dict)
+    _waiters: dict[asyncio.Future[None], _LongPoll] = field(default_factory=dict)
     _task: asyncio.Task[None] | None = None
     _interim_sent_at: float = 0.0
 
     async def wait_for_version(
-        self, request: web.Request, after_version: int, timeout: float
+        self,
+        request: web.Request,
+        after_version: int,
+        timeout: float,
+        should_yield: Callable[[], bool],
     ) -> None:
         if self.version > after_version:
             return
         waiter = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = request, after_version
+        self._waiters[waiter] = _LongPoll(request, after_version, should_yield)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._follow_version())
         try:
@@ -85,16 +97,16 @@ class VersionWatcher:
         if time.monotonic() - self._interim_sent_at < _INTERIM_SECONDS:
             return
         self._interim_sent_at = time.monotonic()
-        for request, _ in self._waiters.values():
+        for request, *_ in self._waiters.values():
             if request.transport and request.headers.get(INTERIM_HEADER) == INTERIM_VALUE:
                 request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def _release_waiters(self) -> None:
-        for waiter, (request, after_version) in list(self._waiters.items()):
+        for waiter, (request, after_version, should_yield) in list(self._waiters.items()):
             # An abandoned request must not keep counting against the member's concurrency limit.
             if request.transport is None:
                 waiter.set_exception(ConnectionResetError("the client disconnected"))
-            elif self.version > after_version:
+            elif self.version > after_version or should_yield():
                 waiter.set_result(None)
             if waiter.done():
                 del self._waiters[waiter]
