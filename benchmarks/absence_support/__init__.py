@@ -1,0 +1,1 @@
+"""Tasks and runs of benchmarks/absence.py."""
