@@ -1,4 +1,4 @@
-"""Fairness statistics over the members' accuracies."""
+"""Fairness statistics over the members' scores."""
 
 import math
 import statistics
@@ -9,6 +9,7 @@ import numpy as np
 
 from layerfair.aggregation.records import EvaluationSummary
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.primary_metric import is_ranking_metric
 
 _Z_95_PERCENT = statistics.NormalDist().inv_cdf(0.975)
 
@@ -43,7 +44,19 @@ def summarize_accuracies(values: Iterable[float]) -> AccuracySummary:
     )
 
 
-def compute_confidence_interval(accuracy: float, sample_count: int) -> tuple[float, float]:
+def count_effective_rows(
+    metric: str, sample_count: int, balanced_sample_count: int | None
+) -> float:
+    """Return the n with which s (1 - s) / n approximates the variance of a score s in `metric`."""
+    if metric in ("accuracy", "loss"):
+        return sample_count
+    count = balanced_sample_count or sample_count
+    # With p positive rows of a rare class, `count` is 4 p. Hanley and McNeil's variance of the AUC
+    # is at most that of 2 p rows. A recall and the average precision are means over the p rows.
+    return count / {"balanced_accuracy": 1, "auc": 2}.get(metric, 4)
+
+
+def compute_confidence_interval(accuracy: float, sample_count: float) -> tuple[float, float]:
     """Return the 95% Wilson score interval, which is (0, 1) without samples."""
     if sample_count == 0:
         return 0.0, 1.0
@@ -93,6 +106,7 @@ def summarize_evaluation(evaluation: Evaluation) -> EvaluationSummary:
         evaluation.accuracy,
         evaluation.sample_count,
         balanced_accuracy,
-        named.get("auc"),
+        named.pop("auc", None),
         count_balanced_samples(evaluation.confusion_matrix),
+        {name: score for name, score in named.items() if is_ranking_metric(name)} or None,
     )

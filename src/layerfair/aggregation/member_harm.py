@@ -1,7 +1,6 @@
 """Find the losses that the clipped gains in the deciding metric do not show."""
 
 from collections.abc import Mapping
-from typing import get_args
 
 import numpy as np
 
@@ -13,21 +12,26 @@ from layerfair.aggregation.paired_comparison import (
     collect_score_pairs,
     compute_clear_change,
     estimate_gain,
+    list_compared_metrics,
 )
 from layerfair.aggregation.records import FloatArray
 
 # The share of a clear change that members without the deciding metric may lose on average.
 _TOLERATED_SHARE = 0.2
-_BALANCED_METRICS: tuple[Metric, ...] = ("balanced_accuracy", "auc")
+# These favour a model that never predicts a rare class.
+_UNBALANCED_METRICS = ("accuracy", "loss")
 
 
 def is_rare_class_tradeoff(pairs: ScorePairs, deciding: ScorePairs) -> bool:
     """Return whether predicting a rare class can raise `deciding` and lower `pairs`."""
-    return deciding.metric in _BALANCED_METRICS and pairs.metric not in _BALANCED_METRICS
+    return deciding.metric not in _UNBALANCED_METRICS and pairs.metric in _UNBALANCED_METRICS
 
 
 def list_uncompared_groups(
-    evaluations: Mapping[str, PairedEvaluation], deciding: ScorePairs, outlier_limit: int
+    evaluations: Mapping[str, PairedEvaluation],
+    deciding: ScorePairs,
+    outlier_limit: int,
+    primary_metric: Metric,
 ) -> list[tuple[ScorePairs, FloatArray]]:
     """Group the members that `deciding` lacks by their first metric, each with an excused loss.
 
@@ -46,11 +50,11 @@ def list_uncompared_groups(
         return 0.0
 
     groups = []
-    for metric in get_args(Metric):
+    for metric in list_compared_metrics(primary_metric):
         if (pairs := collect_score_pairs(remaining, metric)).member_ids:
             excused_loss = np.full_like(pairs.gains, max(0.0, -estimate_compared_gain(metric)))
             if metric == "accuracy":
-                excused_loss += max(0.0, estimate_compared_gain(*_BALANCED_METRICS))
+                excused_loss += max(0.0, estimate_compared_gain("balanced_accuracy", "auc"))
             compared_scores = collect_score_pairs(compared, metric).candidate
             if is_rare_class_tradeoff(pairs, deciding) and len(compared_scores):
                 lower_bounds = np.maximum(pairs.candidate, np.median(compared_scores))

@@ -6,16 +6,18 @@ Measurements: journal/release-decision.md.
 import math
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
-from typing import Literal, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfair.aggregation.fairness_score import count_effective_rows
 from layerfair.aggregation.ranks import get_ranked_value
 from layerfair.aggregation.records import EvaluationSummary, FloatArray
 from layerfair.aggregation.settings import AggregationSettings
+from layerfair.protocol.primary_metric import count_required_members, list_preferred_metrics
 
-Metric = Literal["auc", "balanced_accuracy", "accuracy", "loss"]
+# The name of a primary metric, or "loss".
+Metric = str
 # The worst-off members: twice the tenth that reports show, because their ranking is noisy.
 _WORST_OFF_SHARE = 0.2
 # A member that has missed more candidates no longer delays releases. With the defaults, its
@@ -93,21 +95,27 @@ class Gain:
 def _get_score(evaluation: EvaluationSummary, metric: Metric) -> float | None:
     if evaluation.loss is None:
         return None
-    return -evaluation.loss if metric == "loss" else getattr(evaluation, metric)
+    if metric == "loss":
+        return -evaluation.loss
+    return evaluation.accuracy if metric == "accuracy" else evaluation.named_scores.get(metric)
 
 
-def list_score_pairs(evaluations: Mapping[str, PairedEvaluation], quorum: int) -> list[ScorePairs]:
+def list_compared_metrics(primary_metric: Metric) -> list[Metric]:
+    """Return the metrics that can decide a comparison, in order of preference."""
+    return [*list_preferred_metrics(primary_metric), "loss"]
+
+
+def list_score_pairs(
+    evaluations: Mapping[str, PairedEvaluation], quorum: int, primary_metric: Metric
+) -> list[ScorePairs]:
     """Return the scores in each metric that most members report, in order of preference.
 
     Without a release, the candidate is paired with itself.
     """
-    # Members with rows of one class must not replace the AUC by the accuracy, which rewards a model
-    # that never predicts a rare class.
     one_class_count = sum(p.candidate.balanced_sample_count == 0 for p in evaluations.values())
-    min_count = max(
-        min(quorum, len(evaluations) // 2 + 1), (len(evaluations) - one_class_count) // 2 + 1
-    )
-    all_pairs = (collect_score_pairs(evaluations, metric) for metric in get_args(Metric))
+    min_count = count_required_members(len(evaluations), one_class_count, quorum)
+    metrics = list_compared_metrics(primary_metric)
+    all_pairs = (collect_score_pairs(evaluations, metric) for metric in metrics)
     return [pairs for pairs in all_pairs if len(pairs.member_ids) >= min_count]
 
 
@@ -116,11 +124,9 @@ def collect_score_pairs(evaluations: Mapping[str, PairedEvaluation], metric: Met
     rows = {}
     for member_id, pair in evaluations.items():
         scores = [_get_score(e, metric) for e in (pair.candidate, pair.release or pair.candidate)]
-        row_count = pair.candidate.sample_count
-        if metric in ("auc", "balanced_accuracy"):
-            row_count = pair.candidate.balanced_sample_count or row_count
+        counts = pair.candidate.sample_count, pair.candidate.balanced_sample_count
         if None not in scores:
-            rows[member_id] = (*scores, row_count)
+            rows[member_id] = (*scores, count_effective_rows(metric, *counts))
     columns = np.array(list(rows.values()), np.float64).reshape(-1, 3).T
     return ScorePairs(metric, list(rows), *columns)
 

@@ -52,6 +52,15 @@ class EvaluationSummary:
     auc: float | None = None
     # The size of a sample with equal classes that gives `balanced_accuracy` the same variance.
     balanced_sample_count: int | None = None
+    # By name, the average precision and recalls at alert rates.
+    ranking_scores: dict[str, float] | None = None
+
+    @property
+    def named_scores(self) -> dict[str, float]:
+        """The `metrics` of an `Evaluation` without a confusion matrix that has the same scores."""
+        scores = {"balanced_accuracy": self.balanced_accuracy, "auc": self.auc}
+        scores |= self.ranking_scores or {}
+        return {name: score for name, score in scores.items() if score is not None}
 
 
 @dataclass(frozen=True)

@@ -42,6 +42,7 @@ from layerfair.aggregation.paired_comparison import (
 from layerfair.aggregation.paired_comparison import PairedEvaluation as PairedEvaluation
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
 from layerfair.aggregation.ranks import compute_outlier_limit
+from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC, is_ranking_metric
 
 Outcome = Literal["won", "lost", "undecided"]
 
@@ -87,7 +88,7 @@ class ReleaseState:
 
 @dataclass(frozen=True)
 class ReleaseDecision:
-    """`reason` names no member and contains no score, so every member may read it."""
+    """`reason` names no member and contains no score."""
 
     outcome: Outcome
     reason: str
@@ -165,6 +166,7 @@ def decide_candidate(
     has_release: bool,
     active_count: int,
     is_automatic: bool = True,
+    primary_metric: Metric = DEFAULT_PRIMARY_METRIC,
 ) -> tuple[ReleaseDecision, ReleaseState] | None:
     """Return the decision on the open candidate and the next state, or None to keep waiting.
 
@@ -189,7 +191,9 @@ def decide_candidate(
             return None
         return ReleaseDecision("undecided", "too few members evaluated it", missing_ids), state
     state = _count_missed_candidate(state, member_ids, evaluations)
-    result, state = _compare_models(state, measured, has_release, outlier_limit, quorum)
+    result, state = _compare_models(
+        state, measured, has_release, outlier_limit, quorum, primary_metric
+    )
     # A close result waits for returning members, until just before the next candidate is due.
     min_age = interval / 2 if result.is_clear or result.is_strong else interval - 2
     is_certain = result.is_clear and 2 * len(measured) > active_count
@@ -229,12 +233,13 @@ def _compare_models(
     has_release: bool,
     outlier_limit: int,
     quorum: int,
+    primary_metric: Metric,
 ) -> tuple[_Result, ReleaseState]:
     """Return the result, and `state` with the members' scores. A tie goes to the next metric."""
     result = _compare_failures(measured, outlier_limit)
     if not has_release:
         result = result or _Result(True, "it is the first release of this model", is_strong=True)
-    if all_pairs := list_score_pairs(measured, quorum):
+    if all_pairs := list_score_pairs(measured, quorum, primary_metric):
         pairs = all_pairs[0]
         state = _record_pairs(state, pairs, measured)
         known = state.members | state.unscored_members
@@ -259,7 +264,9 @@ def _compare_models(
                     members = record_scores({}, other)
                     result = _compare_scores(other, members, outlier_limit, other_margin)
             if result and result.has_won:
-                result, state = _check_harm(result, state, measured, deciding, outlier_limit)
+                result, state = _check_harm(
+                    result, state, measured, deciding, outlier_limit, primary_metric
+                )
             elif result:
                 result = result._replace(
                     has_declined=has_declined(measured, deciding, outlier_limit)
@@ -279,9 +286,10 @@ def _check_harm(
     measured: Mapping[str, PairedEvaluation],
     deciding: ScorePairs,
     outlier_limit: int,
+    primary_metric: Metric,
 ) -> tuple[_Result, ReleaseState]:
     """Return a loss if `win` harms members that its gains omit or clip, and otherwise `win`."""
-    groups = list_uncompared_groups(measured, deciding, outlier_limit)
+    groups = list_uncompared_groups(measured, deciding, outlier_limit, primary_metric)
     harmed_ids = {*list_harmed_members(deciding), *list_failing_members(measured)}
     other_gain = max(0.0, count_clear_changes(deciding))
     for pairs, excused_loss in groups:
@@ -300,7 +308,9 @@ def _check_harm(
     if any(pairs.gains.min() < -SCORE_TOLERANCE for pairs, _ in groups):
         note = f"losses of members that report no {_name_metric(deciding)} were excused or clipped"
         win = win._replace(reason=f"{win.reason}; {note}")
-    if deciding.metric == "auc" and has_balanced_accuracy_collapsed(measured, outlier_limit):
+    if is_ranking_metric(deciding.metric) and has_balanced_accuracy_collapsed(
+        measured, outlier_limit
+    ):
         reason = "its balanced accuracy is clearly worse"
         if not win.is_clear:  # With a clearly better ranking, another threshold can restore it.
             return _Result(False, reason), state

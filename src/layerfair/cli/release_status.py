@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from layerfair._support.text import format_count, format_duration
 from layerfair.cli.output import format_percentage, format_score
+from layerfair.protocol.primary_metric import describe_metric
 
 if TYPE_CHECKING:
     from layerfair.protocol.report import MemberResult
@@ -48,7 +49,7 @@ def _list_release_rows(release: "CurrentRelease") -> Iterator[tuple[str, str]]:
         yield (
             "Its scores",
             f"worst 10% {format_percentage(figures['worst_decile'])}, "
-            f"mean {format_percentage(figures['mean'])} ({headline['metric'].replace('_', ' ')})",
+            f"mean {format_percentage(figures['mean'])} ({describe_metric(headline['metric'])})",
         )
     if release.own_result:
         yield "Your scores on it", _describe_result(release.own_result)

@@ -53,7 +53,7 @@ def show_report(
     kit: KitDirectory = None,
     timeout: Timeout = READ_TIMEOUT_SECONDS,
 ) -> None:
-    """Show a round's fairness and each member's accuracy. A member kit also works."""
+    """Show a round's fairness and each member's scores. A member kit also works."""
     from layerfair.client.errors import ApiError
 
     as_csv = as_csv or has_text_ids

@@ -3,22 +3,31 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Sequence
 from typing import TYPE_CHECKING
 
 import typer
 
 from layerfair._support.text import format_count
 from layerfair.cli.output import format_percentage, format_score, format_time, print_table
-from layerfair.protocol.report_columns import list_metric_names
+from layerfair.protocol.primary_metric import describe_metric, list_preferred_metrics
+from layerfair.protocol.report_columns import (
+    get_last_known_score,
+    get_member_interval,
+    get_member_score,
+    list_metric_names,
+)
 
 if TYPE_CHECKING:  # Importing pydantic would slow down every command.
     from layerfair.protocol.releases import CandidateReport, ReleaseReport
-    from layerfair.protocol.report import MemberResult, Metric, Report, Score
+    from layerfair.protocol.report import Headline, MemberResult, Metric, Report, Score
+
+    _ScoreGetter = Callable[[str, MemberResult], float | None]
 
 
 def format_score_name(name: str) -> str:
-    return name.replace("_", " ").capitalize()
+    description = describe_metric(name)
+    return description[0].upper() + description[1:]
 
 
 def print_round_report(report: Report, member_limit: int | None) -> None:
@@ -28,17 +37,21 @@ def print_round_report(report: Report, member_limit: int | None) -> None:
     )
     if headline := report["headline"]:
         figures = headline["all_members"]
+        reference = "mean" if figures["largest_members"] is None else "five largest members"
         typer.echo(
             f"{format_score_name(headline['metric'])} of the worst 10%, absent members included: "
             f"{format_percentage(figures['worst_decile'])}\n"
-            f"Gap to the five largest members: {figures['gap_points']:z.1f} points; "
+            f"Gap to the {reference}: {figures['gap_points']:z.1f} points; "
             f"Jain's index {headline['fairness_score']:.4f}"
         )
-    fairness_score = report["fairness_score"]
+    fairness = ""
+    if metric := report["fairness_metric"]:
+        fairness = f"; their fairness score {report['fairness_score']:.4f}"
+        fairness += f" ({describe_metric(metric)})"
     typer.echo(
         f"{format_count(report['update_count'], 'update')}; {report['evaluation_count']} of "
         f"{report['member_count']} members evaluated ({format_percentage(report['coverage'])})"
-        + ("" if fairness_score is None else f"; their fairness score {fairness_score:.4f}")
+        + fairness
     )
     for line in _list_events(report):
         typer.echo(line)
@@ -56,25 +69,31 @@ def print_release_report(
         f"evaluated by {format_count(report['evaluation_count'], 'member')}\n"
         f"{str(report.get('outcome', 'released')).capitalize()}: {report['reason']}"
     )
-    if headline := report["headline"]:
+    _print_headline(report["headline"])
+    for line in _list_metric_notes(report):
+        typer.echo(line)
+    _print_statistics(report)
+    _print_members(report, member_limit)
+
+
+def _print_headline(headline: Headline | None) -> None:
+    if headline:
         figures = headline["all_members"]
         typer.echo(
-            f"Headline: {headline['metric'].replace('_', ' ')} of the "
+            f"Headline: {describe_metric(headline['metric'])} of the "
             f"{format_count(figures['member_count'], 'member')} with a known score: worst 10% "
             f"{format_percentage(figures['worst_decile'])}, "
             f"mean {format_percentage(figures['mean'])}"
         )
-    for line in _describe_accuracy_fallback(report):
-        typer.echo(line)
-    _print_statistics(report)
-    _print_members(report, member_limit)
 
 
 def print_candidate_report(report: CandidateReport, member_limit: int | None) -> None:
     print_release_report(report, member_limit, "Candidate")
     if release := report["release"]:
         typer.echo(f"\nRelease {report['release_number']}, on the same rows")
-        report = {**report, **release, "members": report["release_members"], "other_accuracies": []}
+        report = {**report, **release, "members": report["release_members"]}
+        report["other_accuracies"] = report["other_scores"] = []
+        _print_headline(report["headline"])
         _print_statistics(report)
         _print_members(report, member_limit)
 
@@ -96,21 +115,35 @@ def _print_statistics(report: Report | ReleaseReport | CandidateReport) -> None:
     typer.echo()
 
 
-def _describe_accuracy_fallback(report: Report | ReleaseReport | CandidateReport) -> list[str]:
+def _list_metric_notes(report: Report | ReleaseReport | CandidateReport) -> list[str]:
+    """Say where the headline is not the primary metric of every member."""
+    if (headline := report["headline"]) is None:
+        return []
+    counts = {name: s["all_members"]["member_count"] for name, s in report["scores"].items()}
+    metric, headline_count = headline["metric"], headline["all_members"]["member_count"]
+    if (primary_metric := report["primary_metric"]) is None:
+        count = headline_count - counts.get("balanced_accuracy", headline_count)
+        members = format_count(count, "member")
+        note = f"The figures above use the accuracy of {members} without a confusion matrix"
+        return [note] if count else []
     lines = []
-    headline, balanced = report["headline"], report["scores"].get("balanced_accuracy")
-    if headline and balanced:
-        count = headline["all_members"]["member_count"] - balanced["all_members"]["member_count"]
-        if count:
-            lines.append(
-                f"The figures above use the accuracy of {format_count(count, 'member')} "
-                "without a confusion matrix"
-            )
+    if metric != primary_metric:
+        lines.append(f"Too few members report the primary metric, {primary_metric}")
+    if (count := counts.get("accuracy", 0) - headline_count) > 0:
+        lines.append(
+            f"The figures above omit {format_count(count, 'member')} with no "
+            f"{describe_metric(metric)}, which needs rows of two classes"
+        )
     return lines
 
 
 def _list_events(report: Report) -> list[str]:
-    lines = _describe_accuracy_fallback(report)
+    lines = _list_metric_notes(report)
+    if report["is_aborted"]:
+        lines.append(
+            "This round was aborted, not committed: no member scored its version, and its updates "
+            "were rejected."
+        )
     if count := report["failed_evaluation_count"]:
         lines.append(f"{format_count(count, 'evaluation')} failed with a NaN or infinite loss")
     if count := report["local_tensor_evaluation_count"]:
@@ -151,16 +184,10 @@ def _list_metric_cells(name: str, metric: Metric) -> list[str]:
     ]
 
 
-def _get_headline_value(member: MemberResult) -> float | None:
-    """Return the member's balanced accuracy or accuracy, if necessary the last known one."""
-    if member.get("state") == "evaluated":
-        value = member.get("balanced_accuracy", member["accuracy"])
-        return _get_last_known_value(member) if value is None else value
-    return _get_last_known_value(member)
-
-
-def _get_last_known_value(member: MemberResult) -> float | None:
-    return member.get("last_known_balanced_accuracy", member.get("last_known_accuracy"))
+def _find_member_metric(member: MemberResult, metric: str, get_score: _ScoreGetter) -> str:
+    """Return `metric`, or the first substitute for it that the member has instead."""
+    names = list_preferred_metrics(metric)
+    return next((name for name in names if get_score(name, member) is not None), metric)
 
 
 def _describe_state(member: MemberResult, is_behind: bool) -> str:
@@ -168,11 +195,11 @@ def _describe_state(member: MemberResult, is_behind: bool) -> str:
     return state + ", behind" * is_behind + ", local tensors" * ("uses_local_tensors" in member)
 
 
-def _describe_last_known(member: MemberResult, is_balanced: bool) -> str:
+def _describe_last_known(member: MemberResult, metric: str) -> str:
     parts = []
-    if member.keys() & {"last_known_accuracy", "last_known_balanced_accuracy"}:
-        label = "accuracy " * (is_balanced and "last_known_balanced_accuracy" not in member)
-        value = format_percentage(_get_last_known_value(member))
+    name = _find_member_metric(member, metric, get_last_known_score)
+    if (score := get_last_known_score(name, member)) is not None or "last_known_accuracy" in member:
+        label, value = f"{describe_metric(name)} " * (name != metric), format_percentage(score)
         parts.append(f"{label}{value} at version {member['last_known_version']}")
     if "last_evaluated_version" in member:
         parts.append(f"last evaluated version {member['last_evaluated_version']}")
@@ -181,10 +208,20 @@ def _describe_last_known(member: MemberResult, is_balanced: bool) -> str:
     return "; ".join(parts)
 
 
-def _format_interval(member: MemberResult) -> str | None:
-    """Return the 95% interval of the member's headline value."""
-    interval = member.get("balanced_confidence_interval") or member.get("confidence_interval", ())
-    return " to ".join(map(format_percentage, interval)) or None
+def _format_interval(member: MemberResult, metric: str) -> str | None:
+    """Return the 95% interval of the score by which the member is compared."""
+    name = _find_member_metric(member, metric, get_member_score)
+    interval = " to ".join(map(format_percentage, get_member_interval(name, member) or ()))
+    return f"{describe_metric(name)} " * (name != metric) + interval if interval else None
+
+
+def _print_other_scores(subject: str, scores: Sequence[float], limit: int | None) -> None:
+    if listed := scores[:limit]:
+        typer.echo(
+            f"\n{subject} of {format_count(len(scores), 'other member')}, which are "
+            f"anonymous: {', '.join(map(format_percentage, listed))}"
+            + ("; --all lists every one." if len(listed) < len(scores) else "")
+        )
 
 
 def _print_members(
@@ -194,51 +231,48 @@ def _print_members(
     behind_ids: Collection[str] = (),
 ) -> None:
     """Print the `limit` members with the lowest headline value, absent ones included."""
+    metric = report["headline"]["metric"] if report["headline"] else "accuracy"
 
     def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
-        value, loss = _get_headline_value(item[1]), item[1].get("loss")
+        member_id, member = item
+        value, loss = get_member_score(metric, member), member.get("loss")
+        value = get_last_known_score(metric, member) if value is None else value
         return (
-            item[1].get("state") != "failed",
-            value is None,
+            member.get("state") != "failed",
+            value is None and member_id not in behind_ids,
             value or 0,
             math.inf if loss is None else -loss,
         )
 
     members = sorted(report["members"].items(), key=get_sort_key)
     is_round = participant_ids is not None
-    is_balanced = "balanced_accuracy" in report["scores"]
-    metric_names = list_metric_names(report)
+    has_accuracy_column = metric != "accuracy"
+    metric_names = [name for name in list_metric_names(report) if name != metric]
     headers = [
         "Member",
-        *(">Balanced accuracy" if is_balanced else ">Accuracy", ">95% interval"),
-        *[">Accuracy"] * is_balanced,
+        *(f">{format_score_name(metric)}", ">95% interval"),
+        *[">Accuracy"] * has_accuracy_column,
         *(f">{name}" for name in metric_names),
         *(">Loss", ">Samples", *["Update"] * is_round, "State", *["Last known"] * is_round),
     ]
     rows = [
         [
             member_id,
-            format_percentage(
-                member.get("balanced_accuracy") if is_balanced else member["accuracy"]
-            ),
-            _format_interval(member),
-            *[format_percentage(member["accuracy"])] * is_balanced,
+            format_percentage(get_member_score(metric, member)),
+            _format_interval(member, metric),
+            *[format_percentage(member["accuracy"])] * has_accuracy_column,
             *(format_score(member.get("metrics", {}).get(name)) for name in metric_names),
             format_score(member.get("loss")),
             member.get("sample_count"),
             *["yes" if member_id in (participant_ids or ()) else "no"] * is_round,
             _describe_state(member, member_id in behind_ids),
-            *[_describe_last_known(member, is_balanced)] * is_round,
+            *[_describe_last_known(member, metric)] * is_round,
         ]
         for member_id, member in members[:limit]
     ]
     print_table(headers, rows)
     if len(rows) < len(members):
         typer.echo(f"The worst {len(rows)} of {len(members)} members; --all lists every one.")
-    if accuracies := report["other_accuracies"]:
-        listed = accuracies[:limit]
-        typer.echo(
-            f"\nAccuracies of {format_count(len(accuracies), 'other member')}, which are "
-            f"anonymous: {', '.join(map(format_percentage, listed))}"
-            + ("; --all lists every one." if len(listed) < len(accuracies) else "")
-        )
+    if has_accuracy_column:
+        _print_other_scores(format_score_name(metric), report["other_scores"], limit)
+    _print_other_scores("Accuracies", report["other_accuracies"], limit)

@@ -12,6 +12,7 @@ from layerfair.cli.output import (
     format_time,
     print_table,
 )
+from layerfair.protocol.primary_metric import describe_metric
 
 
 def _list_score_cells(version: dict[str, Any], metric_names: Sequence[str]) -> list[str | None]:
@@ -38,6 +39,9 @@ def print_versions(
 
     metric_names = sorted({name for version in versions for name in version["metrics"]})
     headers = [">Version", "Published", ">Size", "SHA-256", "Pinned", "Best", ">Evaluated"]
+    names = {version["headline"]["metric"] for version in versions if version["headline"]}
+    has_metric_column = len(names) > 1
+    headers += ["Metric"] * has_metric_column
     headers += [">Worst 10%", ">Mean", ">Gap", *(f">Mean {name}" for name in metric_names)]
     rows = (
         [
@@ -48,11 +52,12 @@ def print_versions(
             "yes" if version["is_pinned"] else "",
             describe_rank(version),
             _describe_evaluations(version["evaluation_count"], version["failed_evaluation_count"]),
+            *[version["headline"] and version["headline"]["metric"]] * has_metric_column,
             *_list_score_cells(version, metric_names),
         ]
         for version in versions
     )
     print_table(headers, rows)
-    if names := {version["headline"]["metric"] for version in versions if version["headline"]}:
-        score_name = " or ".join(sorted(names)).replace("_", " ")
+    if names:
+        score_name = " or ".join(map(describe_metric, sorted(names)))
         typer.echo(f"Percentages are {score_name}. All scores include absent members.")

@@ -48,6 +48,11 @@ from layerfair.protocol.policy import (
     DEFAULT_RELEASE_INTERVAL,
     DEFAULT_RETAINED_VERSIONS,
 )
+from layerfair.protocol.primary_metric import (
+    DEFAULT_ALERT_RATE,
+    DEFAULT_PRIMARY_METRIC,
+    resolve_metric_name,
+)
 from layerfair.tensors import Weights, apply_step, build_schema
 from layerfair.tensors.deltas import check_delta_values, check_tied_changes
 from layerfair.tensors.dither import compute_dither
@@ -87,8 +92,8 @@ class FairAggregator:
     patterns of statistics and of constant tensors; see `build_schema`. The last
     `retained_version_count` versions can be restored (default: 144, or as many as fit in 512 MiB),
     and so can `pinned_versions`. `releases` has a candidate every `release_interval` rounds, and
-    the model to deploy. Memory holds one float32 copy of each member's last update, and three for
-    releases. An instance is not thread-safe.
+    the model to deploy, as `primary_metric` decides. Memory holds one float32 copy of each member's
+    last update, and three for releases. An instance is not thread-safe.
     """
 
     def __init__(
@@ -109,6 +114,8 @@ class FairAggregator:
         retained_version_count: int | None = None,
         pinned_versions: Iterable[int] = (),
         release_interval: int = DEFAULT_RELEASE_INTERVAL,
+        primary_metric: str = DEFAULT_PRIMARY_METRIC,
+        alert_rate: float = DEFAULT_ALERT_RATE,
         thread_count: int | None = None,
         # False keeps references to the deltas as history, which saves their size in memory and
         # the time to allocate it (journal/in-process-aggregator.md). Copying is the default
@@ -143,6 +150,16 @@ class FairAggregator:
         self._stored_rows: dict[str | None, RowData] = {}
         interval = validate_count("release_interval", release_interval, 1)
         self.releases = ReleaseTracker(self.schema, ReleaseRecord.create(interval, initial_version))
+        self.primary_metric = resolve_metric_name(primary_metric, alert_rate)
+
+    @property
+    def primary_metric(self) -> str:
+        """The name of the score that decides releases, such as "recall_at_0.01"."""
+        return self.releases.record.primary_metric
+
+    @primary_metric.setter
+    def primary_metric(self, name: str) -> None:
+        self.releases.record.primary_metric = resolve_metric_name(name)
 
     @property
     def version(self) -> int:

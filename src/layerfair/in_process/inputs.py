@@ -123,11 +123,10 @@ def summarize_evaluations(
 def _summarize_valid_evaluation(evaluation: Evaluation | EvaluationSummary) -> EvaluationSummary:
     if not isinstance(evaluation, EvaluationSummary):
         return summarize_evaluation(validate_evaluation(evaluation))
-    fields = dict(vars(evaluation))
-    count = fields.pop("balanced_sample_count")
-    metrics = {name: fields.pop(name) for name in ("balanced_accuracy", "auc")}
+    fields = evaluation.loss, evaluation.accuracy, evaluation.sample_count
+    count = evaluation.balanced_sample_count
     return replace(
-        _summarize_valid_evaluation(Evaluation(**fields, metrics=metrics)),
+        _summarize_valid_evaluation(Evaluation(*fields, metrics=evaluation.named_scores)),
         balanced_sample_count=count and validate_sample_count(count, "balanced_sample_count"),
     )
 

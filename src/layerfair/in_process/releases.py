@@ -35,6 +35,7 @@ from layerfair.aggregation.releases import (
 )
 from layerfair.in_process.encodings import Encodings
 from layerfair.in_process.inputs import Evaluations, summarize_evaluations
+from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC
 from layerfair.tensors import ModelSchema, Weights, apply_step
 from layerfair.tensors.candidates import (
     compute_candidate_change,
@@ -82,6 +83,7 @@ class ReleaseRecord:
     last_decision: ReleaseDecision | None = None
     # The latest release that a rollback made.
     rollback_release_number: int | None = None
+    primary_metric: str = DEFAULT_PRIMARY_METRIC
 
     @model_validator(mode="before")
     @classmethod
@@ -287,6 +289,7 @@ class ReleaseTracker:
             interval=record.interval,
             has_release=record.release is not None,
             active_count=record.active_count,
+            primary_metric=record.primary_metric,
         )
         if result is None:
             return

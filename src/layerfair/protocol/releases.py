@@ -5,16 +5,12 @@ These types also generate the OpenAPI schemas.
 
 from typing import Literal
 
-from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
-
 from layerfair.protocol.report import (
     Count,
-    Fraction,
-    Headline,
     MemberResult,
-    Metric,
-    Score,
-    ScoreName,
+    MetricName,
+    OtherScores,
+    Statistics,
     Timestamp,
     Visibility,
 )
@@ -25,17 +21,13 @@ ReleaseOrigin = Literal["comparison", "administrator", "rollback", "backup"]
 CandidateOutcome = Literal["open", "won", "lost", "undecided", "withdrawn"]
 
 
-class ScoreSummary(TypedDict):
+class ScoreSummary(Statistics):
     """Statistics of the members' evaluations of the weights with `digest`."""
 
     digest: str
     evaluation_count: Count
     failed_evaluation_count: Count
-    headline: Headline | None
-    scores: dict[ScoreName, Score]
-    metrics: dict[str, Metric]
-    loss_summary: Metric | None
-    fairness_score: Fraction | None
+    primary_metric: MetricName | None
     own_result: MemberResult | None
 
 
@@ -64,13 +56,12 @@ class CandidateSummary(ScoreSummary):
     release: ScoreSummary | None
 
 
-class MemberResults(TypedDict):
+class MemberResults(OtherScores):
     """If `visibility` is "anonymous", every list and map of members holds only the caller."""
 
     visibility: Visibility
     members: dict[str, MemberResult]
     last_known_members: dict[str, MemberResult]
-    other_accuracies: list[Fraction]
     missing_member_ids: list[str]
 
 

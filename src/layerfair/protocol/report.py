@@ -1,10 +1,11 @@
 """The report of a committed round. These types also generate its OpenAPI schemas.
 
-Every member can read the fields of `Summary` and `Layer`. A field that names a member, or that
-describes a single one, belongs in `Report`, and `rounds.visibility` decides who receives it.
+A field that is computed from the members' scores belongs in `Statistics`, and one that names or
+describes a single member in `Report`: `rounds.visibility` replaces those. Every member can read the
+other fields of `Summary` and `Layer`.
 """
 
-from typing import Annotated, Literal, NotRequired, Required
+from typing import Annotated, Literal, NotRequired, Required, cast
 
 from pydantic import Field
 from typing_extensions import TypedDict  # pydantic needs this one before Python 3.12.
@@ -18,16 +19,27 @@ Timestamp = Annotated[float, Field(description="Seconds since 1970-01-01 UTC.")]
 Visibility = Literal["anonymous", "named"]
 EvaluationState = Literal["evaluated", "failed", "no_rows"]
 ScoreName = Literal["accuracy", "balanced_accuracy", "recall", "precision"]
+MetricName = Annotated[
+    str,
+    Field(
+        description='"auc", "average_precision", "balanced_accuracy", "accuracy", or "recall_at_" '
+        'and an alert rate, such as "recall_at_0.01".'
+    ),
+]
+Interval = tuple[Fraction, Fraction]
 SCORE_NAMES: tuple[ScoreName, ...] = ("accuracy", "balanced_accuracy", "recall", "precision")
 
 
 class ScoreStatistics(TypedDict):
-    """A score from 0 to 1 over a group of members. Higher is better."""
+    """A score from 0 to 1 over a group of members. Higher is better.
+
+    `largest_members` is null in an anonymous report, whose `gap_points` is from the mean instead.
+    """
 
     member_count: Count
     worst_decile: Fraction
     mean: Fraction
-    largest_members: Fraction
+    largest_members: Fraction | None
     gap_points: float
 
 
@@ -39,9 +51,9 @@ class Score(TypedDict):
 
 
 class Headline(Score):
-    """Each member's balanced accuracy, or its accuracy if it sent no confusion matrix."""
+    """The members' scores in `metric`: the primary metric, if most members report it."""
 
-    metric: Literal["accuracy", "balanced_accuracy"]
+    metric: MetricName
     fairness_score: Fraction
 
 
@@ -67,14 +79,43 @@ class ReportedRelease(TypedDict):
     version: Count
 
 
-class DelayedStatistics(TypedDict):
-    """Recall, precision and named scores, without the late evaluations of an incomplete group."""
+class Statistics(TypedDict):
+    """Everything that is computed from the members' scores of one model."""
 
+    headline: Headline | None
     scores: dict[ScoreName, Score]
     metrics: dict[str, Metric]
+    loss_summary: Metric | None
+    fairness_metric: MetricName | None
+    fairness_score: Fraction | None
+    fairness_angle: float | None
+    accuracy_standard_deviation: float | None
 
 
-class Summary(TypedDict):
+class FlatStatistics(TypedDict):
+    """Copies of statistics of the `evaluated` groups in `scores`."""
+
+    mean_accuracy: Fraction | None
+    worst_decile_accuracy: Fraction | None
+    largest_members_accuracy: Fraction | None
+    mean_balanced_accuracy: Fraction | None
+    worst_decile_balanced_accuracy: Fraction | None
+    mean_recall: Fraction | None
+    worst_decile_recall: Fraction | None
+    mean_precision: Fraction | None
+    worst_decile_precision: Fraction | None
+
+
+def flatten_statistics(statistics: Statistics) -> FlatStatistics:
+    values = {
+        f"{statistic}_{name}": value
+        for name, score in statistics["scores"].items()
+        for statistic, value in dict(score["evaluated"] or {}).items()
+    }
+    return cast(FlatStatistics, {name: values.get(name) for name in FlatStatistics.__annotations__})
+
+
+class Summary(Statistics, FlatStatistics):
     """The fields of a report that do not grow with the members or layers."""
 
     round_number: Count
@@ -91,23 +132,8 @@ class Summary(TypedDict):
     failed_evaluation_count: Count
     local_tensor_evaluation_count: Count
     coverage: Fraction
-    headline: Headline | None
-    scores: dict[ScoreName, Score]
-    metrics: dict[str, Metric]
-    delayed_statistics: DelayedStatistics | None
-    loss_summary: Metric | None
-    fairness_score: Fraction | None
-    fairness_angle: float | None
-    accuracy_standard_deviation: float | None
-    mean_accuracy: Fraction | None
-    worst_decile_accuracy: Fraction | None
-    largest_members_accuracy: Fraction | None
-    mean_balanced_accuracy: Fraction | None
-    worst_decile_balanced_accuracy: Fraction | None
-    mean_recall: Fraction | None
-    worst_decile_recall: Fraction | None
-    mean_precision: Fraction | None
-    worst_decile_precision: Fraction | None
+    primary_metric: MetricName | None
+    anonymous_statistics: Statistics | None
     strategy: str
     policy_settings: dict[str, float]
     policy_version: Count
@@ -123,6 +149,7 @@ class Summary(TypedDict):
     restore_reason: str | None
     is_replacement: bool
     is_rollback_pending: bool
+    is_aborted: bool
     opened_at: Timestamp
     closed_at: Timestamp
     published_at: Timestamp
@@ -149,12 +176,13 @@ class MemberResult(TypedDict, total=False):
     accuracy: Required[Fraction | None]
     sample_count: Count
     loss: float | None
-    confidence_interval: tuple[Fraction, Fraction]
+    confidence_interval: Interval
     balanced_accuracy: Fraction | None
     recall: Fraction | None
     precision: Fraction | None
-    balanced_confidence_interval: tuple[Fraction, Fraction]
+    balanced_confidence_interval: Interval
     metrics: dict[str, float]
+    metric_confidence_intervals: dict[str, Interval]
     uses_local_tensors: bool
     last_evaluated_version: Count
     has_last_evaluation_failed: bool
@@ -209,13 +237,20 @@ class Layer(TypedDict):
     relaxed_member_ids: list[str]
 
 
-class Report(Summary):
+class OtherScores(TypedDict):
+    """For an anonymous reader: the others' rounded accuracies and headline scores, ascending."""
+
+    other_accuracies: list[Fraction]
+    other_scores: list[Fraction]
+
+
+class Report(Summary, OtherScores):
     """If `visibility` is "anonymous", every list and map of members holds only the caller."""
 
     visibility: Visibility
     members: dict[str, MemberResult]
-    other_accuracies: list[Fraction]
     behind_member_ids: list[str]
+    anonymous_behind_member_ids: list[str]
     outlier_member_ids: list[str]
     layers: list[Layer]
     updates: list[ReportedUpdate]

@@ -2,9 +2,31 @@
 
 from typing import TYPE_CHECKING
 
+from layerfair.protocol.primary_metric import select_score
+
 if TYPE_CHECKING:
     from layerfair.protocol.releases import CandidateReport, ReleaseReport
-    from layerfair.protocol.report import Report
+    from layerfair.protocol.report import MemberResult, Report
+
+
+def get_member_score(metric: str, member: "MemberResult") -> float | None:
+    """Return the score in `metric` that the member measured on the report's weights."""
+    accuracies = member["accuracy"], member.get("balanced_accuracy")
+    return select_score(metric, *accuracies, member.get("metrics"))
+
+
+def get_last_known_score(metric: str, member: "MemberResult") -> float | None:
+    accuracies = member.get("last_known_accuracy"), member.get("last_known_balanced_accuracy")
+    return select_score(metric, *accuracies, member.get("last_known_metrics"))
+
+
+def get_member_interval(metric: str, member: "MemberResult") -> tuple[float, float] | None:
+    """Return the 95% interval of `get_member_score`."""
+    intervals = {
+        "accuracy": member.get("confidence_interval"),
+        "balanced_accuracy": member.get("balanced_confidence_interval"),
+    }
+    return intervals.get(metric) or member.get("metric_confidence_intervals", {}).get(metric)
 
 
 def list_metric_names(report: "Report | ReleaseReport | CandidateReport") -> list[str]:

@@ -222,7 +222,7 @@ class ScoreLineage:
         counts = commitment.evaluation_counts if commitment else None
         # A backup's snapshot lacks an archived parent, whose scores this round's commit has kept.
         if known := commitment or (record.commitment if record else None):
-            self._inherited = known.last_known
+            self._inherited = known.select_last_known(known.revoked_scores)
         if counts is None:
             # Before format version 3, `published` lacks the versions that a restore discarded.
             first_version = max(

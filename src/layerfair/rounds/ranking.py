@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from layerfair.aggregation.paired_comparison import list_compared_metrics
+from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC
 from layerfair.protocol.releases import ScoreSummary
 from layerfair.protocol.report import Summary
 
@@ -12,8 +14,6 @@ _RECENT_VERSION_COUNT = 20
 _MIN_EVALUATED_SHARE = 0.25
 _MIN_KNOWN_SHARE = 0.5
 _MAX_FAILED_SHARE = 0.1
-# A rating by a later metric outranks every rating by an earlier one.
-_METRIC_ORDER = ("loss", "accuracy", "balanced_accuracy")
 
 
 class _Rating(NamedTuple):
@@ -86,13 +86,16 @@ def find_best_version(summaries: Sequence[Summary]) -> int | None:
     ]
     if not rated:
         return None
+    # A rating by an earlier one of these outranks every rating by another metric.
+    metrics = list_compared_metrics(rated[0][0]["primary_metric"] or DEFAULT_PRIMARY_METRIC)
+    metrics += [rating.metric for _, rating in rated]
     min_evaluated_count = _MIN_EVALUATED_SHARE * max(rating.evaluated_count for _, rating in rated)
     min_known_count = _MIN_KNOWN_SHARE * max(rating.known_count for _, rating in rated)
     return max(
         (
             rating.evaluated_count > min_evaluated_count and rating.known_count > min_known_count,
             summary["failed_evaluation_count"] <= _MAX_FAILED_SHARE * summary["evaluation_count"],
-            _METRIC_ORDER.index(rating.metric),
+            -metrics.index(rating.metric),
             rating.worst_decile,
             rating.mean,
             summary["version"],

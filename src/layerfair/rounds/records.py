@@ -1,6 +1,6 @@
 """The values stored in metadata and in checkpoint objects, as JSON."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from operator import not_
@@ -19,6 +19,7 @@ from layerfair.protocol.encodings import Encoding, StepEncoding
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.protocol.lineage import list_ancestor_ranges
 from layerfair.protocol.policy import Strategy
+from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.protocol.report import EvaluationState
 from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
@@ -288,6 +289,15 @@ class Commitment:
     """By recent ancestor version: the evaluations that `last_known` includes. Since format 4."""
     is_aborted: Annotated[bool, _OMITTED_IF_EMPTY] = False
     """Whether the round ended without scores, and rejected its updates instead of committing."""
+    revoked_scores: Annotated[dict[str, LastKnownScores], _OMITTED_IF_EMPTY] = field(
+        default_factory=dict
+    )
+    """The `last_known` scores of revoked members, for when one is enrolled again."""
+
+    def select_last_known(self, member_ids: Container[str]) -> dict[str, LastKnownScores | None]:
+        """Return `last_known`, with the scores of the revoked members among `member_ids`."""
+        revoked = {key: scores for key, scores in self.revoked_scores.items() if key in member_ids}
+        return {**revoked, **self.last_known}
 
 
 @dataclass(frozen=True)
@@ -319,6 +329,8 @@ class RoundRecord:
     """Only in a round that a restore has renumbered, and thus separated from the previous one."""
     is_direction_dropped: Annotated[bool, _OMITTED_IF_EMPTY] = False
     """Whether the round has no momentum, because the previous direction was lost."""
+    primary_metric: Annotated[str | None, _OMITTED_IF_EMPTY] = None
+    """The name of the primary metric at the close. None before format version 5."""
 
 
 @dataclass(frozen=True)
@@ -410,3 +422,10 @@ def apply_overrides(snapshot: Snapshot, configured: RoundSettings) -> LiveSettin
 def get_settings(snapshot: Snapshot) -> LiveSettings:
     """Return the settings in force, from a snapshot of `keys.SETTINGS_KEYS`."""
     return apply_overrides(snapshot, get_configured_settings(snapshot))
+
+
+def get_primary_metric(snapshot: Snapshot) -> str:
+    """Return its name, also before the servers of a restored deployment have agreed on settings."""
+    configured = find_record(snapshot, keys.CONFIGURED_SETTINGS, RoundSettings)
+    settings = apply_overrides(snapshot, configured or RoundSettings())
+    return resolve_metric_name(settings.primary_metric, settings.alert_rate)

@@ -2,17 +2,16 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from operator import attrgetter
-from typing import Literal, cast
+from typing import cast
 
 from layerfair.aggregation import (
     EvaluationSummary,
     LayerReport,
     compute_confidence_interval,
-    summarize_accuracies,
 )
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.errors import RequestError
+from layerfair.protocol.primary_metric import is_ranking_metric
 from layerfair.protocol.report import (
     SCORE_NAMES,
     Layer,
@@ -22,10 +21,9 @@ from layerfair.protocol.report import (
     ReportedEvaluation,
     ReportedRelease,
     ReportedUpdate,
-    ScoreName,
     Summary,
+    flatten_statistics,
 )
-from layerfair.rounds.delayed_statistics import compute_delayed_statistics
 from layerfair.rounds.last_known import complete_evaluation, has_confusion_matrix
 from layerfair.rounds.records import (
     Commitment,
@@ -39,9 +37,9 @@ from layerfair.rounds.records import (
 from layerfair.rounds.score_table import (
     ScoreTable,
     build_score_table,
-    compute_headline_interval,
+    compute_score_interval,
 )
-from layerfair.rounds.visibility import NO_PRIVATE_STATISTICS
+from layerfair.rounds.visibility import choose_published_metric, publish_scores
 
 
 @dataclass(frozen=True)
@@ -54,6 +52,7 @@ class _Revision:
     commitment: Commitment
     evaluations: dict[str, StoredEvaluation]
     table: ScoreTable
+    published_table: ScoreTable
 
 
 def _select_revision(committed: CommittedRound, number: int | None) -> _Revision:
@@ -69,9 +68,15 @@ def _select_revision(committed: CommittedRound, number: int | None) -> _Revision
             f"round {record.number} has revisions 1 to {last_number}, not {number}",
         )
     evaluations = committed.evaluations[: commitment.evaluation_count + number - 1]
-    table = build_score_table(evaluations, commitment.last_known, commitment.has_merged_scores)
     by_member = {evaluation.member_id: evaluation for evaluation in evaluations}
-    return _Revision(number, record, publication, commitment, by_member, table)
+    table = build_score_table(
+        evaluations,
+        commitment.select_last_known(by_member),
+        commitment.has_merged_scores,
+        primary_metric=record.primary_metric,
+    )
+    published_table = publish_scores(table, choose_published_metric(table, record.primary_metric))
+    return _Revision(number, record, publication, commitment, by_member, table, published_table)
 
 
 def summarize_round(committed: CommittedRound) -> Summary:
@@ -80,32 +85,12 @@ def summarize_round(committed: CommittedRound) -> Summary:
 
 
 def _build_summary(revision: _Revision) -> Summary:
-    record, publication, table = revision.record, revision.publication, revision.table
+    record, publication, commitment = revision.record, revision.publication, revision.commitment
     evaluations = revision.evaluations.values()
     member_count = len(revision.evaluations.keys() | revision.commitment.last_known.keys())
-    accuracies = table.list_values(attrgetter("accuracy"), includes_absent=False)
-    fairness = summarize_accuracies(accuracies) if accuracies else None
-    scores, revoked_count = table.summarize_scores(), revision.commitment.revoked_member_count
+    statistics, revoked_count = revision.table.compute_statistics(), commitment.revoked_member_count
     if revoked_count:  # A member that is enrolled again may have evaluated since the commit.
         revoked_count -= len(revision.evaluations.keys() & revision.commitment.revoked_member_ids)
-    metrics, commitment, delayed = table.summarize_named_metrics(), revision.commitment, None
-    if publication.is_step_zero:
-        delayed = NO_PRIVATE_STATISTICS
-    elif revision.number > 1:
-        delayed = compute_delayed_statistics(
-            list(evaluations),
-            commitment.evaluation_count,
-            commitment.last_known,
-            metrics,
-            commitment.has_merged_scores,
-        )
-
-    def get_evaluated(
-        name: ScoreName, statistic: Literal["mean", "worst_decile", "largest_members"]
-    ) -> float | None:
-        evaluated = scores[name]["evaluated"] if name in scores else None
-        return evaluated[statistic] if evaluated else None
-
     return {
         "round_number": record.number,
         "version": record.number,
@@ -121,23 +106,10 @@ def _build_summary(revision: _Revision) -> Summary:
         "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
         "local_tensor_evaluation_count": sum(entry.uses_local_tensors for entry in evaluations),
         "coverage": len(evaluations) / max(1, member_count),
-        "headline": table.summarize_headline(),
-        "scores": scores,
-        "metrics": metrics,
-        "delayed_statistics": delayed,
-        "loss_summary": table.summarize_metric(attrgetter("loss")),
-        "fairness_score": fairness.fairness_score if fairness else None,
-        "fairness_angle": fairness.fairness_angle if fairness else None,
-        "accuracy_standard_deviation": fairness.standard_deviation if fairness else None,
-        "mean_accuracy": get_evaluated("accuracy", "mean"),
-        "worst_decile_accuracy": get_evaluated("accuracy", "worst_decile"),
-        "largest_members_accuracy": get_evaluated("accuracy", "largest_members"),
-        "mean_balanced_accuracy": get_evaluated("balanced_accuracy", "mean"),
-        "worst_decile_balanced_accuracy": get_evaluated("balanced_accuracy", "worst_decile"),
-        "mean_recall": get_evaluated("recall", "mean"),
-        "worst_decile_recall": get_evaluated("recall", "worst_decile"),
-        "mean_precision": get_evaluated("precision", "mean"),
-        "worst_decile_precision": get_evaluated("precision", "worst_decile"),
+        "primary_metric": record.primary_metric,
+        **statistics,
+        **flatten_statistics(statistics),
+        "anonymous_statistics": revision.published_table.compute_statistics(),
         "strategy": record.strategy,
         "policy_settings": record.policy_settings,
         "policy_version": publication.policy_version,
@@ -153,6 +125,7 @@ def _build_summary(revision: _Revision) -> Summary:
         "restore_reason": publication.restore_reason,
         "is_replacement": publication.is_replacement,
         "is_rollback_pending": revision.commitment.is_rollback_pending,
+        "is_aborted": commitment.is_aborted,
         "opened_at": record.opened_at,
         "closed_at": record.closed_at,
         "published_at": publication.published_at,
@@ -172,8 +145,8 @@ def build_report(
     """
     selected = _select_revision(committed, revision)
     record, publication, summary = selected.record, selected.publication, _build_summary(selected)
-    rejections, last_known = publication.rejections, selected.commitment.last_known
-    headline, names_by_index = summary["headline"], list(tensor_names.values())
+    table, last_known = selected.table, selected.commitment.select_last_known(selected.evaluations)
+    rejections, names_by_index = publication.rejections, list(tensor_names.values())
     if not selected.commitment.has_merged_scores:
         last_known = {k: v for k, v in last_known.items() if k not in selected.table.evaluations}
     members = {
@@ -188,7 +161,9 @@ def build_report(
         "visibility": "named",
         "members": members,
         "other_accuracies": [],
-        "behind_member_ids": selected.table.list_behind_members(headline) if headline else [],
+        "other_scores": [],
+        "behind_member_ids": table.list_behind_members(table),
+        "anonymous_behind_member_ids": table.list_behind_members(selected.published_table),
         "outlier_member_ids": list(publication.outlier_member_ids),
         "layers": [_describe_layer(layer, tensor_names) for layer in publication.layers],
         "updates": [
@@ -239,8 +214,7 @@ def _describe_evaluation(evaluation: EvaluationSummary) -> ReportedEvaluation:
         "accuracy": evaluation.accuracy,
         "sample_count": evaluation.sample_count,
     }
-    scores = {"balanced_accuracy": evaluation.balanced_accuracy, "auc": evaluation.auc}
-    if metrics := {name: score for name, score in scores.items() if score is not None}:
+    if metrics := evaluation.named_scores:
         entry["metrics"] = metrics
     return entry
 
@@ -320,10 +294,17 @@ def _describe_scores(evaluation: StoredEvaluation) -> MemberResult:
             "recall": evaluation.recall,
             "precision": evaluation.precision,
         }
-        if interval := compute_headline_interval(evaluation):
+        if interval := compute_score_interval("balanced_accuracy", evaluation):
             result["balanced_confidence_interval"] = interval
     if evaluation.metrics:
         result["metrics"] = evaluation.metrics
+    if intervals := {
+        name: interval
+        for name in evaluation.metrics or ()
+        if (is_ranking_metric(name) or name == "balanced_accuracy")
+        and (interval := compute_score_interval(name, evaluation))
+    }:
+        result["metric_confidence_intervals"] = intervals
     return result
 
 

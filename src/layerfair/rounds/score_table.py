@@ -3,13 +3,20 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
 from operator import attrgetter
 from typing import TypeVar
 
-from layerfair.aggregation import compute_confidence_interval, summarize_accuracies
+from layerfair.aggregation import summarize_accuracies
+from layerfair.aggregation.fairness_score import compute_confidence_interval, count_effective_rows
+from layerfair.aggregation.ranks import compute_outlier_limit
+from layerfair.protocol.primary_metric import (
+    count_required_members,
+    list_preferred_metrics,
+    select_score,
+)
 from layerfair.protocol.report import (
     SCORE_NAMES,
     Headline,
@@ -18,6 +25,7 @@ from layerfair.protocol.report import (
     Score,
     ScoreName,
     ScoreStatistics,
+    Statistics,
 )
 from layerfair.rounds.last_known import LastKnown, complete_evaluation, has_confusion_matrix
 from layerfair.rounds.records import LastKnownScores, StoredEvaluation
@@ -25,63 +33,89 @@ from layerfair.rounds.records import LastKnownScores, StoredEvaluation
 LARGEST_MEMBER_COUNT = 5
 # Members choose the names, and a summary must not grow with the members.
 MAX_SUMMARIZED_METRIC_COUNT = 32
+# Unless it is the only one, a single member cannot select the headline's metric.
+_METRIC_QUORUM = 2
 
 MemberScores = StoredEvaluation | LastKnownScores
 _Row = TypeVar("_Row", bound=MemberScores)
 Getter = Callable[[MemberScores], float | None]
 
 
-def _get_headline_value(scores: MemberScores) -> float | None:
-    return scores.balanced_accuracy if has_confusion_matrix(scores) else scores.accuracy
-
-
-def get_metric_value(name: str, scores: MemberScores) -> float | None:
+def _get_named_score(name: str, scores: MemberScores) -> float | None:
     return scores.metrics.get(name) if scores.metrics else None
 
 
-def compute_headline_interval(scores: MemberScores) -> tuple[float, float] | None:
-    """Return the 95% interval of the headline value, a single point if the rows are unknown."""
-    sample_count = scores.balanced_sample_count or scores.sample_count
-    return _compute_interval(_get_headline_value(scores), sample_count)
+def get_score(metric: str, scores: MemberScores) -> float | None:
+    """Return the member's score in `metric`, which is the name of a primary metric."""
+    return select_score(metric, scores.accuracy, scores.balanced_accuracy, scores.metrics)
 
 
-def _compute_interval(value: float | None, sample_count: int | None) -> tuple[float, float] | None:
-    if value is None:
+def compute_score_interval(metric: str, scores: MemberScores) -> tuple[float, float] | None:
+    """Return the 95% interval of `get_score`, a single point if the row count is unknown."""
+    if (score := get_score(metric, scores)) is None:
         return None
-    return compute_confidence_interval(value, sample_count) if sample_count else (value, value)
+    row_count = count_effective_rows(metric, scores.sample_count or 0, scores.balanced_sample_count)
+    return compute_confidence_interval(score, row_count) if row_count else (score, score)
 
 
-def _compute_metric_statistics(values: Sequence[float]) -> MetricStatistics:
-    """`values` is in order of descending member size."""
+def _compute_metric_statistics(values: Sequence[float], has_sizes: bool) -> MetricStatistics:
+    """If `has_sizes`, `values` is in order of descending member size."""
     ordered, decile_count = sorted(values), math.ceil(len(values) / 10)
     return {
         "member_count": len(values),
         "lowest_decile": statistics.fmean(ordered[:decile_count]),
         "mean": statistics.fmean(ordered),
         "highest_decile": statistics.fmean(ordered[-decile_count:]),
-        "largest_members": statistics.fmean(values[:LARGEST_MEMBER_COUNT]),
+        "largest_members": statistics.fmean(values[:LARGEST_MEMBER_COUNT]) if has_sizes else None,
     }
 
 
 def _convert_to_score(metric: MetricStatistics) -> ScoreStatistics:
     largest_mean = metric["largest_members"]
-    assert largest_mean is not None  # Only anonymous reports omit it.
+    reference = metric["mean"] if largest_mean is None else largest_mean
     return {
         "member_count": metric["member_count"],
         "worst_decile": metric["lowest_decile"],
         "mean": metric["mean"],
         "largest_members": largest_mean,
-        "gap_points": 100 * (largest_mean - metric["lowest_decile"]),
+        "gap_points": 100 * (reference - metric["lowest_decile"]),
     }
 
 
 @dataclass(frozen=True)
 class ScoreTable:
-    """Each member's scores of one version, completed by its last known ones, largest first."""
+    """Each member's scores of one version, completed by its last known ones."""
 
-    rows: dict[str, LastKnownScores]
-    evaluations: dict[str, StoredEvaluation]
+    rows: Mapping[str, LastKnownScores]
+    evaluations: Mapping[str, MemberScores]
     """Those of that version that have scores."""
+    metric: str
+    """The metric of the headline."""
+    has_sizes: bool = True
+    """Whether both mappings are in order of descending row count."""
+
+    def choose_metric(self, metrics: Iterable[str]) -> str:
+        """Return the first of `metrics` that most members report, or else the accuracy."""
+        return next(filter(self._is_reported, metrics), "accuracy")
+
+    def _is_reported(self, metric: str) -> bool:
+        """Last known scores count, so members that omit `metric` must outnumber the outliers."""
+        get_value = partial(get_score, metric)
+
+        def count_members(group: Collection[MemberScores]) -> tuple[int, int]:
+            """Count the members with the score, and those whose rows of one class have none."""
+            lacking = [scores for scores in group if get_value(scores) is None]
+            return len(group) - len(lacking), sum(s.balanced_sample_count == 0 for s in lacking)
+
+        rows = [row for row in self.rows.values() if row.has_scores]
+        known_count, one_class_count = count_members(rows)
+        if known_count < count_required_members(len(rows), one_class_count, _METRIC_QUORUM):
+            return False
+        measured = [entry for entry in self.evaluations.values() if entry.accuracy is not None]
+        sending_count, one_class_count = count_members(measured)
+        omitting_count = len(measured) - sending_count - one_class_count
+        tolerated_count = max(sending_count, compute_outlier_limit(len(rows)))
+        return omitting_count <= tolerated_count and not self._have_all_stopped(get_value)
 
     def list_values(self, get_value: Getter, *, includes_absent: bool) -> list[float]:
         values = map(
@@ -96,62 +130,23 @@ class ScoreTable:
         values = (get_value(r) if r.failed_version is None else 0.0 for r in self.rows.values())
         return [value for value in values if value is not None]
 
-    def summarize_metric(self, get_value: Getter) -> Metric | None:
-        return self._summarize_groups(get_value, self.list_values(get_value, includes_absent=True))
+    def _have_all_stopped(self, get_value: Getter) -> bool:
+        """Return whether every member that had this score has stopped sending it."""
+        latest: dict[str, MemberScores] = {**self.rows, **self.evaluations}
+        return all(get_value(scores) is None for scores in latest.values())
 
     def _summarize_groups(self, get_value: Getter, values: Sequence[float]) -> Metric | None:
-        evaluated = self.list_values(get_value, includes_absent=False)
-        absent = (row for key, row in self.rows.items() if key not in self.evaluations)
-        if not evaluated and all(get_value(row) is None for row in absent):
-            return None  # Every member that had this score has stopped sending it.
-        return {
-            "all_members": _compute_metric_statistics(values),
-            "evaluated": _compute_metric_statistics(evaluated) if evaluated else None,
-        }
-
-    def summarize_named_metrics(self) -> dict[str, Metric]:
-        """Summarize the names that the most members report."""
-        counts = Counter(name for scores in self.rows.values() for name in scores.metrics or ())
-        return {
-            name: metric
-            for name, _ in sorted(counts.most_common(MAX_SUMMARIZED_METRIC_COUNT))
-            if (metric := self.summarize_metric(partial(get_metric_value, name)))
-        }
-
-    def summarize_scores(self) -> dict[ScoreName, Score]:
-        scores = {name: self.summarize_score(attrgetter(name)) for name in SCORE_NAMES}
-        return {name: score for name, score in scores.items() if score}
-
-    def summarize_headline(self) -> Headline | None:
-        # Once all members have stopped sending confusion matrices, their old ones do not count.
-        measured = {key: e for key, e in self.evaluations.items() if e.accuracy is not None}
-        rows: dict[str, MemberScores] = {**self.rows, **measured}
-        is_balanced = any(scores.balanced_accuracy is not None for scores in rows.values())
-        get_value: Getter = _get_headline_value if is_balanced else attrgetter("accuracy")
-        if (score := self.summarize_score(get_value)) is None:
+        if self._have_all_stopped(get_value):
             return None
-        values = self._list_scores(get_value)
+        evaluated = self.list_values(get_value, includes_absent=False)
+        summarize = partial(_compute_metric_statistics, has_sizes=self.has_sizes)
         return {
-            "metric": "balanced_accuracy" if is_balanced else "accuracy",
-            **score,
-            "fairness_score": summarize_accuracies(values).fairness_score,
+            "all_members": summarize(values),
+            "evaluated": summarize(evaluated) if evaluated else None,
         }
 
-    def list_behind_members(self, headline: Headline) -> list[str]:
-        """Return the members that fail, or whose whole confidence interval is below the mean."""
-
-        def compute_interval(scores: LastKnownScores) -> tuple[float, float] | None:
-            if headline["metric"] == "accuracy":
-                return _compute_interval(scores.accuracy, scores.sample_count)
-            return compute_headline_interval(scores)
-
-        mean = headline["all_members"]["mean"]
-        return sorted(
-            member_id
-            for member_id, scores in self.rows.items()
-            if scores.failed_version is not None
-            or ((interval := compute_interval(scores)) and interval[1] < mean)
-        )
+    def summarize_metric(self, get_value: Getter) -> Metric | None:
+        return self._summarize_groups(get_value, self.list_values(get_value, includes_absent=True))
 
     def summarize_score(self, get_value: Getter) -> Score | None:
         if (metric := self._summarize_groups(get_value, self._list_scores(get_value))) is None:
@@ -161,21 +156,132 @@ class ScoreTable:
             "evaluated": _convert_to_score(metric["evaluated"]) if metric["evaluated"] else None,
         }
 
+    def summarize_named_metrics(self) -> dict[str, Metric]:
+        """Summarize the names that the most members report."""
+        counts = Counter(name for scores in self.rows.values() for name in scores.metrics or ())
+        return {
+            name: metric
+            for name, _ in sorted(counts.most_common(MAX_SUMMARIZED_METRIC_COUNT))
+            if (metric := self.summarize_metric(partial(_get_named_score, name)))
+        }
+
+    def summarize_scores(self) -> dict[ScoreName, Score]:
+        scores = {name: self.summarize_score(attrgetter(name)) for name in SCORE_NAMES}
+        return {name: score for name, score in scores.items() if score}
+
+    def _get_headline_value(self, scores: MemberScores) -> float | None:
+        return get_score(self.metric, scores)
+
+    def summarize_headline(self) -> Headline | None:
+        if (score := self.summarize_score(self._get_headline_value)) is None:
+            return None
+        fairness = summarize_accuracies(self._list_scores(self._get_headline_value))
+        return {"metric": self.metric, **score, "fairness_score": fairness.fairness_score}
+
+    def _list_fairness_metrics(self) -> list[str]:
+        """P5 needs a fairness score of this version, even if the headline has only older scores."""
+        return list_preferred_metrics(self.metric)
+
+    def compute_statistics(self) -> Statistics:
+        def list_measured(metric: str) -> list[float]:
+            return self.list_values(partial(get_score, metric), includes_absent=False)
+
+        metric = next(filter(list_measured, self._list_fairness_metrics()), None)
+        fairness = summarize_accuracies(list_measured(metric)) if metric else None
+        accuracies = list_measured("accuracy")
+        deviation = summarize_accuracies(accuracies).standard_deviation if accuracies else None
+        return {
+            "headline": self.summarize_headline(),
+            "scores": self.summarize_scores(),
+            "metrics": self.summarize_named_metrics(),
+            "loss_summary": self.summarize_metric(attrgetter("loss")),
+            "fairness_metric": metric,
+            "fairness_score": fairness.fairness_score if fairness else None,
+            "fairness_angle": fairness.fairness_angle if fairness else None,
+            "accuracy_standard_deviation": deviation,
+        }
+
+    def compute_means(self) -> dict[str, float]:
+        """Return the means of all members in the headline's metric, and then in its substitutes."""
+        return {
+            metric: statistics.fmean(values)
+            for metric in list_preferred_metrics(self.metric)
+            if (values := self._list_scores(partial(get_score, metric)))
+        }
+
+    def list_behind_members(self, reference: "ScoreTable") -> list[str]:
+        """Return the members that fail, or whose whole interval is below the mean of `reference`.
+
+        A member without the headline's metric is compared in the first substitute that it has.
+        """
+        if reference.summarize_headline() is None:
+            return []
+        means = reference.compute_means()
+
+        def is_below_mean(scores: MemberScores) -> bool:
+            for metric, mean in means.items():
+                if interval := compute_score_interval(metric, scores):
+                    return interval[1] < mean
+            return False
+
+        return sorted(
+            member_id
+            for member_id, row in self.rows.items()
+            if row.failed_version is not None
+            or any(
+                map(is_below_mean, reference._select_compared(row, self.evaluations.get(member_id)))
+            )
+        )
+
+    def _select_compared(
+        self, row: LastKnownScores, evaluation: MemberScores | None
+    ) -> list[MemberScores]:
+        """A last known score must not hide a low one of this version in a substitute."""
+        return [row, evaluation] if evaluation else [row]
+
+
+class _EarlierFormatTable(ScoreTable):
+    """Keeps the reports that were committed without a primary metric unchanged (P3).
+
+    Their headline is the balanced accuracy, or the accuracy of a member without a confusion matrix.
+    """
+
+    def _get_headline_value(self, scores: MemberScores) -> float | None:
+        is_balanced = self.metric != "accuracy" and has_confusion_matrix(scores)
+        return scores.balanced_accuracy if is_balanced else scores.accuracy
+
+    def _list_fairness_metrics(self) -> list[str]:
+        return ["accuracy"]
+
+    def compute_means(self) -> dict[str, float]:
+        mean = statistics.fmean(self._list_scores(self._get_headline_value))
+        return dict.fromkeys((self.metric, "accuracy"), mean)
+
+    def _select_compared(
+        self, row: LastKnownScores, evaluation: MemberScores | None
+    ) -> list[MemberScores]:
+        return [] if self._get_headline_value(row) is None else [row._replace(metrics=None)]
+
 
 def _sort_by_size(rows: Mapping[str, _Row]) -> dict[str, _Row]:
     return dict(sorted(rows.items(), key=lambda row: (-(row[1].sample_count or 0), row[0])))
 
 
 def build_score_table(
-    evaluations: Collection[StoredEvaluation], last_known: LastKnown, is_merged: bool = True
+    evaluations: Collection[StoredEvaluation],
+    last_known: LastKnown,
+    is_merged: bool = True,
+    *,
+    primary_metric: str | None,
 ) -> ScoreTable:
     """Merge `evaluations` and `last_known`. The table is empty if no evaluation has scores.
 
-    `is_merged` is False for reports before format version 4, which must not change.
+    `is_merged` is False for reports before format version 4, and `primary_metric` is None for those
+    before format version 5. Neither may change.
     """
     current = {entry.member_id: entry for entry in evaluations if entry.state == "evaluated"}
     if not current:
-        return ScoreTable({}, {})
+        return ScoreTable({}, {}, "accuracy")
     if not is_merged:
         last_known = {key: scores for key, scores in last_known.items() if key not in current}
         evaluations = current.values()
@@ -183,4 +289,12 @@ def build_score_table(
     for entry in evaluations:
         if entry.sample_count:
             rows[entry.member_id] = complete_evaluation(rows.get(entry.member_id), entry)
-    return ScoreTable(_sort_by_size(rows), _sort_by_size(current))
+    rows, current = _sort_by_size(rows), _sort_by_size(current)
+    if primary_metric is None:
+        measured = {key: entry for key, entry in current.items() if entry.accuracy is not None}
+        latest: dict[str, MemberScores] = {**rows, **measured}
+        is_balanced = any(scores.balanced_accuracy is not None for scores in latest.values())
+        metric = "balanced_accuracy" if is_balanced else "accuracy"
+        return _EarlierFormatTable(rows, current, metric)
+    table = ScoreTable(rows, current, primary_metric)
+    return replace(table, metric=table.choose_metric(list_preferred_metrics(primary_metric)))

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from layerfair._support.serialization import encode_json
 from layerfair.errors import RequestError, UnavailableError
 from layerfair.metadata import MetadataStore, Transaction
+from layerfair.protocol.primary_metric import PRIMARY_METRIC_HEADER
 from layerfair.rounds import keys
 from layerfair.rounds.member_settings import get_encoded_settings
 from layerfair.rounds.members import Caller, confirm_member
@@ -17,6 +18,7 @@ from layerfair.rounds.records import (
     find_record,
     get_record,
     get_revisions,
+    get_primary_metric,
 )
 from layerfair.rounds.releases.evaluations import find_notice, list_notice_keys
 from layerfair.storage.layout import StoredModel
@@ -54,6 +56,7 @@ async def select_version(
     snapshot = await metadata.read(
         keys.OPEN_ROUND,
         keys.MEMBER_SETTINGS,
+        *keys.SETTINGS_KEYS,
         *list_notice_keys(caller.member_id),
         served_key,
         caller.credential_key,
@@ -66,6 +69,7 @@ async def select_version(
         raise UnavailableError("this server has not yet loaded the schema of the latest version")
     served_version = find_record(snapshot, served_key, int)
     transaction, headers = None, {"Layerfair-Settings": get_encoded_settings(snapshot)}
+    headers[PRIMARY_METRIC_HEADER] = get_primary_metric(snapshot)
     if notice := find_notice(snapshot, caller.member_id):
         headers |= notice.encode_headers()
     if served_version != published.version:

@@ -10,6 +10,8 @@ import torch
 from numpy.typing import NDArray
 from torch import nn
 
+from layerfair.protocol.primary_metric import DEFAULT_ALERT_RATE, get_requested_metric, is_ranking_metric, resolve_metric_name
+from layerfair.client.ranking_scores import compute_ranking_score
 from layerfair.protocol.evaluation import MAX_CLASS_COUNT, Evaluation
 from layerfair.torch.batches import BatchReader, Predict
 from layerfair.torch.modes import use_evaluation_mode
@@ -23,13 +25,21 @@ def evaluate_classifier(
     batches: Iterable[Any],
     *,
     predict: Predict | None = None,
+    primary_metric: str | None = None,
+    alert_rate: float | None = None,
 ) -> Evaluation:
     """Return the cross-entropy, accuracy, confusion matrix and AUC over `batches`.
 
     A batch is (inputs..., labels) or a mapping, and `model` returns one logit per class, or a
     single logit for class 1 of two. For other forms, `predict(model, batch)` returns the logits
     and labels.
+
+    The result also has `primary_metric`, which in a member loop defaults to the deployment's, and
+    the recall at `alert_rate` if that is given.
     """
+    names = {"auc", resolve_metric_name(primary_metric or get_requested_metric(), alert_rate or DEFAULT_ALERT_RATE)}
+    if alert_rate is not None:
+        names.add(resolve_metric_name("recall_at_alert_rate", alert_rate))
     may_be_exhausted = isinstance(batches, Iterator) and not (
         inspect.isgenerator(batches) and inspect.getgeneratorstate(batches) == inspect.GEN_CREATED
     )
@@ -61,7 +71,8 @@ def evaluate_classifier(
         counts = torch.bincount(labels * class_count + predictions, minlength=class_count**2)
         matrix = counts.reshape(class_count, class_count).tolist()
     if has_auc and (labels != labels[0]).any():
-        metrics = {"auc": _compute_auc(torch.cat(scores_by_batch).numpy(), labels.numpy())}
+        scores, ranked_names = torch.cat(scores_by_batch).numpy(), filter(is_ranking_metric, names)
+        metrics = {name: compute_ranking_score(name, scores, labels.numpy()) for name in sorted(ranked_names)}
     accuracy = int((labels == predictions).sum()) / row_count
     return Evaluation(loss_sum / row_count, accuracy, row_count, matrix, metrics)
 
@@ -71,14 +82,3 @@ def _compute_class_scores(logits: torch.Tensor) -> torch.Tensor:
     if logits.shape[1] == 2:  # Unlike probabilities, log-odds do not saturate into ties.
         return logits - logits.flip(1)
     return logits.double().log_softmax(dim=1).float()
-
-
-def _compute_auc(scores: NDArray[np.float32], labels: NDArray[np.int64]) -> float:
-    """Return the mean one-versus-rest ROC AUC of the classes in `labels`. A tie counts half."""
-    areas = []
-    for class_index in np.flatnonzero(np.bincount(labels)):
-        is_positive, column = labels == class_index, scores[:, class_index]
-        positives, negatives = np.sort(column[is_positive]), np.sort(column[~is_positive])
-        ranks = negatives.searchsorted(positives) + negatives.searchsorted(positives, "right")
-        areas.append(ranks.mean() / (2 * len(negatives)))
-    return float(np.mean(areas))

@@ -129,6 +129,8 @@ class CandidateResults:
         field(default_factory=dict)
     )
     """The entries that replace those of `last_known` in the scores of the candidate's release."""
+    primary_metric: str | None = None
+    """The name of the primary metric when the report was made. None before format version 5."""
 
 
 @dataclass(frozen=True)
@@ -142,6 +144,8 @@ class ReleaseResults:
     """As in a round's `Commitment`. None before format version 4."""
     source_version: int | None = None
     """The version that the administrator released or restored. The report gains its evaluations."""
+    primary_metric: str | None = None
+    """The name of the primary metric when the report was made. None before format version 5."""
 
     def add_evaluations(
         self, evaluations: Iterable[StoredEvaluation], last_known: LastKnown

@@ -1,11 +1,8 @@
 """Build the reports of releases and candidates, as one caller may read them (P5)."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
-from functools import cached_property
-from operator import attrgetter
+from dataclasses import dataclass, replace
 
-from layerfair.aggregation import summarize_accuracies
 from layerfair.protocol.releases import (
     CandidateReport,
     CandidateSummary,
@@ -14,13 +11,18 @@ from layerfair.protocol.releases import (
     ReleaseSummary,
     ScoreSummary,
 )
-from layerfair.protocol.report import MemberResult
+from layerfair.protocol.report import MemberResult, OtherScores
 from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.records import StoredEvaluation
-from layerfair.rounds.releases.records import CandidateResults, ReleaseResults
-from layerfair.rounds.reports import describe_member, describe_own_results
+from layerfair.rounds.releases.records import Candidate, CandidateResults, Release, ReleaseResults
+from layerfair.rounds.reports import describe_member
 from layerfair.rounds.score_table import build_score_table
-from layerfair.rounds.visibility import anonymize_scores, round_fraction
+from layerfair.rounds.visibility import (
+    anonymize_reason,
+    choose_published_metric,
+    list_other_scores,
+    publish_scores,
+)
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,14 @@ class Reader:
     def filter_ids(self, member_ids: Iterable[str]) -> list[str]:
         return sorted(key for key in member_ids if key == self.member_id or not self.is_anonymous)
 
+    def get_reason(self, subject: Candidate | Release) -> str:
+        """Return the reason for the decision on `subject`, as this reader may see it."""
+        if self.is_anonymous and isinstance(subject, Candidate):
+            return anonymize_reason(subject.outcome, subject.reason)
+        if self.is_anonymous and isinstance(subject, Release) and subject.origin == "comparison":
+            return anonymize_reason("won", subject.reason)
+        return subject.reason
+
 
 class _Scores:
     """The members' evaluations of the weights with one digest."""
@@ -42,61 +52,53 @@ class _Scores:
         digest: str,
         evaluations: Iterable[StoredEvaluation | None],
         last_known: LastKnown | None,
-        is_first_report: bool,
+        primary_metric: str | None,
+        candidate: "_Scores | None" = None,
     ) -> None:
-        """`is_first_report` is false if an earlier report can have other members' evaluations."""
-        self._is_first_report = is_first_report
-        self._digest, self._is_merged = digest, last_known is not None
+        """The headline has the metric of `candidate`, with which these weights are compared."""
+        self._digest, self._primary_metric = digest, primary_metric
         self._last_known = {key: scores for key, scores in (last_known or {}).items() if scores}
-        self._evaluations = {entry.member_id: entry for entry in evaluations if entry}
-        self._accuracies = {
-            member_id: entry.accuracy
-            for member_id, entry in self._evaluations.items()
-            if entry.state == "evaluated" and entry.accuracy is not None
-        }
-
-    @cached_property
-    def _summary(self) -> ScoreSummary:
-        evaluations, accuracies = self._evaluations.values(), list(self._accuracies.values())
-        table = build_score_table(evaluations, self._last_known, self._is_merged)
-        return {
-            "digest": self._digest,
-            "evaluation_count": len(evaluations),
-            "failed_evaluation_count": sum(entry.state == "failed" for entry in evaluations),
-            "headline": table.summarize_headline(),
-            "scores": table.summarize_scores(),
-            "metrics": table.summarize_named_metrics(),
-            "loss_summary": table.summarize_metric(attrgetter("loss")),
-            "fairness_score": summarize_accuracies(accuracies).fairness_score
-            if accuracies
-            else None,
-            "own_result": None,
-        }
+        entries = [entry for entry in evaluations if entry]
+        self._members = {entry.member_id: describe_member(entry, None) for entry in entries}
+        table = build_score_table(
+            entries, self._last_known, last_known is not None, primary_metric=primary_metric
+        )
+        published_metric = choose_published_metric(table, primary_metric)
+        if primary_metric and candidate and candidate._metrics:
+            metric, published_metric = candidate._metrics
+            table = replace(table, metric=metric)
+        self._metrics: tuple[str, str] | None = (
+            (table.metric, published_metric) if table.rows else None
+        )
+        self._statistics = table.compute_statistics()
+        self._anonymous_statistics = publish_scores(table, published_metric).compute_statistics()
 
     def summarize(self, reader: Reader) -> ScoreSummary:
-        own, summary = self._evaluations.get(reader.member_id or ""), self._summary
-        if reader.is_anonymous:
-            results = describe_own_results(own)
-            summary = anonymize_scores(
-                summary, results["own_scores"], results["own_metrics"], self._is_first_report
-            )
-        return {**summary, "own_result": describe_member(own, None) if own else None}
+        members = self._members.values()
+        return {
+            "digest": self._digest,
+            "evaluation_count": len(members),
+            "failed_evaluation_count": sum(entry["state"] == "failed" for entry in members),
+            "primary_metric": self._primary_metric,
+            **(self._anonymous_statistics if reader.is_anonymous else self._statistics),
+            "own_result": self._members.get(reader.member_id or ""),
+        }
 
     def describe_members(self, reader: Reader) -> dict[str, MemberResult]:
-        member_ids = reader.filter_ids(self._evaluations)
-        return {key: describe_member(self._evaluations[key], None) for key in member_ids}
+        return {key: self._members[key] for key in reader.filter_ids(self._members)}
 
     def list_results(self, reader: Reader, missing_ids: Sequence[str]) -> MemberResults:
-        members = self.describe_members(reader)
-        others = (accuracy for key, accuracy in self._accuracies.items() if key not in members)
+        others: OtherScores = {"other_accuracies": [], "other_scores": []}
+        if reader.is_anonymous:
+            others = list_other_scores(self._members, reader.member_id, self._anonymous_statistics)
         return {
             "visibility": "anonymous" if reader.is_anonymous else "named",
-            "members": members,
+            "members": self.describe_members(reader),
             "last_known_members": {
                 key: describe_member(None, self._last_known[key])
                 for key in reader.filter_ids(self._last_known)
             },
-            "other_accuracies": sorted(map(round_fraction, others)),
+            **others,
             "missing_member_ids": reader.filter_ids(missing_ids),
         }
 
@@ -111,8 +113,7 @@ class ReleaseReporter:
             release.model.digest,
             results.evaluations,
             results.last_known,
-            # Only this origin has its candidate's members: one transaction records both reports.
-            is_first_report=release.origin == "comparison" and not release.is_single_version,
+            results.primary_metric,
         )
 
     def summarize(self, reader: Reader) -> ReleaseSummary:
@@ -122,7 +123,7 @@ class ReleaseReporter:
             "version": release.version,
             "candidate_number": release.candidate_number,
             "origin": release.origin,
-            "reason": release.reason,
+            "reason": reader.get_reason(release),
             "released_at": release.released_at,
             **self._scores.summarize(reader),
         }
@@ -141,14 +142,15 @@ class CandidateReporter:
             candidate.model.digest,
             (pair.candidate for pair in pairs),
             results.last_known,
-            is_first_report=candidate.step is not None and not candidate.is_single_version,
+            results.primary_metric,
         )
         release_digest = candidate.release.model.digest if candidate.release else ""
         self._release_scores = _Scores(
             release_digest,
             (pair.release for pair in pairs),
             None if results.last_known is None else results.last_known | results.release_last_known,
-            is_first_report=False,
+            results.primary_metric,
+            self._scores,
         )
 
     def summarize(self, reader: Reader) -> CandidateSummary:
@@ -157,7 +159,7 @@ class CandidateReporter:
             "number": candidate.number,
             "version": candidate.version,
             "outcome": candidate.outcome,
-            "reason": candidate.reason,
+            "reason": reader.get_reason(candidate),
             "opened_at": candidate.opened_at,
             "decided_at": candidate.decided_at,
             "missing_count": len(self._missing_ids),

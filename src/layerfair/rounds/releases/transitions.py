@@ -26,6 +26,7 @@ from layerfair.aggregation.releases import (
     release_winner,
     restart_absence_margin,
 )
+from layerfair.config import RoundSettings
 from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
@@ -43,6 +44,8 @@ from layerfair.rounds.records import (
     StoredEvaluation,
     StoredStep,
     append_step,
+    get_primary_metric,
+    find_record,
     get_record,
     get_revisions,
     list_records,
@@ -64,6 +67,7 @@ CHANGE_RANGES: tuple[Range | str, ...] = (
     keys.PUBLISHED,
     keys.DECISION_STATE,
     keys.CANDIDATE_EVALUATED,
+    *keys.SETTINGS_KEYS,
     keys.build_range(keys.CANDIDATE_EVALUATIONS),
     keys.build_range(keys.MEMBERS),
     keys.build_range(keys.LATEST_EVALUATIONS),
@@ -122,6 +126,7 @@ class ReleaseChange:
     def __post_init__(self) -> None:
         self.releases = get_releases(self.snapshot)
         self.decision_state = get_decision_state(self.snapshot)
+        self.primary_metric = get_primary_metric(self.snapshot)
 
     def apply_event(self, event: ReleaseEvent) -> None:
         self.releases, self.decision_state = advance_releases(
@@ -155,7 +160,8 @@ class ReleaseChange:
                 if scores != last_known.get(member_id)
             }
             results = replace(results, release_last_known=differences)
-        self._results[key] = encode_json(replace(results, last_known=last_known))
+        results = replace(results, last_known=last_known, primary_metric=self.primary_metric)
+        self._results[key] = encode_json(results)
         self._has_closed_candidate = True
         self.releases = replace(self.releases, open_candidate=None, last_candidate=candidate)
 
@@ -207,7 +213,9 @@ class ReleaseChange:
                 is_restored_rollback=origin == "backup" and source.is_from_rollback,
             )
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
-        results = ReleaseResults(release, tuple(evaluations), missing_ids)
+        results = ReleaseResults(
+            release, tuple(evaluations), missing_ids, primary_metric=self.primary_metric
+        )
         if last_known is not None:
             results = replace(results, last_known=self._select_last_known(last_known, evaluations))
         if isinstance(source, RetainedVersion):
@@ -325,6 +333,7 @@ def plan_decision(state: RoundState, change: ReleaseChange) -> Transaction | Non
             for entry in latest
         ),
         is_automatic=state.settings.release_approval == "automatic",
+        primary_metric=change.primary_metric,
     )
     if result is None:
         return None

@@ -36,7 +36,7 @@ _STATUS_GAUGES = {
     "round_failed_attempts": ("failed_attempt_count", "Failures to compute the closed round."),
 }
 _REPORT_GAUGES = {
-    "fairness_score": ("fairness_score", "Jain's index over the members' accuracies."),
+    "fairness_score": ("fairness_score", "Jain's index in layerfair_fairness_metric."),
     "worst_decile_accuracy": ("worst_decile_accuracy", "Mean accuracy of the worst 10%."),
     "mean_accuracy": ("mean_accuracy", "Mean accuracy of the members."),
     "largest_members_accuracy": ("largest_members_accuracy", "Mean accuracy of the five largest."),

@@ -15,6 +15,7 @@ from layerfair.rounds.releases.reports import Reader
 from layerfair.rounds.releases.transitions import can_open_candidate, get_schedule
 from layerfair.rounds.reports import describe_member
 from layerfair.rounds.schedule import RoundState
+from layerfair.server.api.score_metrics import create_name_gauge
 from layerfair.server.model_context import ModelContext
 
 RELEASE_STATUS_KEYS = (
@@ -43,13 +44,13 @@ def list_release_ranges(member_id: str | None) -> list[Range | str]:
     return [*list_notice_keys(member_id), _get_own_key(member_id), pairs]
 
 
-def _describe_candidate(candidate: Candidate) -> CandidateStatus:
+def _describe_candidate(candidate: Candidate, reader: Reader) -> CandidateStatus:
     return CandidateStatus(
         number=candidate.number,
         version=candidate.version,
         digest=candidate.model.digest,
         outcome=candidate.outcome,
-        reason=candidate.reason,
+        reason=reader.get_reason(candidate),
         opened_at=candidate.opened_at,
         decided_at=candidate.decided_at,
     )
@@ -68,7 +69,7 @@ async def _describe_release(
         released_at=release.released_at,
         age_seconds=max(0.0, time.time() - release.released_at),
         origin=release.origin,
-        reason=release.reason,
+        reason=reader.get_reason(release),
         headline=summary["headline"],
         own_result=describe_member(own.evaluation, None)
         if own and own.number == release.number
@@ -88,9 +89,9 @@ async def read_release_status(
     is_due = state.base_release is not None and get_schedule(state).is_due(version, interval)
     return ReleaseStatus(
         current=await _describe_release(context, snapshot, current, reader) if current else None,
-        open_candidate=_describe_candidate(opened) if opened else None,
+        open_candidate=_describe_candidate(opened, reader) if opened else None,
         open_evaluation_count=snapshot.count(keys.CANDIDATE_EVALUATIONS),
-        last_candidate=_describe_candidate(last) if last else None,
+        last_candidate=_describe_candidate(last, reader) if last else None,
         recommended_candidate=recommended.number if recommended else None,
         pending_candidate=find_notice(snapshot, member_id),
         is_candidate_due=is_due and can_open_candidate(state, version),
@@ -137,6 +138,8 @@ def list_release_metrics(status: ReleaseStatus) -> Iterator[GaugeMetricFamily]:
         ]
     for name, description, value in gauges:
         yield GaugeMetricFamily(f"layerfair_{name}", description, value=value)
+    if current and current.headline:
+        yield create_name_gauge("layerfair_release_headline_metric", current.headline["metric"])
     if last:
         gauge = GaugeMetricFamily(
             "layerfair_last_candidate",

@@ -65,7 +65,7 @@ async def list_report_summaries(request: web.Request) -> web.Response:
         summaries: list[ListedSummary] = []
         for summary, own in await lookup.list_summaries(numbers, member_id):
             if is_anonymous:
-                summary = anonymize_summary(summary, own["own_scores"], own["own_metrics"])
+                summary = anonymize_summary(summary)
             summaries.append({**summary, **own})
         body = to_json({"summaries": summaries})
     response = web.Response(body=body, content_type="application/json")

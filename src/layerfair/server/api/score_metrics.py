@@ -19,8 +19,18 @@ def _create_statistics_gauge(
     return gauge
 
 
+def create_name_gauge(name: str, metric: str) -> GaugeMetricFamily:
+    """Name the metric of other gauges. As their label, it would break existing queries."""
+    gauge = GaugeMetricFamily(name, "1, labelled with the name of the metric.", labels=["metric"])
+    gauge.add_metric([metric], 1)
+    return gauge
+
+
 def list_score_metrics(summary: Summary) -> Iterator[GaugeMetricFamily]:
+    if metric := summary["fairness_metric"]:
+        yield create_name_gauge("layerfair_fairness_metric", metric)
     if headline := summary["headline"]:
+        yield create_name_gauge("layerfair_headline_metric", headline["metric"])
         figures = headline["all_members"]
         for name, description, value in (
             ("worst_decile", "Mean of the worst 10%", figures["worst_decile"]),
@@ -30,7 +40,7 @@ def list_score_metrics(summary: Summary) -> Iterator[GaugeMetricFamily]:
         ):
             yield GaugeMetricFamily(
                 f"layerfair_headline_{name}",
-                f"{description}, absent members included, in balanced accuracy where known.",
+                f"{description}, absent members included, in layerfair_headline_metric.",
                 value=value,
             )
     yield _create_statistics_gauge(
