@@ -93,7 +93,8 @@ class ReleaseLookup:
             return ReleaseReporter(results.add_evaluations(evaluations, {}))
         if (source := await self.rounds.read_round_without_index(self.network, version)) is None:
             return ReleaseReporter(results)
-        last_known = commitment.last_known if (commitment := source.record.commitment) else {}
+        commitment, member_ids = source.record.commitment, {e.member_id for e in source.evaluations}
+        last_known = commitment.select_last_known(member_ids) if commitment else {}
         return ReleaseReporter(results.add_evaluations(source.evaluations, last_known))
 
     async def _read_release(self, number: int) -> ReleaseResults:

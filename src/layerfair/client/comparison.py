@@ -21,6 +21,12 @@ from layerfair.client.releases import Candidate, Release
 from layerfair.client.version_tensors import find_version_tensors
 from layerfair.errors import LayerfairError
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.primary_metric import (
+    get_requested_metric,
+    is_ranking_metric,
+    list_preferred_metrics,
+    select_score,
+)
 
 logger = logging.getLogger("layerfair.client")
 
@@ -28,7 +34,7 @@ logger = logging.getLogger("layerfair.client")
 _RETRY_TIMEOUT_SECONDS = 15.0
 # Building the candidate of a 1 GB model took 11 s.
 _BUILD_TIMEOUT_SECONDS = 30.0
-# As for releases, only a clear gain in AUC outweighs a clear loss in balanced accuracy.
+# As for releases, only a clear gain in ranking outweighs a clear loss in balanced accuracy.
 _CLEAR_CHANGE = 0.05
 
 
@@ -90,23 +96,27 @@ def _has_earlier_weights(client: Client, candidate: Candidate, loaded_version: i
     return candidate.version in dict(client.get_status().get("restores", ()))
 
 
-def _list_scores(evaluation: Evaluation) -> list[float | None]:
-    """Return the scores in the order in which they decide a release. Higher is better."""
-    metrics, rows = evaluation.metrics or {}, evaluation.confusion_matrix or ()
+def _get_score(metric: str, evaluation: Evaluation) -> float | None:
+    rows = evaluation.confusion_matrix or ()
     recalls = [row[index] / sum(row) for index, row in enumerate(rows) if sum(row)]
-    balanced_accuracy = sum(recalls) / len(recalls) if recalls else metrics.get("balanced_accuracy")
-    return [metrics.get("auc"), balanced_accuracy, evaluation.accuracy, -(evaluation.loss or 0)]
+    balanced_accuracy = sum(recalls) / len(recalls) if recalls else None
+    return select_score(metric, evaluation.accuracy, balanced_accuracy, evaluation.metrics)
 
 
 def _is_better(first: Evaluation, second: Evaluation) -> bool:
+    """Compare the scores in the order in which they decide a release."""
     if first.loss is None or second.loss is None:
         return first.loss is not None
-    pairs = zip(_list_scores(first), _list_scores(second), strict=True)
-    gains = [0.0 if a is None or b is None else a - b for a, b in pairs]
-    auc_gain, balanced_gain = gains[:2]
-    if abs(auc_gain) <= _CLEAR_CHANGE < abs(balanced_gain):
+    gains = {}
+    for metric in list_preferred_metrics(primary_metric := get_requested_metric()):
+        ours, theirs = _get_score(metric, first), _get_score(metric, second)
+        gains[metric] = 0.0 if ours is None or theirs is None else ours - theirs
+    primary_gain, balanced_gain = gains[primary_metric], gains["balanced_accuracy"]
+    if is_ranking_metric(primary_metric) and abs(primary_gain) <= _CLEAR_CHANGE < abs(
+        balanced_gain
+    ):
         return balanced_gain > 0
-    return next(filter(None, gains), 0.0) > 0
+    return next(filter(None, gains.values()), second.loss - first.loss) > 0
 
 
 @contextmanager

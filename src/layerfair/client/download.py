@@ -28,6 +28,7 @@ from layerfair.client.high_water_mark import HighWaterMark
 from layerfair.client.progress import ModelKind, ProgressCallback, TransferProgress
 from layerfair.client.subnormals import preserve_subnormals
 from layerfair.protocol.encodings import QUANTIZED_HEADER, STEP_MEDIA_TYPE, decode_flags
+from layerfair.protocol.primary_metric import DEFAULT_PRIMARY_METRIC, PRIMARY_METRIC_HEADER
 from layerfair.tensors import Weights
 from layerfair.tensors.model_file import TIED_METADATA_KEY, get_frozen_names, view_weights
 from layerfair.tensors.step_file import StepFileError, apply_step_files
@@ -52,6 +53,8 @@ class Model:
     tied_groups: Sequence[Sequence[str]] = field(default=(), repr=False, kw_only=True)
     settings: Mapping[str, Any] = field(default_factory=dict, kw_only=True)
     """The operator's settings for members at the time of the download."""
+    primary_metric: str = field(default=DEFAULT_PRIMARY_METRIC, kw_only=True)
+    """The score that reports and releases use. `Evaluation.metrics` takes it by this name."""
 
     @cached_property
     def weights(self) -> Weights:
@@ -75,6 +78,7 @@ class PartialDownload:
         self.offset = 0
         self.hasher = hashlib.sha256()
         self.settings: dict[str, Any] = {}
+        self.primary_metric: str = DEFAULT_PRIMARY_METRIC
 
 
 def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model:
@@ -89,6 +93,7 @@ def _create_model(partial: PartialDownload, content: NDArray[np.uint8]) -> Model
         quantized_names=frozenset(compress(sorted(weights), flags)),
         tied_groups=json.loads(header.metadata.get(TIED_METADATA_KEY, "[]")),
         settings=partial.settings,
+        primary_metric=partial.primary_metric,
     )
 
 
@@ -217,6 +222,9 @@ class Download:
             self.partial.version = int(response.headers["Layerfair-Version"])
             self.partial.number = number
             self.partial.settings = json.loads(response.headers.get("Layerfair-Settings", "{}"))
+            self.partial.primary_metric = response.headers.get(
+                PRIMARY_METRIC_HEADER, DEFAULT_PRIMARY_METRIC
+            )
             self._read_content(call, connection, self.partial)
         return self.partial
 

@@ -41,6 +41,7 @@ from layerfair.client.version_tensors import track_local_tensors
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.encodings import DEFAULT_UPLOAD_ENCODING
 from layerfair.protocol.evaluation import Evaluation, validate_evaluation
+from layerfair.protocol.primary_metric import request_metric
 from layerfair.protocol.problems import ErrorCode
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.update_direction import UpdateDirection, parse_update_direction
@@ -172,18 +173,20 @@ class _MemberLoop:
         while True:
             # Without after_version, once=True fails during an outage instead of waiting.
             base = self.client.fetch_model(None if once else version)
-            version = base.version
+            version, metric = base.version, base.primary_metric
             with self._explain_replacement(version):
                 base = self._load_model(base)
             track_local_tensors(self.client, self.local_model, base)
-            evaluation = self._evaluate(base)
+            with request_metric(metric):
+                evaluation = self._evaluate(base)
             if counter.has_pending_update(version):  # Another update would supersede it.
                 continue
             if counter.is_exhausted():
                 if message := counter.describe_earlier_runs():
                     logger.warning("%s", message)
                 if evaluate_candidates:
-                    self._compare_last_candidate(base)
+                    with request_metric(metric):
+                        self._compare_last_candidate(base)
                 return
             if evaluation.loss is None and evaluation.sample_count:
                 self._save_zero_update(base, evaluation, "not trained, as its evaluation failed")
@@ -209,7 +212,7 @@ class _MemberLoop:
             counter.add_update(receipt)
             is_first = is_first and not receipt
             if evaluate_candidates:
-                with self._explain_replacement(math.inf):
+                with self._explain_replacement(math.inf), request_metric(metric):
                     compare_candidate(self.client, self.local_model, self.reporter, version)
             if once:
                 return

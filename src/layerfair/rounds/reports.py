@@ -79,6 +79,11 @@ def _select_revision(committed: CommittedRound, number: int | None) -> _Revision
     return _Revision(number, record, publication, commitment, by_member, table, published_table)
 
 
+def build_round_table(committed: CommittedRound) -> ScoreTable:
+    """Return the members' scores in the latest revision of the report."""
+    return _select_revision(committed, None).table
+
+
 def summarize_round(committed: CommittedRound) -> Summary:
     """Summarize the latest revision of the report."""
     return _build_summary(_select_revision(committed, None))

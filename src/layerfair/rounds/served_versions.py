@@ -16,9 +16,9 @@ from layerfair.rounds.records import (
     RetainedVersion,
     StoredStep,
     find_record,
+    get_primary_metric,
     get_record,
     get_revisions,
-    get_primary_metric,
 )
 from layerfair.rounds.releases.evaluations import find_notice, list_notice_keys
 from layerfair.storage.layout import StoredModel

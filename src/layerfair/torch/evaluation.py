@@ -5,14 +5,17 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import nn
 
-from layerfair.protocol.primary_metric import DEFAULT_ALERT_RATE, get_requested_metric, is_ranking_metric, resolve_metric_name
 from layerfair.client.ranking_scores import compute_ranking_score
 from layerfair.protocol.evaluation import MAX_CLASS_COUNT, Evaluation
+from layerfair.protocol.primary_metric import (
+    DEFAULT_ALERT_RATE,
+    get_requested_metric,
+    is_ranking_metric,
+    resolve_metric_name,
+)
 from layerfair.torch.batches import BatchReader, Predict
 from layerfair.torch.modes import use_evaluation_mode
 
@@ -37,7 +40,12 @@ def evaluate_classifier(
     The result also has `primary_metric`, which in a member loop defaults to the deployment's, and
     the recall at `alert_rate` if that is given.
     """
-    names = {"auc", resolve_metric_name(primary_metric or get_requested_metric(), alert_rate or DEFAULT_ALERT_RATE)}
+    names = {
+        "auc",
+        resolve_metric_name(
+            primary_metric or get_requested_metric(), alert_rate or DEFAULT_ALERT_RATE
+        ),
+    }
     if alert_rate is not None:
         names.add(resolve_metric_name("recall_at_alert_rate", alert_rate))
     may_be_exhausted = isinstance(batches, Iterator) and not (
@@ -72,7 +80,10 @@ def evaluate_classifier(
         matrix = counts.reshape(class_count, class_count).tolist()
     if has_auc and (labels != labels[0]).any():
         scores, ranked_names = torch.cat(scores_by_batch).numpy(), filter(is_ranking_metric, names)
-        metrics = {name: compute_ranking_score(name, scores, labels.numpy()) for name in sorted(ranked_names)}
+        metrics = {
+            name: compute_ranking_score(name, scores, labels.numpy())
+            for name in sorted(ranked_names)
+        }
     accuracy = int((labels == predictions).sum()) / row_count
     return Evaluation(loss_sum / row_count, accuracy, row_count, matrix, metrics)
 

@@ -1,10 +1,16 @@
 """An anonymous report agrees with the whole one, and holds nothing that names another member."""
 
 import math
-from collections.abc import Iterator, Set
+import re
+import statistics
+from collections.abc import Iterable, Iterator, Set
 from typing import Any
 
-from layerfair.verification.check_reports import list_distinct_reports
+from layerfair.verification.check_reports import (
+    compute_fairness_score,
+    compute_worst_decile,
+    list_distinct_reports,
+)
 from layerfair.verification.history import Document, History, Violation
 
 _SHARED_FIELDS = ("digest", "update_count")
@@ -12,11 +18,9 @@ _SHARED_FIELDS = ("digest", "update_count")
 _NON_MEMBER_FIELDS = {
     *("layer_names", "tensor_names", "status", "state", "metric", "strategy", "visibility"),
     *("encoding", "step_encoding", "update_direction", "update_id", "release_approval"),
-    *("origin", "outcome", "report_visibility"),
+    *("origin", "outcome", "report_visibility", "primary_metric", "fairness_metric"),
 }
-_ACCURACY_FIELDS = ("mean_accuracy", "worst_decile_accuracy", "accuracy_standard_deviation")
-_MAX_SMALL_GROUP_SIZE = 10
-_MAX_ROUNDING_ERROR = 0.0010001
+_FLAT_FIELD = re.compile("(mean|worst_decile|largest_members)_(.+)")
 
 
 def _iterate_texts(value: Any, field: str = "") -> Iterator[str]:
@@ -62,71 +66,91 @@ def _list_expected_fields(report: Document, member_id: str) -> Document:
     }
 
 
-def _is_rounded_from(actual: Any, exact: Any, scale: float = 1) -> bool:
-    if isinstance(exact, list):
-        return len(actual) == len(exact) and all(map(_is_rounded_from, actual, exact))
-    if isinstance(exact, dict):
-        return isinstance(actual, dict) and all(
-            _is_rounded_from(actual.get(name), value, 100 if name == "gap_points" else 1)
-            for name, value in exact.items()
+def _is_close(actual: Any, expected: Any) -> bool:
+    if isinstance(expected, dict) and isinstance(actual, dict):
+        return actual.keys() == expected.keys() and all(
+            _is_close(actual[name], value) for name, value in expected.items()
         )
-    if isinstance(exact, float) and isinstance(actual, float):
-        return abs(actual - exact) <= scale * _MAX_ROUNDING_ERROR
-    return bool(actual == exact)
+    if isinstance(expected, float) and isinstance(actual, float):
+        return math.isclose(actual, expected, abs_tol=1e-9)
+    return bool(actual == expected)
 
 
-def _is_rounded(value: float | None) -> bool:
-    return value is None or value == round(value, 3)
+def _list_published_scores(entries: Iterable[Document], metric: str, is_known: bool) -> list[float]:
+    """Return the rounded scores of the group `all_members` if `is_known`, or of `evaluated`."""
+
+    def get_score(entry: Document, prefix: str = "") -> float | None:
+        score: float | None = entry.get(prefix + metric)
+        return entry.get(f"{prefix}metrics", {}).get(metric) if score is None else score
+
+    def get_known_score(entry: Document) -> float | None:
+        state, score = entry.get("state"), get_score(entry)
+        if state == "failed" or (state != "evaluated" and entry.get("has_last_evaluation_failed")):
+            return 0.0
+        return get_score(entry, "last_known_") if score is None else score
+
+    scores = (get_known_score(entry) if is_known else get_score(entry) for entry in entries)
+    return sorted(round(round(100 * score, 1) / 100, 3) for score in scores if score is not None)
 
 
-def _list_disclosing_fields(view: Document, member_id: str, exact_others: list[float]) -> list[str]:
-    """Return the fields that have an unrounded accuracy, a loss, or a small group's score."""
-    accuracy, evaluator_count = view["scores"].get("accuracy") or {}, len(exact_others) + 1
-    figures = [
-        group[name]
-        for groups in (accuracy, view["headline"] or {})
-        for group in filter(None, map(groups.get, ("all_members", "evaluated")))
-        for name in ("mean", "worst_decile", "largest_members")
-        # Statistics of accuracies that need no rounding are exact.
-        if not all(map(_is_rounded, exact_others)) or group["member_count"] > evaluator_count
-    ]
-    if not all(map(_is_rounded, exact_others)):
-        figures += map(view.get, _ACCURACY_FIELDS)
-    own = view["members"].get(member_id) or {}
-    class_scores = {name: view["scores"].get(name) or {} for name in ("recall", "precision")}
-    is_disclosing = {
-        "other_accuracies": not all(map(_is_rounded, view["other_accuracies"])),
-        "statistics": not all(map(_is_rounded, figures)),
-        "loss_summary": view["loss_summary"] is not None,
-        "small groups": any(
-            (own.get(name) is not None) < group["member_count"] <= _MAX_SMALL_GROUP_SIZE
-            for name, groups in class_scores.items()
-            for group in filter(None, groups.values())
-        ),
+def _compute_groups(entries: list[Document], metric: str, is_named: bool = False) -> Document:
+    def compute_group(values: list[float]) -> Document | None:
+        if not values:
+            return None
+        mean, lowest = statistics.fmean(values), compute_worst_decile(values)
+        common = {"member_count": len(values), "mean": mean, "largest_members": None}
+        if is_named:
+            highest = -compute_worst_decile([-value for value in values])
+            return common | {"lowest_decile": lowest, "highest_decile": highest}
+        return common | {"worst_decile": lowest, "gap_points": 100 * (mean - lowest)}
+
+    return {
+        "all_members": compute_group(_list_published_scores(entries, metric, True)),
+        "evaluated": compute_group(_list_published_scores(entries, metric, False)),
     }
-    return [name for name, value in is_disclosing.items() if value]
+
+
+def _compute_anonymous_fields(view: Document, report: Document, member_id: str) -> Document:
+    """Return the statistics that follow from the published scores of the whole `report`."""
+    members, known = report["members"], report.get("last_known_members", {})
+    entries = [known.get(key, {}) | members.get(key, {}) for key in {*known, *members}]
+    others = [entry for key, entry in members.items() if key != member_id]
+    metric = (report["headline"] or {}).get("metric")
+    if metric == "balanced_accuracy" != report["primary_metric"]:
+        metric = "accuracy" if "accuracy" in report["scores"] else None
+    names = [name for name in (metric, "accuracy") if name]
+    measured = {name: _list_published_scores(entries, name, False) for name in names}
+    fairness_metric, accuracies = next(filter(measured.get, names), None), measured["accuracy"]
+    values = measured.get(fairness_metric, [])
+    scores = {name: _compute_groups(entries, name) for name in report["scores"].keys() & names}
+    expected = {
+        "headline": metric
+        and {
+            "metric": metric,
+            **_compute_groups(entries, metric),
+            "fairness_score": compute_fairness_score(_list_published_scores(entries, metric, True)),
+        },
+        "scores": scores,
+        "metrics": {metric: _compute_groups(entries, metric, True)}
+        if metric and metric not in scores
+        else {},
+        "loss_summary": None,
+        "anonymous_statistics": None,
+        "fairness_metric": fairness_metric,
+        "fairness_score": compute_fairness_score(values) if values else None,
+        "fairness_angle": math.atan2(statistics.pstdev(values), statistics.fmean(values))
+        if values
+        else None,
+        "accuracy_standard_deviation": statistics.pstdev(accuracies) if accuracies else None,
+        "other_accuracies": _list_published_scores(others, "accuracy", False),
+        "other_scores": _list_published_scores(others, metric, False) if metric else [],
+    }
+    for match in filter(None, map(_FLAT_FIELD.fullmatch, view)):
+        expected[match[0]] = (scores.get(match[2], {}).get("evaluated") or {}).get(match[1])
+    return expected
 
 
 def list_wrongly_rounded_fields(view: Document, report: Document, member_id: str) -> list[str]:
-    others = [entry["accuracy"] for key, entry in report["members"].items() if key != member_id]
-    exact_others = sorted(accuracy for accuracy in others if accuracy is not None)
-    pairs = {
-        "headline": (view["headline"], report["headline"]),
-        "scores": (view["scores"].get("accuracy"), report["scores"].get("accuracy")),
-        "other_accuracies": (view["other_accuracies"], exact_others),
-    }
-    names = [name for name, pair in pairs.items() if not _is_rounded_from(*pair)]
-    names += _list_disclosing_fields(view, member_id, exact_others)
-    # Reports of releases have no revisions, whose differences would disclose an exact accuracy.
-    if "revision" not in report:
-        score = report["fairness_score"]
-        is_rounded = view["fairness_score"] == (score and round(score, 4))
-        return names if is_rounded else [*names, "fairness_score"]
-    own = [entry["accuracy"] for entry in view["members"].values() if entry["accuracy"] is not None]
-    values = own + view["other_accuracies"]
-    if square_sum := len(values) * sum(value**2 for value in values):
-        is_equal = math.isclose(sum(values) ** 2 / square_sum, view["fairness_score"] or 0)
-        names += [] if is_equal else ["fairness_score"]
-    if values == own + exact_others and view["fairness_score"] != report["fairness_score"]:
-        names.append("fairness_score")
-    return names
+    """Return the fields of `view` that are not exactly those of the rounded, published scores."""
+    expected = _compute_anonymous_fields(view, report, member_id)
+    return [name for name, value in expected.items() if not _is_close(view.get(name), value)]

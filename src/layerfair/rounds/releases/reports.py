@@ -16,7 +16,7 @@ from layerfair.rounds.last_known import LastKnown
 from layerfair.rounds.records import StoredEvaluation
 from layerfair.rounds.releases.records import Candidate, CandidateResults, Release, ReleaseResults
 from layerfair.rounds.reports import describe_member
-from layerfair.rounds.score_table import build_score_table
+from layerfair.rounds.score_table import ScoreTable, build_score_table
 from layerfair.rounds.visibility import (
     anonymize_reason,
     choose_published_metric,
@@ -70,7 +70,7 @@ class _Scores:
         self._metrics: tuple[str, str] | None = (
             (table.metric, published_metric) if table.rows else None
         )
-        self._statistics = table.compute_statistics()
+        self.table, self._statistics = table, table.compute_statistics()
         self._anonymous_statistics = publish_scores(table, published_metric).compute_statistics()
 
     def summarize(self, reader: Reader) -> ScoreSummary:
@@ -115,6 +115,10 @@ class ReleaseReporter:
             results.last_known,
             results.primary_metric,
         )
+
+    @property
+    def table(self) -> ScoreTable:
+        return self._scores.table
 
     def summarize(self, reader: Reader) -> ReleaseSummary:
         release = self._release

@@ -26,7 +26,6 @@ from layerfair.aggregation.releases import (
     release_winner,
     restart_absence_margin,
 )
-from layerfair.config import RoundSettings
 from layerfair.errors import RequestError
 from layerfair.metadata import Range, Snapshot, Transaction
 from layerfair.protocol.releases import CandidateOutcome, ReleaseOrigin
@@ -45,7 +44,6 @@ from layerfair.rounds.records import (
     StoredStep,
     append_step,
     get_primary_metric,
-    find_record,
     get_record,
     get_revisions,
     list_records,
