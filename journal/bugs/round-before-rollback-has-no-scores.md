@@ -1,11 +1,16 @@
-# The round before a rollback committed without scores (partly fixed)
+# The round before a rollback committed without scores (fixed)
 
 - **Found by:** a review of the promises, against P5.
-- **Cause:** A pending rollback committed the published round at once, even if members were about to evaluate it.
-- **Fix:** It waits for a first evaluation until 10 s after the publication, or `evaluation_timeout` if that is shorter.
-- **No complete fix exists:** Only members can measure a version. If none can load it, the servers must either commit the round
-  without scores, or never roll back. A late evaluation still revises the report.
-- **Cost:** A rollback within 10 s of a publication takes up to 10 s longer, or 20 s if another round has already closed.
-- **Test:** `test_rollback_waits_only_briefly_for_a_first_evaluation` in `tests/rounds/test_schedule.py` replaces a test that
-  required no wait. `test_rollback_completes_although_nobody_evaluates` shows the remaining case, and
-  `test_round_before_a_rollback_has_scores` in `tests/coordinator/test_broken_versions.py` is its expected failure.
+- **Cause:** A pending rollback or model replacement committed the published round, even if no member had evaluated it.
+- **First fix, incomplete:** The rollback waited up to 10 s for an evaluation. We concluded that no complete fix exists, because only members
+  can measure a version. That overlooked that P1 allows a round to end without committing.
+- **Fix:** The round is aborted (`rounds/aborts.py`). Its updates are rejected, and its version can be neither released nor restored.
+  A rollback to the latest version is refused until that has scores, since it would abort its own target. We first refused its release too,
+  which broke the documented release of a version before its evaluations arrive.
+- **A round that has already closed** would add its step to the rejected updates, and so would a rollback that `round reject` cancels.
+  Either restores the version before the aborted one instead. Aborting every descendant was not chosen: after a cancelled rollback,
+  no round would ever commit.
+- **A replacement** does not wait for scores, because it may correct a model that no member can load. Its file may derive from the aborted
+  version, but no update can be applied twice: the new model refuses every earlier base version.
+- **Cost:** The members' work on one round, which the rollback discards anyway.
+- **Tests:** `tests/coordinator/test_broken_versions.py`, and the check `P1.aborted` of `layerfair verify`.

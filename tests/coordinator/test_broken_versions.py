@@ -7,11 +7,11 @@ import pytest
 from support.backups import restore_cluster
 from support.cluster import start_cluster, wait_until
 from support.commands import run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.members import EVALUATION, perturb_weights
 from support.raw_api import RawApi
 
 from layerfair import Client, Evaluation
+from layerfair.protocol.receipts import ABORTED_ROUND_REASON
 
 FAILED_EVALUATION = Evaluation(math.nan, np.nan, 100)
 TIMEOUT_SECONDS = 30
@@ -71,33 +71,51 @@ def test_one_failing_member_neither_closes_a_round_nor_restores(clients):
 
 
 @pytest.mark.parametrize("has_closed_round", [False, True])
-def test_rollback_completes_although_nobody_evaluates(cluster, clients, has_closed_round):
+@pytest.mark.parametrize("command", ["rollback", "replace"])
+def test_round_that_nobody_scores_is_aborted(cluster, clients, tmp_path, command, has_closed_round):
+    kit, path = cluster.admin_kit, tmp_path / "good.safetensors"
+    run_command(kit, "cluster", "set", "evaluation_timeout=1")
     good = train_version(clients, clients[0].fetch_model())
-    broken = train_version(clients, good)
+    run_command(kit, "model", "export", "-o", path)
+    receipts = submit_updates(clients, good)
+    broken = clients[0].fetch_model(good.version, TIMEOUT_SECONDS)
     if has_closed_round:
         submit_updates(clients, good)
         wait_until(lambda: clients[0].get_status()["open_round"] == broken.version + 2)
-    run_command(cluster.admin_kit, "model", "rollback", good.version)
+    run_command(kit, "model", command, good.version if command == "rollback" else path)
     restored = clients[0].fetch_model(broken.version + has_closed_round, TIMEOUT_SECONDS)
-    assert restored.digest == good.digest
+    np.testing.assert_equal(dict(restored.weights), dict(good.weights))
 
+    for client, receipt in zip(clients, receipts, strict=True):
+        final = client.get_receipt(receipt.update_id)
+        assert (final.state, final.reason) == ("rejected", ABORTED_ROUND_REASON)
     report = clients[0].get_report(broken.version)
-    assert (report["update_count"], report["evaluation_count"]) == (3, 0)
+    assert report["is_aborted"]
+    assert not clients[0].get_report(good.version)["is_aborted"]
+    assert (report["update_count"], report["rejected_update_count"]) == (0, 3)
     assert (report["fairness_score"], report["headline"]) == (None, None)
-    assert "0 of 3 members evaluated" in run_command(cluster.admin_kit, "report", broken.version)
+    assert "0 of 3 members evaluated" in run_command(kit, "report", broken.version)
+    if has_closed_round:
+        assert clients[0].get_report(broken.version + 1)["digest"] == good.digest
+
     clients[0].submit_evaluation(broken, EVALUATION)
     revised = clients[0].get_report(broken.version)
-    assert (revised["revision"], revised["fairness_score"]) == (2, 1)
+    assert (revised["revision"], revised["fairness_score"], revised["is_aborted"]) == (2, 1, True)
+    for refused in ["release", "rollback"] if command == "rollback" else ["release"]:
+        assert "aborted" in run_command(kit, "model", refused, broken.version, expected_code=1)
+    assert train_version(clients, restored).digest != restored.digest
 
 
-@mark_known_issue("only members can score a version, and a rollback cannot wait without limit")
-def test_round_before_a_rollback_has_scores(cluster, clients):
-    good = train_version(clients, clients[0].fetch_model())
-    broken = train_version(clients, good)
-    run_command(cluster.admin_kit, "model", "rollback", good.version)
-    assert clients[0].fetch_model(broken.version, TIMEOUT_SECONDS).digest == good.digest
-    score = clients[0].get_report(broken.version)["fairness_score"]
-    check_promise(score is not None, "a committed round has no fairness score")
+def test_latest_version_is_restored_only_once_it_has_scores(cluster, clients):
+    latest = train_version(clients, clients[0].fetch_model())
+    clients[0].submit_evaluation(latest, FAILED_EVALUATION)
+    command = (cluster.admin_kit, "model", "rollback", latest.version)
+    assert "no member has scored" in run_command(*command, expected_code=1)
+    clients[1].submit_evaluation(latest, EVALUATION)
+    run_command(*command)
+    assert clients[0].fetch_model(latest.version, TIMEOUT_SECONDS).digest == latest.digest
+    report = clients[0].get_report(latest.version)
+    assert (report["is_aborted"], report["update_count"]) == (False, 3)
 
 
 def test_last_known_scores_are_never_of_a_discarded_version_or_model(cluster, clients, tmp_path):

@@ -104,9 +104,10 @@ def test_rejected_updates_are_marked(page, cluster):
 def test_pending_rollback_is_marked_before_and_after_its_publication(page, cluster, injector):
     member = connect_members(cluster)[0]
     assert member.put_update("unevaluated", member.fetch_model()).status == 200
-    member.fetch_model(1)
+    model = member.fetch_model(1)
     injector.arm("before_publish", "delay")
     run_command(cluster.admin_kit, "model", "rollback", 1)
+    member.put_evaluation(model)
     member.wait_for_report(2)
     check_event(page, cluster, 2, ["▽"], ["A rollback to version 1 is pending"])
     open_page(page, "overview")
@@ -115,6 +116,18 @@ def test_pending_rollback_is_marked_before_and_after_its_publication(page, clust
     expect(page.locator("#round")).to_have_value("3")
     assert list_chart_symbols(page) == ["▼", "▽"]
     assert "Committed early, because a rollback was pending" in read_tooltip(page, 2)
+
+
+def test_aborted_round_is_marked(page, cluster):
+    member = connect_members(cluster)[0]
+    assert member.put_update("unevaluated", member.fetch_model()).status == 200
+    member.fetch_model(1)
+    run_command(cluster.admin_kit, "model", "rollback", 1)
+    commit_requested_version(cluster, 3)
+    sign_in(page, cluster.servers[0].url, cluster.admin_kit)
+    expect(page.locator("#round")).to_have_value("3")
+    assert "□" in list_chart_symbols(page)
+    assert "Aborted, because no member had scored this version" in read_tooltip(page, 2)
 
 
 @pytest.mark.parametrize("restored_version", [0, 1, None])

@@ -222,9 +222,10 @@ def test_a_release_that_was_never_evaluated_gets_no_discarded_tensors(tmp_path):
 
 
 def roll_back(cluster, client, version):
-    latest_version = client.fetch_model().version
+    """Score the latest version first: an aborted round cannot be recovered by a later rollback."""
+    client.submit_evaluation(latest := client.fetch_model(), evaluate(create_model()))
     run_command(cluster.admin_kit, "model", "rollback", version)
-    return client.fetch_model(after_version=latest_version, timeout=60).version
+    return client.fetch_model(after_version=latest.version, timeout=60).version
 
 
 def publish_without_loop(client):

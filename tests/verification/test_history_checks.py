@@ -15,6 +15,7 @@ from support.history_editor import OTHER_DIGEST, HistoryEditor, wait_for_events
 from layerfair.client import Transport
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
+from layerfair.protocol.receipts import ABORTED_ROUND_REASON
 from layerfair.tensors.model_file import FROZEN_METADATA_KEY, map_weights, write_model
 from layerfair.verification import Event, Fault, Workload, check_history, load_history
 from layerfair.verification.gaps import measure_gaps
@@ -132,6 +133,20 @@ def lose_evaluation(editor):
     editor.edit_reports(remove_accuracies)
 
 
+def reject_applied_updates(editor):
+    def reject_updates(report):
+        rejected = [entry | {"reason": ABORTED_ROUND_REASON} for entry in report["updates"]]
+        report.update(updates=[], rejected_updates=rejected)
+
+    editor.edit_reports(reject_updates)
+
+
+def continue_aborted_round(editor):
+    reject_applied_updates(editor)
+    members = {member_id: {"accuracy": None} for member_id in editor.reports[5]["members"]}
+    editor.edit_reports(lambda report: report.update(is_aborted=True, members=members))
+
+
 def restore_version_within_chain(editor):
     version = editor.find_event("model", step_count=1).response["version"]
     editor.edit_reports(lambda report: report.update(restored_version=0), version)
@@ -216,6 +231,9 @@ ANOMALIES = [
     ),
     ("P5.unevaluated", commit_unreceived_version),
     ("P5.unevaluated", lose_evaluation),
+    ("P1.aborted", lambda e: e.edit_reports(lambda r: r.update(is_aborted=True))),
+    ("P1.aborted", reject_applied_updates),
+    ("P1.aborted", continue_aborted_round),
     (
         "P5.score",
         lambda e: e.edit_reports(lambda r: r["headline"]["all_members"].update(worst_decile=1)),
@@ -345,7 +363,7 @@ def test_versions_that_rollbacks_replace_unevaluated_are_no_violation(tmp_path, 
             download_slots.release(4)
         workload.wait_for_rounds(2)
     history = load_history(tmp_path / "history")
-    assert any(report["evaluation_count"] == 0 for report in history.final_reports.values())
+    assert any(report["is_aborted"] for report in history.final_reports.values())
     assert check_history(history).violations == []
 
 

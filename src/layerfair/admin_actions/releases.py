@@ -8,6 +8,7 @@ from layerfair.admin_actions.round_control import get_retained_version
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.aborts import refuse_aborted_version
 from layerfair.rounds.last_known import LastKnown, LastKnownByVersion
 from layerfair.rounds.records import Published, StoredEvaluation, get_record, get_revisions
 from layerfair.rounds.releases.records import CandidateResults, Release
@@ -41,6 +42,7 @@ def release_version(
             f"an administrator released version {version}",
         )
         retained = get_retained_version(snapshot, version)
+        refuse_aborted_version(retained)
         release = change.add_release(retained, evaluations, "administrator", reason, earlier_scores)
         comparison = Transaction(get_revisions(snapshot, version_key))
         return Change(change.build_transaction().merge(comparison), _describe_release(release))

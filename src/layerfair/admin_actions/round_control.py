@@ -10,6 +10,7 @@ from layerfair.config import parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.rounds import keys
+from layerfair.rounds.aborts import list_abort_check_ranges, refuse_abortable_version
 from layerfair.rounds.last_known import LastKnownByVersion
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
@@ -152,7 +153,7 @@ def request_rollback(version: int, last_known: LastKnownByVersion) -> Action:
     )
 
     def plan_change(snapshot: Snapshot) -> Change | None:
-        get_retained_version(snapshot, version)
+        retained = get_retained_version(snapshot, version)
         refuse_during_replacement(snapshot)
         if (pending_version := find_record(snapshot, keys.ROLLBACK, int)) is not None:
             raise RequestError(
@@ -167,6 +168,7 @@ def request_rollback(version: int, last_known: LastKnownByVersion) -> Action:
                 f"replaced. To return to it, run `layerfair model export {version}`, then "
                 "`layerfair model replace` with that file",
             )
+        refuse_abortable_version(snapshot, retained)
         details = {"version": version, "new_version": open_round.number}
         check_candidate_scores(snapshot, last_known)
         change = ReleaseChange(snapshot, time.time(), last_known)
@@ -177,4 +179,5 @@ def request_rollback(version: int, last_known: LastKnownByVersion) -> Action:
         )
         return Change(request.merge(change.build_transaction()), details)
 
-    return Action("model.rollback", version, [*compared_keys, *CHANGE_RANGES], plan_change)
+    ranges = [*compared_keys, *CHANGE_RANGES, *list_abort_check_ranges(version)]
+    return Action("model.rollback", version, ranges, plan_change)

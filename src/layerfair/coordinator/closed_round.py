@@ -15,6 +15,7 @@ from layerfair.aggregation.settings import Strategy
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Snapshot
 from layerfair.rounds import keys
+from layerfair.rounds.aborts import find_version_before_abort
 from layerfair.rounds.members import get_revoked_ids
 from layerfair.rounds.receipts import REJECTED_ROUND_REASON
 from layerfair.rounds.records import (
@@ -74,6 +75,10 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
             # Consecutive failures have only the stored updates in common.
             removal_reasons = dict.fromkeys(checkpoint.history, "") | removal_reasons
         record = replace(record, evaluations={}, restore_version=None, restore_release=None)
+    if previous.is_aborted and record.restore_version is None:
+        # This round closed before the request that caused the abort, or its rollback was cancelled.
+        versions = await term.metadata.read(keys.build_range(keys.VERSIONS))
+        record = replace(record, restore_version=find_version_before_abort(versions, previous))
     if state.releases.restore_round != number:  # An administrator may have cancelled it.
         record = replace(record, restore_release=None)
     if previous.direction and _is_lost(term, previous.direction):

@@ -3,6 +3,10 @@
 from dataclasses import dataclass
 from typing import Literal
 
+ABORTED_ROUND_REASON = (
+    "the round was aborted: no member scored its version before a rollback or model replacement"
+)
+
 
 @dataclass(frozen=True)
 class Receipt:

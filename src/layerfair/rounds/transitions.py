@@ -11,7 +11,9 @@ from dataclasses import replace
 from layerfair._support.serialization import encode_json
 from layerfair.aggregation.records import EvaluationSummary, ReleaseReference
 from layerfair.metadata import Range, Snapshot, Transaction
+from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.rounds import keys
+from layerfair.rounds.aborts import reject_applied_updates, should_abort_round
 from layerfair.rounds.keys import build_key, build_range
 from layerfair.rounds.last_known import (
     EarlierScores,
@@ -88,6 +90,7 @@ def freeze_inputs(state: RoundState, details: Snapshot, now: float) -> RoundReco
         round_settings={name: getattr(settings, name) for name in _REPORTED_SETTINGS},
         member_settings_digest=hashlib.sha256(member_settings).hexdigest()[:16],
         current_release=release,
+        primary_metric=resolve_metric_name(settings.primary_metric, settings.alert_rate),
         evaluations=summarize_evaluations(details, state.published.version),
         restore_version=state.rollback_version,
         restore_release=release if should_restore else None,
@@ -168,7 +171,8 @@ def list_version_records(published: Published) -> dict[str, bytes]:
 
 
 def list_commit_ranges(state: RoundState) -> list[Range]:
-    return [*list_score_ranges(state.published.version), build_range(keys.MEMBERS)]
+    versions = [build_range(keys.VERSIONS)] if state.has_pending_request else []
+    return [*list_score_ranges(state.published.version), build_range(keys.MEMBERS), *versions]
 
 
 def _find_last_evaluated_versions(
@@ -197,7 +201,7 @@ def commit_round(
     now: float,
     earlier: EarlierScores,
 ) -> Transaction:
-    """Commit the published round, with the inputs of its report's first revision (P5).
+    """Commit or abort the published round, with the inputs of its report's first revision (P5).
 
     `details` is a snapshot of `list_commit_ranges`.
     """
@@ -231,11 +235,17 @@ def commit_round(
         has_merged_scores=True,
         is_rollback_pending=state.has_pending_rollback,
         evaluation_counts=earlier.evaluation_counts,
-    )
-    return Transaction(
-        get_revisions(state_snapshot, keys.PUBLISHED, keys.COMMITTED),
-        puts={
-            keys.COMMITTED: encode_json(version),
-            round_key: encode_json(replace(record, commitment=commitment)),
+        revoked_scores={
+            key: earlier.last_known[key]
+            for key in sorted(earlier.last_known.keys() - set(enrolled_ids))
         },
+        is_aborted=should_abort_round(state, evaluations),
     )
+    record = replace(record, commitment=commitment)
+    transaction = Transaction(get_revisions(state_snapshot, keys.PUBLISHED, keys.COMMITTED))
+    if commitment.is_aborted:
+        record, transaction = reject_applied_updates(details, state, record)
+        # An evaluation since `details` may have allowed a release of this version, or a rollback.
+        transaction = transaction.merge(Transaction(get_revisions(state_snapshot, *STATE_KEYS)))
+    puts = {keys.COMMITTED: encode_json(version), round_key: encode_json(record)}
+    return transaction.merge(Transaction(puts=puts))

@@ -5,6 +5,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
+from layerfair.protocol.receipts import ABORTED_ROUND_REASON
 from layerfair.verification.history import Document, History, Violation
 from layerfair.verification.timeline import (
     Watermark,
@@ -24,6 +25,7 @@ _FROZEN_FIELDS = (
     "policy_version",
     "step_encoding",
     "layers",
+    "is_aborted",
 )
 MIN_COSINE = -1e-6
 _MAX_HISTORY_SHARE = 0.4 + 1e-9
@@ -82,6 +84,27 @@ def check_removed_members(history: History) -> Iterator[Violation]:
             yield Violation("P3.data_lost", f"round {round_number} continued without {member_ids}")
 
 
+def check_aborted_rounds(history: History) -> Iterator[Violation]:
+    """An aborted round had no scores and commits no update, and no round continues its version."""
+    reports = history.final_reports
+    restored_versions = {report["restored_version"] for report in reports.values()}
+    for report in list_distinct_reports(history):
+        number, member_ids = report["round_number"], list_aborted_member_ids(report)
+        if not report["is_aborted"]:
+            if member_ids:
+                yield Violation("P1.aborted", f"committed round {number} rejects {member_ids}")
+            continue
+        states = [entry.get("state") for entry in report["members"].values()]
+        if report["updates"] or states.count("evaluated") >= report["revision"]:
+            yield Violation("P1.aborted", f"round {number} was aborted with updates or scores")
+        successor = reports.get(number + 1)
+        is_continued = (
+            successor and successor["restored_version"] is None and not successor["is_replacement"]
+        )
+        if member_ids and (is_continued or number in restored_versions):
+            yield Violation("P1.aborted", f"training continued from the aborted round {number}")
+
+
 def check_report_statistics(history: History) -> Iterator[Violation]:
     for report in list_distinct_reports(history):
         name = f"round {report['round_number']} revision {report['revision']}"
@@ -96,7 +119,7 @@ def check_report_statistics(history: History) -> Iterator[Violation]:
             )
             if actual != expected and not is_close:
                 yield Violation("P5.score", f"{name} has {field}={actual}; {expected=}")
-        if not get_evaluated_members(report) and not precedes_rollback(history, report["version"]):
+        if not get_evaluated_members(report) and not report["is_aborted"]:
             yield Violation("P5.unevaluated", f"{name} was committed without an evaluation")
         max_outlier_count = min(
             max(1, _MAX_OUTLIER_SHARE * len(report["members"])),
@@ -157,16 +180,10 @@ def compute_worst_decile(accuracies: list[float]) -> float:
     return statistics.fmean(sorted(accuracies)[: math.ceil(len(accuracies) / 10)])
 
 
-def precedes_rollback(history: History, version: int) -> bool:
-    """Return whether a rollback or replacement may have been pending when `version` committed.
-
-    Either closes the open round, and one round may be closed between that and `version`.
-    """
-    reports = [history.final_reports.get(version + distance) for distance in (1, 2)]
-    return any(
-        report and (report["restore_version"] is not None or report.get("is_replacement"))
-        for report in reports
-    )
+def list_aborted_member_ids(report: Document) -> set[str]:
+    """Return the members whose updates were applied to the version, and then rejected."""
+    entries = report["rejected_updates"]
+    return {entry["member_id"] for entry in entries if entry.get("reason") == ABORTED_ROUND_REASON}
 
 
 def list_distinct_reports(history: History) -> list[Document]:

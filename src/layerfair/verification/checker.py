@@ -42,6 +42,7 @@ _CHECKS = (
     check_versions.check_isolated_servers,
     check_reports.check_report_permanence,
     check_reports.check_removed_members,
+    check_reports.check_aborted_rounds,
     check_reports.check_report_statistics,
     check_evaluations.check_evaluation_responses,
     check_evaluations.check_reported_evaluations,

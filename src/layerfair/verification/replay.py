@@ -18,7 +18,7 @@ from layerfair.in_process import AggregationResult, Encodings, FairAggregator, M
 from layerfair.protocol.encodings import BIT_COUNTS
 from layerfair.protocol.evaluation import Evaluation
 from layerfair.tensors import ModelSchema, Weights
-from layerfair.verification.check_reports import precedes_rollback
+from layerfair.verification.check_reports import list_aborted_member_ids
 from layerfair.verification.history import Document, History, ReceivedModel, Violation
 from layerfair.verification.steps import bound_rounding_errors, join_tensors, measure_step_error
 from layerfair.verification.updates import UpdateTrace, build_update_traces, get_entry_key
@@ -63,8 +63,9 @@ def replay_rounds(history: History) -> ReplayResult:
         return model
 
     def is_skipped(version: int) -> bool:
-        """Return whether a rollback replaced `version` before any member downloaded it."""
-        return precedes_rollback(history, version) and find_model(version) is None
+        """Return whether the round of `version` was aborted before any member downloaded it."""
+        report = history.final_reports.get(version)
+        return bool(report and report["is_aborted"]) and find_model(version) is None
 
     # The regression guard's good version is retained at any age.
     restored_versions = {report["restored_version"] for report in history.final_reports.values()}
@@ -180,6 +181,7 @@ def _replay_round(
         is_direction_dropped=report.get("is_direction_dropped", False),
     )
     rejected_ids = {entry["member_id"] for entry in report["rejected_updates"]}
+    rejected_ids -= list_aborted_member_ids(report)
     if set(result.rejections) != rejected_ids:
         raise _ReplayError(
             "replay.rejections",

@@ -37,6 +37,8 @@ class Release:
     """Whether its candidate was `version` itself, or an average that `is_single_version`."""
     is_restored_rollback: Annotated[bool, Field(exclude_if=not_)] = False
     """Whether its origin was "rollback" before the restore of a backup renumbered it."""
+    is_aborted: Annotated[bool, Field(exclude_if=not_)] = False
+    """As in `Published`, of `version`. Training never returns to such a release."""
 
     @property
     def is_from_rollback(self) -> bool:

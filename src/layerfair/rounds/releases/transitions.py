@@ -209,6 +209,7 @@ class ReleaseChange:
                 release,
                 candidate_number=source.candidate_number,
                 is_restored_rollback=origin == "backup" and source.is_from_rollback,
+                is_aborted=source.is_aborted,
             )
         missing_ids = _list_missing_ids(self.snapshot, evaluations)
         results = ReleaseResults(
@@ -348,7 +349,8 @@ def _apply_decision(
 ) -> None:
     change.close_candidate(decision.outcome, decision.reason)
     is_automatic = state.settings.release_approval == "automatic"
-    restore_round = state.open_round.number if is_automatic and state.base_release else None
+    can_restore = is_automatic and state.base_release and not state.base_release.is_aborted
+    restore_round = state.open_round.number if can_restore else None
     change.apply_event(
         CandidateDecided(
             decision, decision_state, candidate.version, state.published.version, restore_round

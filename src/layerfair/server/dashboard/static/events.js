@@ -7,6 +7,7 @@ import { sortNumbers } from "./statistics.js";
 export const EVENT_KINDS = {
   restore: { label: "Restore", color: "red", symbol: "▼" },
   pending: { label: "Rollback pending", color: "red", symbol: "▽" },
+  abort: { label: "Round aborted", color: "red", symbol: "□" },
   replacement: { label: "Model replaced", color: "purple", symbol: "■" },
   members: { label: "Members revoked or added", color: "blue", symbol: "●" },
   settings: { label: "Setting changed", color: "gray", symbol: "▲" },
@@ -55,7 +56,12 @@ function describeEvents(previous, summary) {
   const rejectedCount = summary.rejected_update_count;
   return {
     restore: [describeRestore(summary)],
-    pending: [summary.is_rollback_pending && "Committed early, because a rollback was pending"],
+    pending: [
+      summary.is_rollback_pending &&
+        !summary.is_aborted &&
+        "Committed early, because a rollback was pending",
+    ],
+    abort: [summary.is_aborted && "Aborted, because no member had scored this version"],
     replacement: [summary.is_replacement && "An administrator replaced the model"],
     members: previous ? describeMemberChanges(previous, summary) : [],
     settings: previous ? describeSettingChanges(previous, summary) : [],
