@@ -1,6 +1,7 @@
 """Unsupported, incompatible and failing etcd executables."""
 
 import asyncio
+import io
 import shutil
 from contextlib import nullcontext
 from pathlib import Path
@@ -21,7 +22,13 @@ from typer.testing import CliRunner
 from layerfair.cli.main import app
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor import etcd_process
-from layerfair.supervisor.etcd_versions import PeerVersions, check_cluster_version, parse_version
+from layerfair.supervisor.etcd_versions import (
+    PeerVersions,
+    check_cluster_version,
+    parse_version,
+    save_disk_version,
+)
+from layerfair.supervisor.file_scrub import find_damaged_file
 from layerfair.supervisor.peers import Peers
 
 RUN_ETCD = f'exec "{shutil.which("etcd")}" "$@"'
@@ -49,6 +56,7 @@ def run_check(server):
     [
         ("echo etcd Version: 3.3.25", r"is etcd 3\.3\.25; expected"),
         ("echo etcd Version: 3.5.5", r"is etcd 3\.5\.5; expected"),
+        ("echo etcd Version: 3.7.3", r"is etcd 3\.7\.3; expected"),
         ("echo etcd Version: 4.0.0", r"is etcd 4\.0\.0; expected"),
         ("echo GLIBC_2.38 not found; exit 1", "GLIBC_2.38 not found"),
         (
@@ -68,7 +76,7 @@ def test_check_refuses_an_unusable_executable(tmp_path, script_path, commands, m
 
 def test_etcd_3_7_gets_no_experimental_flag(tmp_path, script_path):
     write_script(
-        script_path, 'case "$*" in *--experimental-*) exit 2; esac; echo etcd Version: 3.7.0'
+        script_path, 'case "$*" in *--experimental-*) exit 2; esac; echo etcd Version: 3.7.4'
     )
     cluster = create_metadata_cluster(tmp_path, 3, etcd_executable=str(script_path))
     cluster.close()
@@ -140,7 +148,7 @@ async def test_rolling_upgrade_works_and_an_older_version_is_then_refused(
 
 @requires_newer_etcd
 @pytest.mark.skipif(not shutil.which(LATEST_ETCD), reason=f"{LATEST_ETCD} is not on PATH")
-async def test_etcd_3_6_is_refused_until_every_server_runs_3_5_26(
+async def test_etcd_3_6_is_refused_until_every_server_runs_3_5_32(
     start_metadata_cluster, script_path
 ):
     """The 3.5 releases are real. Debian has no 3.6, so a script reports that version."""
@@ -156,22 +164,24 @@ async def test_etcd_3_6_is_refused_until_every_server_runs_3_5_26(
     assert (await read_membership(a)).members == members
 
     write_script(script_path, run_latest)
-    if etcd_process.check_etcd(c.config) >= (3, 6):
+    if (latest_version := etcd_process.check_etcd(c.config)) >= (3, 6):
         pytest.skip(f"{LATEST_ETCD} is no longer a 3.5 release")
     for server in (c, b, a):
         server.stop()
         await start_servers([server])
     write_script(script_path, report_3_6)
-    assert "valid" in await asyncio.to_thread(run_check, c)
+    is_too_old = latest_version < (3, 5, 32)
+    with pytest.raises(ConfigurationError, match="last ran") if is_too_old else nullcontext():
+        assert "valid" in await asyncio.to_thread(run_check, c)
 
 
 @pytest.mark.parametrize(
     ("version", "disk_version", "cluster_version", "peer_versions", "message"),
     [
-        ("3.6.18", "3.5.30", "3.5.0", ["3.5.26", "3.5.30"], None),
-        ("3.6.18", "3.5.30", "3.5.0", ["3.5.25", "3.6.18"], "a runs 3.5.25"),
-        ("3.6.18", "3.5.30", "3.5.0", ["3.5.30", ""], "b does not answer"),
-        ("3.6.18", "3.5.30", "3.5.0", ["3.6.18", ""], None),
+        ("3.6.18", "3.5.32", "3.5.0", ["3.5.32", "3.5.37"], None),
+        ("3.6.18", "3.5.32", "3.5.0", ["3.5.31", "3.6.18"], "a runs 3.5.31"),
+        ("3.6.18", "3.5.32", "3.5.0", ["3.5.32", ""], "b does not answer"),
+        ("3.6.18", "3.5.32", "3.5.0", ["3.6.18", ""], None),
         ("3.6.18", "3.6.17", "3.5.0", ["3.5.30", ""], None),
         ("3.6.18", "3.5.16", "", ["", ""], "this server last ran 3.5.16"),
         ("3.6.18", "", "", ["", ""], None),
@@ -211,3 +221,27 @@ async def test_crash_while_loading_the_raft_log_rejoins(
     else:
         await asyncio.to_thread(wait_until, lambda: c.log_path.read_text().count("etcd exited") > 3)
     assert (await read_member_id(c, through=a) != member_id) == is_damage
+
+
+@pytest.mark.parametrize(
+    ("error", "is_damage"),
+    [
+        ("proto: cannot parse invalid wire-format data", True),
+        ("proto:\N{NO-BREAK SPACE}cannot parse invalid wire-format data", True),
+        ("wal: max entry size limit exceeded", True),
+        ("unexpected EOF: [wal] max entry size limit exceeded when reading", True),
+        ("bind: address already in use", False),
+    ],
+)
+def test_classification_of_fatal_errors(error, is_damage):
+    line = f'{{"level":"fatal","msg":"discovery failed","error":"{error}"}}\n'
+    etcd_process._forward_output(io.BytesIO(line.encode()), etcd := etcd_process.EtcdProcess(None))
+    assert etcd.has_reported_damage == is_damage
+
+
+async def test_damaged_snapshot_file_matters_only_before_3_7(start_metadata_cluster):
+    config = (await start_metadata_cluster(2)).servers[0].config
+    etcd_process.get_database_path(config).with_name("1-1.snap").write_bytes(b"damaged")
+    assert await find_damaged_file(config, 0) == "1-1.snap is damaged"
+    save_disk_version(config, parse_version("3.7.4"))
+    assert await find_damaged_file(config, 0) is None

@@ -3,16 +3,28 @@
 import asyncio
 import re
 from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 from support.cluster import wait_until
 from support.etcd_versions import parametrize_etcd
-from support.metadata_cluster import connect, read_value, retry_until, start_servers, write_value
+from support.metadata_cluster import (
+    connect,
+    connect_to_member,
+    create_snapshots,
+    read_member_id,
+    read_value,
+    retry_until,
+    start_servers,
+    write_value,
+)
 
 from layerfair.config import CONFIG_FILE_NAME
 from layerfair.errors import UnavailableError
 from layerfair.metadata import Range, Transaction
 from layerfair.metadata.gateway import QuotaExceededError
+from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.quota import QuotaMaintainer
 
 QUOTA_BYTES = 8 * 2**20
 VALUE = bytes(2**17)
@@ -76,3 +88,34 @@ async def test_live_data_at_the_quota_is_reported_and_stays_readable(
         await restart_with_quota(servers, QUOTA_BYTES)
         await retry_until(lambda: store.commit(Transaction(puts={"version": b"2"})))
         assert await store.list_alarms() == []
+
+
+@parametrize_etcd
+async def test_defragmentation_that_overlaps_a_snapshot_serves_no_old_value(
+    start_metadata_cluster, etcd_executable, monkeypatch
+):
+    """The test renames the defragmented file over a later one, as etcd does in that race."""
+
+    async def call_and_store_snapshot(path, *arguments):
+        reply = await call(path, *arguments)
+        if path == "maintenance/status":
+            return reply | {"dbSize": QUOTA_BYTES}
+        if path == "maintenance/defragment":
+            defragmented_path.write_bytes(database_path.read_bytes())
+            await write_value(a, b"2")
+            await create_snapshots([c])
+        return reply
+
+    a, _, c = (await start_metadata_cluster(3, etcd_executable=etcd_executable)).servers
+    database_path, defragmented_path = get_database_path(c.config), c.data_directory / "db.tmp"
+    member_id = await read_member_id(c)
+    async with connect_to_member(c) as store:
+        call = store.gateway.call
+        monkeypatch.setattr(store.gateway, "call", call_and_store_snapshot)
+        maintainer = QuotaMaintainer(store, replace(c.config, etcd_quota_bytes=QUOTA_BYTES))
+        await asyncio.wait_for(maintainer.run(), 120)  # Its return makes a supervisor stop etcd.
+    c.stop()
+    defragmented_path.rename(database_path)
+    c.start()
+    assert await read_value(c) == b"2"
+    assert await read_member_id(c) != member_id

@@ -53,7 +53,8 @@ MIN_COMMIT_OPERATIONS_PER_SECOND = 1000
 _NO_OP_DELETE: Json = {"key": "/w=="}
 _NO_OP_OPERATION: Json = {"request_delete_range": _NO_OP_DELETE}
 _NO_OP_RANGE: Json = {"key": "/w==", "serializable": True}
-# etcd's quota overlooks nested puts. It counts this one, in a branch that is never taken.
+# Before 3.5.33, 3.6.14 and 3.7.1, etcd's quota overlooks nested puts. It counts this one, in a
+# branch that is never taken.
 _QUOTA_PUT: Json = {"request_put": {"key": "/w=="}}
 
 

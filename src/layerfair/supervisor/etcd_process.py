@@ -60,10 +60,12 @@ _FIXED_FLAGS = {
 # Messages of etcd that show damaged contents of its files. Any other failure, such as a bad flag,
 # a used port or a denied permission, says nothing about them (journal/etcd-failures.md).
 _DAMAGE_PATTERN = re.compile(
-    rb"crc mismatch|wal: (max entry size|file not found|snapshot (not found|mismatch)|conflicting)"
+    rb"crc mismatch|wal: (file not found|snapshot (not found|mismatch)|conflicting)"
+    rb"|max entry size limit exceeded"
     rb"|wal: slice bounds|failed to (read WAL, cannot be repaired|repair WAL)|cannot use none as id"
     rb"|raft log corrupted|state\.commit \d+ is out of range|failed to find database snapshot file"
-    rb'|"(fatal|panic)".*(failed to unmarshal|"proto: |"unexpected EOF")'
+    # After the colon, some builds of 3.7 print a no-break space.
+    rb'|"(fatal|panic)".*(failed to unmarshal|"proto:|"unexpected EOF")'
     rb"|failed to open database.*(invalid database|version mismatch|checksum error|size too small)"
     rb"|^panic: freepages: |range failed to find revision pair"
     rb"|read \S+/member/\S+: (input/output error|bad message|structure needs cleaning)"
@@ -90,7 +92,7 @@ def find_etcd(executable: str) -> str:
         return path
     raise ConfigurationError(
         f"a deployment of several servers needs etcd 3.4 or later, and {executable!r} was not "
-        "found. Install it (`apt install etcd-server`, or `conda install -c conda-forge etcd`), "
+        "found. Install the latest 3.5 release from https://github.com/etcd-io/etcd/releases, "
         "or set etcd_executable"
     )
 
@@ -101,6 +103,11 @@ def get_etcd_directory(config: ServerConfig) -> Path:
 
 def get_database_path(config: ServerConfig) -> Path:
     return get_etcd_directory(config) / "member/snap/db"
+
+
+def list_snapshot_paths(config: ServerConfig) -> list[Path]:
+    """Oldest first. etcd writes such a file before it applies a snapshot that it has received."""
+    return sorted(get_etcd_directory(config).glob("member/snap/*.snap"))
 
 
 def has_raft_log(config: ServerConfig) -> bool:

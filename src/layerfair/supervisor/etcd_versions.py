@@ -25,9 +25,8 @@ class PeerVersions(NamedTuple):
     cluster: EtcdVersion | None
 
 
-# By minor version, the patch release from which etcd supports an upgrade to it. Before 3.5.26,
-# promoted learners can remain learners in the database from which 3.6 reads the membership.
-_UPGRADE_PREREQUISITES = {(3, 6): EtcdVersion(3, 5, 26), (3, 7): EtcdVersion(3, 6, 11)}
+# By minor version, the patch release from which etcd supports an upgrade to it.
+_UPGRADE_PREREQUISITES = {(3, 6): EtcdVersion(3, 5, 32), (3, 7): EtcdVersion(3, 6, 11)}
 
 
 def parse_version(text: str) -> EtcdVersion | None:
@@ -38,10 +37,12 @@ def parse_version(text: str) -> EtcdVersion | None:
 
 def check_supported_version(executable: str, version: EtcdVersion) -> None:
     # In 3.5.0 to 3.5.5 a crash can leave a member with other data than its peers.
-    if not ((3, 4) <= version < (3, 5) or (3, 5, 6) <= version < (3, 8)):
+    # 3.7.0 to 3.7.3 panic when they replay an entry of the Raft log that 3.5 wrote.
+    ranges = [((3, 4, 0), (3, 5)), ((3, 5, 6), (3, 7)), ((3, 7, 4), (3, 8))]
+    if not any(start <= version < stop for start, stop in ranges):
         raise ConfigurationError(
-            f"{executable} is etcd {version}; expected 3.4, or 3.5.6 to 3.7. "
-            "Install such a version, or set etcd_executable"
+            f"{executable} is etcd {version}; expected 3.4, 3.5 from 3.5.6, 3.6, or 3.7 from "
+            "3.7.4. Install such a version, or set etcd_executable"
         )
 
 

@@ -3,14 +3,20 @@
 import asyncio
 import logging
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
-from layerfair._support.files import replace_file
+from layerfair._support.files import replace_file, sync_path
 from layerfair.config import ServerConfig
 from layerfair.errors import ConfigurationError
 from layerfair.supervisor.bolt_file import find_structural_damage, is_database_truncated
-from layerfair.supervisor.etcd_process import get_database_path, get_etcd_directory
+from layerfair.supervisor.etcd_process import (
+    get_database_path,
+    get_etcd_directory,
+    list_snapshot_paths,
+)
+from layerfair.supervisor.etcd_versions import read_disk_version
 from layerfair.supervisor.raft_log import is_snapshot_intact, read_log_end
 
 _CHUNK_BYTES = 2**20
@@ -90,6 +96,9 @@ class DatabaseCheck:
     async def check_file(self) -> bool:
         """Return whether the file is malformed."""
         inode = self._read_inode()
+        if inode != self._checked_inode:  # Most releases do not sync the rename of a snapshot.
+            with suppress(OSError):
+                await asyncio.to_thread(sync_path, self._path.parent)
         damage = await asyncio.to_thread(find_database_damage, self._config)
         if not self._path.exists():  # etcd opens it by name for each snapshot that it sends.
             damage = _DELETED_DATABASE
@@ -108,8 +117,9 @@ async def find_damaged_file(config: ServerConfig, log_index: int) -> str | None:
         last_index = (await read_log_end(directory, _read_whole_file)).last_index
         if last_index < log_index:
             return f"the Raft log is damaged after entry {last_index} of {log_index}"
+        is_snapshot_loaded = (read_disk_version(config) or (3, 4)) < (3, 7)
         # etcd does not create a snapshot file atomically, so the newest may be incomplete.
-        for path in sorted(directory.glob("member/snap/*.snap"))[-1:]:
+        for path in list_snapshot_paths(config)[-1:] if is_snapshot_loaded else ():
             for _ in range(_MIN_MISMATCH_COUNT):
                 if is_snapshot_intact(await asyncio.to_thread(_read_whole_file, path)):
                     break

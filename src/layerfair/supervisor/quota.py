@@ -1,16 +1,17 @@
 """Ends etcd's NOSPACE alarm, under which every put fails until the alarm is deactivated."""
 
+import asyncio
 import logging
 import shutil
 from contextlib import suppress
-from typing import NoReturn
 
 from layerfair._support.concurrency import sleep_until_tick
+from layerfair._support.files import sync_path
 from layerfair.config import ServerConfig
 from layerfair.errors import UnavailableError
 from layerfair.metadata.etcd import EtcdStore, parse_alarms
 from layerfair.metadata.gateway import QuotaExceededError
-from layerfair.supervisor.etcd_process import get_database_path
+from layerfair.supervisor.etcd_process import get_database_path, list_snapshot_paths
 from layerfair.supervisor.waiting import WaitLog
 
 CHECK_INTERVAL_SECONDS = 2.0
@@ -41,14 +42,38 @@ async def _deactivate_alarms(store: EtcdStore) -> None:
             await store.gateway.call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
 
 
+class UncertainDefragmentationError(Exception):
+    """The database file may be older than the one that etcd has open."""
+
+
+async def defragment_database(store: EtcdStore, config: ServerConfig) -> None:
+    """Defragment durably, or raise UncertainDefragmentationError, after which etcd must restart.
+
+    Before 3.4.38, 3.5.23 and 3.6.5, the defragmented file can overwrite a snapshot that is applied
+    meanwhile. A starting etcd refuses that file, so the server rejoins (journal/etcd-defects.md).
+    """
+    snapshot_paths = list_snapshot_paths(config)
+    await store.read()  # The member has then applied those snapshots, and has caught up.
+    try:
+        await store.gateway.call("maintenance/defragment", {}, MAINTENANCE_TIMEOUT_SECONDS)
+        # Before 3.5.37, 3.6.18 and 3.7.5, etcd does not sync its rename of the new file.
+        await asyncio.to_thread(sync_path, get_database_path(config).parent)
+    except (UnavailableError, OSError) as error:
+        raise UncertainDefragmentationError(f"a defragmentation failed: {error}") from error
+    if list_snapshot_paths(config)[-1:] != snapshot_paths[-1:]:
+        raise UncertainDefragmentationError("it stored a snapshot during a defragmentation")
+
+
 class QuotaMaintainer:
     def __init__(self, store: EtcdStore, config: ServerConfig) -> None:
         self._store = store
+        self._config = config
         self._quota_bytes = config.etcd_quota_bytes
         self._database_directory = get_database_path(config).parent
         self._has_defragmented = False  # During the current alarm.
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        """Return if etcd must be restarted."""
         wait_log = WaitLog("reclaim space in etcd's database")
         while True:
             await sleep_until_tick(CHECK_INTERVAL_SECONDS)
@@ -61,6 +86,9 @@ class QuotaMaintainer:
                 continue
             try:
                 await self._reclaim_space(has_alarm)
+            except UncertainDefragmentationError as error:
+                logger.warning("etcd will be restarted to check its files, because %s", error)
+                return
             except (UnavailableError, OSError) as error:
                 wait_log.report(error)
 
@@ -84,7 +112,7 @@ class QuotaMaintainer:
                     f"free; free some, or raise etcd_quota_bytes, which is {quota_bytes}"
                 )
             logger.warning("defragmenting etcd's database of %d bytes", file_bytes)
-            await store.gateway.call("maintenance/defragment", {}, MAINTENANCE_TIMEOUT_SECONDS)
+            await defragment_database(store, self._config)
             self._has_defragmented = True
             file_bytes, _ = await _read_sizes(store)
         if not has_alarm:
