@@ -34,3 +34,10 @@ def test_workers_restart_after_a_cleanup_of_temporary_files(tmp_path, monkeypatc
                 worker.kill()
             assert connect_members(cluster)[0].complete_round().version == 1
             assert directory.stat().st_mode & 0o777 == 0o700
+
+
+def test_server_starts_with_a_long_temporary_directory(tmp_path, monkeypatch):
+    (directory := tmp_path / ("é" * 55)).mkdir()
+    monkeypatch.setenv("TMPDIR", str(directory))
+    with start_cluster(directory / "cluster", round_seconds=0.05) as cluster:
+        assert connect_members(cluster)[0].complete_round().version == 1

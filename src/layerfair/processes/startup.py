@@ -33,6 +33,8 @@ _PR_SET_DUMPABLE = 4
 _SERVER_MODULE = "layerfair.server.main"
 _HEAP_TRIM_INTERVAL_SECONDS = 10.0
 _LOCK_FILE_NAME = "layerfair.lock"
+# A socket's path has at most 107 bytes, and multiprocessing appends this much.
+_MAX_TEMPORARY_DIRECTORY_BYTES = 107 - len("/pymp-12345678/listener-12345678")
 
 
 class _JsonFormatter(logging.Formatter):
@@ -135,11 +137,23 @@ def restore_temporary_directory() -> None:
         _delete_abandoned_directories()
 
 
+def _create_socket_directory() -> None:
+    """Use /dev/shm, which a server needs anyway, if TMPDIR is too long for a socket's path."""
+    directory = tempfile.gettempdir()
+    if len(os.fsencode(directory)) > _MAX_TEMPORARY_DIRECTORY_BYTES:
+        tempfile.tempdir = "/dev/shm"
+    try:
+        util.get_temp_dir()
+    finally:
+        tempfile.tempdir = directory
+
+
 def start_fork_server(*module_names: str) -> None:
     """Start the fork server early, so that its imports overlap with the caller's.
 
     Workers also share the memory of `module_names`.
     """
+    _create_socket_directory()
     get_process_context().set_forkserver_preload([_SERVER_MODULE, *module_names])
     forkserver.ensure_running()
     with suppress(OSError):  # The disk may be full.
