@@ -18,11 +18,13 @@ import signal
 import sys
 import tempfile
 import threading
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import asdict, fields
 from pathlib import Path
 
+import psutil
 from round_support import monitor, probes
 from round_support.arguments import build_parser
 from round_support.errors import BenchmarkError
@@ -34,6 +36,7 @@ from round_support.verification import verify_run
 from round_support.workload import Workload
 
 from layerfair import LayerfairError
+from layerfair._support.stop_signals import catch_signals
 from layerfair.cluster.local import LocalCluster
 from layerfair.config import RoundSettings
 from layerfair.tensors.model_file import write_model
@@ -49,11 +52,33 @@ def build_load_options(arguments: argparse.Namespace, **values: object) -> LoadO
     return LoadOptions(**{name: getattr(arguments, name) for name in names} | values)
 
 
+@contextmanager
+def repeat_after_signal(action: Callable[[], None]) -> Iterator[None]:
+    """After SIGTERM or SIGINT, call `action` from a thread until the block ends."""
+    has_ended = threading.Event()
+
+    def watch_flag() -> None:
+        while not has_ended.wait(0.1):
+            if stop_flag.signal_number:
+                action()
+
+    with catch_signals(signal.SIGTERM, signal.SIGINT) as stop_flag:
+        threading.Thread(target=watch_flag, daemon=True).start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+
+
+def kill_children() -> None:
+    for child in psutil.Process().children(recursive=True):
+        with suppress(psutil.Error):
+            child.kill()
+
+
 def monitor_servers(arguments: argparse.Namespace, group_ids: dict[str, int]) -> None:
     """Run until SIGTERM or SIGINT, or until the servers have exited."""
     stop_event, path = threading.Event(), arguments.monitor_path
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: stop_event.set())
     create_output(path)
     if arguments.kill_round:
         plan = monitor.KillPlan(
@@ -67,7 +92,7 @@ def monitor_servers(arguments: argparse.Namespace, group_ids: dict[str, int]) ->
         threading.Thread(
             target=monitor.kill_at_close, args=(plan, group_ids, path), daemon=True
         ).start()
-    with ThreadPoolExecutor(len(group_ids)) as executor:
+    with repeat_after_signal(stop_event.set), ThreadPoolExecutor(len(group_ids)) as executor:
         list(executor.map(lambda s: monitor.sample_usage(*s, path, stop_event), group_ids.items()))
 
 
@@ -166,11 +191,13 @@ def run_shard(arguments: argparse.Namespace) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     match arguments.command:
         case "local":
-            run_local(arguments)
+            with repeat_after_signal(kill_children):  # The run then fails, and deletes its files.
+                run_local(arguments)
         case "model":
             write_model(build_workload(arguments).generate_initial_weights(), arguments.output)
         case "members":
-            run_shard(arguments)
+            with repeat_after_signal(kill_children):
+                run_shard(arguments)
         case "monitor":
             monitor.check_group_leader(arguments.pid)
             if arguments.kill_round and not arguments.admin_kit:
@@ -195,8 +222,6 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    # Exiting through an exception stops the servers and member processes.
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("error: received SIGTERM"))
     try:
         run_command(build_parser(__doc__).parse_args())
     except (BenchmarkError, LayerfairError, OSError) as error:

@@ -12,6 +12,17 @@ from support.cluster import create_small_weights, wait_until
 from layerfair import Client
 from layerfair.tensors.model_file import write_model
 
+SIGNAL_INSIDE_POLL = """
+import os, signal, sys
+from layerfair.cli.main import main
+def send_signal(frame, event, function):
+    if event == "c_return" and frame.f_code.co_name == "_internal_poll":
+        sys.setprofile(None)  # Popen.poll has just acquired its lock.
+        os.kill(os.getpid(), signal.SIGTERM)
+sys.setprofile(send_signal)
+main()
+"""
+
 
 def list_group(group_id):
     processes = []
@@ -59,3 +70,9 @@ def test_command_runs_stops_and_resumes(tmp_path, stop_signal):
         assert [s["command"] for s in second["servers"]] == [s["command"] for s in first["servers"]]
         with Client(second["member_kits"]["member-002"]) as client:
             assert client.fetch_model().digest == digest
+
+
+def test_signal_inside_a_poll_of_a_server_stops_the_command(tmp_path):
+    write_model(create_small_weights(), tmp_path / "initial.safetensors")
+    command = [sys.executable, "-c", SIGNAL_INSIDE_POLL, "local-cluster", "--directory=D"]
+    subprocess.run([*command, "--model=initial.safetensors"], cwd=tmp_path, check=True, timeout=120)

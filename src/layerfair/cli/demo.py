@@ -2,10 +2,11 @@
 
 import os
 import signal
-import sys
 from typing import Annotated
 
 import typer
+
+from layerfair._support.stop_signals import catch_signals
 
 
 def start_demo(
@@ -21,8 +22,7 @@ def start_demo(
     """Train on real local servers, and compare fair aggregation with plain averaging."""
     from layerfair.demo.runner import run_demo
 
-    # The servers have their own process groups, so only an orderly exit stops them.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     os.environ["no_proxy"] = "*"  # All servers are on this machine.
-    run_demo(servers, rounds, seed)
+    # The servers have their own process groups, so only an orderly exit stops them.
+    with catch_signals(signal.SIGINT, signal.SIGTERM, signal.SIGHUP) as stop_flag:
+        run_demo(servers, rounds, seed, stop_flag.exit_if_set)

@@ -9,29 +9,20 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
+from layerfair._support.stop_signals import StopFlag, catch_signals
 from layerfair.cli import provisioning_options as options
 from layerfair.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from layerfair.cluster.local import LocalCluster
 
-# By name, because Windows imports this module too and has no SIGHUP.
-_STOP_SIGNALS = [item for item in signal.Signals if item.name in ("SIGINT", "SIGTERM", "SIGHUP")]
 POLL_INTERVAL_SECONDS = 0.1
 
 
-def _exit_on_signal(*_: object) -> NoReturn:
-    for signal_number in _STOP_SIGNALS:  # A second signal must not interrupt the shutdown.
-        signal.signal(signal_number, signal.SIG_IGN)
-    raise SystemExit(0)
-
-
-def _run_until_signal(cluster: "LocalCluster") -> NoReturn:
+def _run_until_signal(cluster: "LocalCluster", stop_flag: StopFlag) -> NoReturn:
     from layerfair._support.files import replace_file
 
-    for signal_number in _STOP_SIGNALS:
-        if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
-            signal.signal(signal_number, _exit_on_signal)
+    cluster.on_wait = lambda: stop_flag.exit_if_set(0)
     description_path = cluster.directory / "cluster.json"
     description_path.unlink(missing_ok=True)
     with cluster:
@@ -43,6 +34,7 @@ def _run_until_signal(cluster: "LocalCluster") -> NoReturn:
         running = list(cluster.servers)
         while True:
             time.sleep(POLL_INTERVAL_SECONDS)
+            stop_flag.exit_if_set(0)
             for server in [server for server in running if not server.is_running()]:
                 running.remove(server)
                 server.kill()  # Once the process group is empty, its ID may be reused.
@@ -77,6 +69,7 @@ def run_local_cluster(
     """Provision a deployment and run all of its servers on this machine."""
     from layerfair.cluster.local import LocalCluster
     from layerfair.cluster.provisioning import Deployment
+    from layerfair.supervisor.activation import has_metadata
 
     rounds = options.parse_round_settings(
         round_seconds=round_seconds,
@@ -101,6 +94,11 @@ def run_local_cluster(
             f"Resuming the cluster in {directory} with its own model, members and settings. "
             "Change them with `layerfair member` and `layerfair cluster set`."
         )
+        if not any(has_metadata(server.config) for server in cluster.servers):
+            typer.echo(
+                "No server has data. If this deployment has never run, create its cluster now "
+                f"with: layerfair cluster activate --directory {shlex.quote(str(directory))}"
+            )
     elif model is None:
         raise ConfigurationError(f"--model is required, because {directory} holds no cluster yet")
     else:
@@ -114,4 +112,5 @@ def run_local_cluster(
             buffers=buffers or (),
             frozen=frozen or (),
         )
-    _run_until_signal(cluster)
+    with catch_signals(signal.SIGINT, signal.SIGTERM, signal.SIGHUP) as stop_flag:
+        _run_until_signal(cluster, stop_flag)

@@ -1,16 +1,17 @@
 """`layerfair verify`."""
 
 import json
+import signal
 import sys
 import time
 from collections import Counter
-from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from layerfair._support.stop_signals import catch_signals
 from layerfair._support.text import format_count
 from layerfair.errors import ConfigurationError
 
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from layerfair.verification import CheckResult
 
 _EXAMPLES_PER_CHECK = 3
+_POLL_SECONDS = 0.1
 _PROGRESS_INTERVAL_SECONDS = 10.0
 
 
@@ -63,9 +65,13 @@ def _run_workload(kits: list[Path], history_directory: Path, seconds: float, see
 
     with Workload(kits, history_directory, seed) as workload:
         deadline = time.monotonic() + seconds
-        with suppress(KeyboardInterrupt):
-            while (remaining_seconds := deadline - time.monotonic()) > 0:
-                time.sleep(min(remaining_seconds, _PROGRESS_INTERVAL_SECONDS))
+        progress_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
+        with catch_signals(signal.SIGINT) as stop_flag:
+            while not stop_flag.signal_number and time.monotonic() < deadline:
+                time.sleep(_POLL_SECONDS)
+                if time.monotonic() < min(progress_time, deadline):
+                    continue
+                progress_time += _PROGRESS_INTERVAL_SECONDS
                 print(
                     f"version {workload.latest_version}, "
                     f"{workload.acknowledgement_count} updates acknowledged",

@@ -182,8 +182,10 @@ class LocalCluster:
         ]
         self._reservations = list(reservations)
         self._is_activation_due = is_new
+        self.on_wait: Callable[[], None] = lambda: None
+        """Called at intervals while waiting for a server. It raises to end the wait."""
         for server in self.servers:
-            server.on_wait = self._advance_activation
+            server.on_wait = self._handle_wait
 
     @classmethod
     def create(
@@ -232,7 +234,8 @@ class LocalCluster:
                 ) from error
         return cls(deployment, reservations, is_new)
 
-    def _advance_activation(self) -> None:
+    def _handle_wait(self) -> None:
+        self.on_wait()
         if self._is_activation_due:
             running_names = [s.config.address.name for s in self.servers if s.is_running()]
             activator = Activator(Deployment(self.directory), is_unused=True)

@@ -1,9 +1,11 @@
 """Starts the servers, trains both models and prints the comparison."""
 
 import tempfile
+from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from rich.console import Console
@@ -29,6 +31,8 @@ from layerfair.simulation.runner import (
 from layerfair.tensors.model_file import write_model
 
 _PROGRESS_LINE_COUNT = 6
+
+T = TypeVar("T")
 
 
 def _create_cluster(directory: Path, federation: DemoFederation, server_count: int) -> LocalCluster:
@@ -73,6 +77,7 @@ def _train_fair_model(
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
     with Progress(*columns, console=console, transient=True) as progress:
         for round_number in progress.track(range(1, round_count + 1), description="Training"):
+            cluster.on_wait()
             kill = partial(_kill_minority, cluster, console) if round_number == kill_round else None
             base = members.run_round(round_number, kill)
             if base.version % line_interval == 0:
@@ -110,8 +115,16 @@ def _audit_members(members: DemoMembers, round_count: int, console: Console) -> 
     )
 
 
-def _train_plain_model(federation: DemoFederation, round_count: int) -> AccuracyCheckpoint:
-    versions = generate_versions(federation, BaselineStrategy(federation, "fedavg"))
+def _train_plain_model(
+    federation: DemoFederation, round_count: int, check_stop: Callable[[], None]
+) -> AccuracyCheckpoint:
+    def pass_version(version: T) -> T:
+        check_stop()
+        return version
+
+    versions = map(
+        pass_version, generate_versions(federation, BaselineStrategy(federation, "fedavg"))
+    )
     return record_checkpoints(federation, versions, round_count, round_count)[-1]
 
 
@@ -129,12 +142,19 @@ def _build_table(plain: AccuracyCheckpoint, fair: AccuracyCheckpoint) -> Table:
     return table
 
 
-def run_demo(server_count: int, round_count: int | None, seed: int) -> None:
+def run_demo(
+    server_count: int,
+    round_count: int | None,
+    seed: int,
+    check_stop: Callable[[], None] = lambda: None,
+) -> None:
+    """`check_stop` is called between steps, and raises to end the demo."""
     console = Console(highlight=False, soft_wrap=True)
     federation = DemoFederation(seed)
     round_count = round_count or federation.scenario.round_count
     with threadpool_limits(1), tempfile.TemporaryDirectory(prefix="layerfair-demo-") as directory:
         cluster = _create_cluster(Path(directory), federation, server_count)
+        cluster.on_wait = check_stop
         largest_share = np.sort(federation.row_counts)[-5:].sum() / federation.row_counts.sum()
         console.print(
             f"{len(federation.member_ids)} simulated members train one model for {round_count} "
@@ -149,5 +169,7 @@ def run_demo(server_count: int, round_count: int | None, seed: int) -> None:
         ):
             fair = _train_fair_model(cluster, members, round_count, console)
             _audit_members(members, round_count, console)
+        check_stop()
         console.print("Training plain averaging (FedAvg) in this process, on the same batches.")
-        console.print(_build_table(_train_plain_model(federation, round_count), fair))
+        plain = _train_plain_model(federation, round_count, check_stop)
+        console.print(_build_table(plain, fair))
