@@ -14,6 +14,7 @@ from layerfair.rounds import keys
 from layerfair.rounds.credentials import encode_retired_hashes
 from layerfair.rounds.members import list_member_records
 from layerfair.rounds.records import (
+    Identity,
     Member,
     OpenRound,
     Update,
@@ -83,9 +84,11 @@ def rotate_credential(member_id: str, credential_hash: str) -> Action:
         if member.credential_hash == credential_hash:
             return None
         check_hashes_unused(snapshot, [credential_hash])
+        # Its value attributes the refused uploads of a member that still uses its old kit.
+        retired_key = keys.build_key(keys.RETIRED_HASHES, member.credential_hash)
         transaction = Transaction(
             puts=list_member_records(replace(member, credential_hash=credential_hash))
-            | encode_retired_hashes(member.credential_hash),
+            | {retired_key: encode_json(Identity(member_id))},
             deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
         )
         return Change(transaction, {"member_ids": [member_id]})
@@ -123,7 +126,10 @@ def revoke_member(member_id: str) -> Action:
         transaction = Transaction(
             get_revisions(snapshot, keys.OPEN_ROUND, keys.REVOCATIONS, *admission_keys),
             puts,
-            deletes=[keys.build_key(keys.CREDENTIALS, member.credential_hash)],
+            deletes=[
+                keys.build_key(keys.REFUSALS, member_id),
+                keys.build_key(keys.CREDENTIALS, member.credential_hash),
+            ],
         )
         return Change(transaction, {"member_ids": [member_id]})
 

@@ -35,6 +35,7 @@ EXCLUDED_PREFIXES = (
     keys.DEPLOYMENT,
     keys.INTENT_MARK,
     keys.HOLDS,
+    keys.REFUSALS,
     keys.TERM,
     keys.HEARTBEAT,
 )

@@ -126,6 +126,19 @@ def list_members(
         for member in members
     )
     print_table(["Member", "State", "Since", ">Last version", ">Accuracy"], rows)
+    refusal_rows = [
+        [
+            member["member_id"],
+            item["count"],
+            format_time(item["last_refused_at"]),
+            f"{item['code']}: {item['detail']}",
+        ]
+        for member in members
+        for item in member.get("refusals", ())  # Servers before 0.5 omit them.
+    ]
+    if refusal_rows:
+        typer.echo("\nRefused uploads, since each member's last acknowledged one:\n")
+        print_table(["Member", ">Count", "Latest", "Cause"], refusal_rows)
 
 
 @app.command("rotate")

@@ -60,6 +60,11 @@ def show_status(
     problem_lines = [
         f"{server.name}: {problem.detail}." for server in servers for problem in server.problems
     ]
+    if status.refused_member_count:
+        problem_lines.append(
+            f"The latest upload of {format_count(status.refused_member_count, 'member')} was "
+            "refused. `layerfair member list` shows the causes."
+        )
     if status.blocked_layer_count:
         problem_lines.append(
             f"Conflicting updates blocked {format_count(status.blocked_layer_count, 'layer')} in "

@@ -153,6 +153,8 @@ class Status(_Document):
     credential_name: str | None = None
     credential_role: CredentialRole | None = None
     member_count: int
+    refused_member_count: int | None = None
+    """Members with a refused upload since their last acknowledged one. Null for a member."""
     settings: dict[str, Any]
     deployment_id: str | None = None
     """Changes with each restore and move. Absent from servers before 0.4."""

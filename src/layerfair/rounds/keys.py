@@ -35,8 +35,10 @@ AUDIT_COUNT = "audit-count"  # The number of the last audit entry
 MEMBERS = "member/"  # Member
 CREDENTIALS = "credential-hash/"  # A member's Identity, by credential hash
 NAMED_CREDENTIALS = "credential-hash/named/"  # credentials.NamedCredential, by credential hash
-RETIRED_HASHES = "retired-hash/"  # Empty, by the hash of a rotated or revoked credential
+# By the hash of a rotated or revoked credential. Empty, or a rotated member's Identity.
+RETIRED_HASHES = "retired-hash/"
 CERTIFICATES = "certificate/"  # A server's name, by the serial of a certificate that it has used
+REFUSALS = "refusal/"  # A list of refusals.Refusal, by member, until its next admission
 SERVED_VERSIONS = "served/"  # The newest version that a member has been given
 LATEST_EVALUATIONS = "latest-evaluation/"  # StoredEvaluation, by member
 LATEST_FAILURES = "latest-failure/"  # A failed StoredEvaluation, by member

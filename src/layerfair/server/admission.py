@@ -136,6 +136,7 @@ def plan_admission(
     return Transaction(
         {**get_revisions(snapshot, *compared_keys), **evaluation_writes.expected_revisions},
         {**puts, **evaluation_writes.puts},
+        deletes=[keys.build_key(keys.REFUSALS, base.member_id)],
     )
 
 

@@ -93,6 +93,7 @@ def create_api_application(
     application = web.Application(
         middlewares=[
             count_requests,
+            updates.record_refusals,
             report_problems,
             activation.refuse_while_empty,
             refuse_while_congested,
@@ -128,6 +129,7 @@ async def serve_http(
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_DISK_THREAD_COUNT))
     node, address = open_node(config, table, get_reserved_bytes(config, schema)), config.address
     context = open_model_context(node, schema, schema_version)
+    application = create_api_application(context, memory, worker_index)
     try:
         await start_listener(
             create_peer_application(context),
@@ -138,7 +140,7 @@ async def serve_http(
             read_bufsize=_PEER_READ_BUFFER_BYTES,
         )
         await start_listener(
-            create_api_application(context, memory, worker_index),
+            application,
             config.listen_host,
             address.api_port,
             create_api_context(config),
@@ -153,4 +155,7 @@ async def serve_http(
         await parent.receive()  # Until it is killed. The parent would log an exit as a crash.
         return
     await parent.send(None)
-    await gather_or_cancel([reload_certificates(config), node.metadata.watch_final_seal()])
+    refusals = application[SERVED_MODEL].refusals
+    await gather_or_cancel(
+        [reload_certificates(config), refusals.run(), node.metadata.watch_final_seal()]
+    )

@@ -45,6 +45,7 @@ from layerfair.rounds.records import (
     get_settings,
     list_records,
 )
+from layerfair.rounds.refusals import list_refusals
 from layerfair.rounds.releases.records import Release, get_releases
 from layerfair.rounds.releases.transitions import CandidateChangedError
 from layerfair.rounds.served_versions import ModelSelection
@@ -144,13 +145,14 @@ async def list_members(request: web.Request) -> web.Response:
     context = get_model_context(request)
     last_known = await read_last_known(context.lookup, context.node.network)
     snapshot = await context.metadata.read(
-        keys.PUBLISHED, keys.AUDIT_COUNT, keys.build_range(keys.MEMBERS)
+        keys.PUBLISHED, keys.AUDIT_COUNT, *map(keys.build_range, (keys.MEMBERS, keys.REFUSALS))
     )
 
     def describe_member(member: Member) -> dict[str, Any]:
         scores = last_known.get(member.member_id)
         return documents.ListedMember(
             **vars(member),
+            refusals=list_refusals(snapshot, member.member_id),
             last_known_version=scores.version if scores and scores.has_scores else None,
             last_known_accuracy=scores.accuracy if scores else None,
         ).model_dump()

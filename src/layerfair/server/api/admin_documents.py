@@ -9,6 +9,7 @@ from layerfair.protocol.credentials import CREDENTIAL_NAME_PATTERN, CredentialRo
 from layerfair.protocol.kit import MAX_MEMBER_ID_LENGTH, validate_member_id
 from layerfair.protocol.moves import MoveState
 from layerfair.protocol.report import Count, Fraction, Headline, Metric, Timestamp
+from layerfair.rounds.refusals import Refusal
 
 # Member IDs are sent in bodies, because URL normalization would change the IDs "." and "..".
 MemberId = Annotated[
@@ -78,6 +79,9 @@ class ListedMember(BaseModel):
     revoked_at: Timestamp | None
     last_known_version: Count | None
     last_known_accuracy: Fraction | None
+    refusals: list[Refusal] = Field(
+        description="Of its uploads since the last acknowledged one, the latest first."
+    )
 
 
 class ListedVersion(BaseModel):

@@ -1,6 +1,7 @@
 """Turn every failure into RFC 9457 problem details with a stable code."""
 
 import errno
+import json
 import logging
 import sqlite3
 from http import HTTPStatus
@@ -29,6 +30,12 @@ def create_problem(code: ErrorCode, detail: str) -> web.Response:
     return web.json_response(
         problem, status=status, headers=headers, content_type="application/problem+json"
     )
+
+
+def find_problem(response: web.StreamResponse) -> Problem | None:
+    if isinstance(response, web.Response) and response.content_type == "application/problem+json":
+        return Problem(**json.loads(response.text or ""))
+    return None
 
 
 def _classify_error(error: Exception) -> ErrorCode:

@@ -5,7 +5,6 @@ prometheus_client's multiprocess mode, raises SIGBUS on a full disk.
 """
 
 import ctypes
-import json
 import time
 from bisect import bisect_left
 from multiprocessing.sharedctypes import RawArray
@@ -16,6 +15,7 @@ from aiohttp.typedefs import Handler
 from numpy.typing import NDArray
 
 from layerfair.protocol.problems import STATUS_BY_CODE
+from layerfair.server.api.problems import find_problem
 
 CODES = ("ok", *STATUS_BY_CODE)
 LATENCY_BOUNDS = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 30.0, 120.0, float("inf"))
@@ -61,8 +61,8 @@ async def count_requests(request: web.Request, handler: Handler) -> web.StreamRe
     if is_update:
         request.content.on_eof(lambda: body_end_times.append(time.monotonic()))
     response = await handler(request)
-    if isinstance(response, web.Response) and response.content_type == "application/problem+json":
-        counters.record_request(json.loads(response.text or "")["code"])
+    if problem := find_problem(response):
+        counters.record_request(problem.code)
     else:
         counters.record_request("ok")
         if body_end_times:

@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from layerfair.server.api.refusal_recorder import RefusalRecorder
 from layerfair.server.api.report_cache import ReportCache
 from layerfair.server.api.status_reader import StatusReader
 from layerfair.server.api.version_watcher import VersionWatcher
@@ -9,12 +10,13 @@ from layerfair.server.model_context import ModelContext
 
 
 class ServedModel:
-    """A model's context, with the caches and the watch that one HTTP worker keeps for it."""
+    """A model's context, with the state that one HTTP worker keeps for it."""
 
     def __init__(self, context: ModelContext) -> None:
         self.context = context
         self.watcher = VersionWatcher(context)
         self.status_reader = StatusReader(context)
+        self.refusals = RefusalRecorder(context.metadata)
         self.reports = ReportCache()
 
 

@@ -29,6 +29,7 @@ STATUS_RANGES = (
     keys.MOVE,
     keys.ABANDONED_SERIALS,
     keys.ARCHIVE,
+    keys.build_range(keys.REFUSALS, count_only=True),
     *MEMBER_COUNT_RANGES,
     *AGREEMENT_KEYS,
 )
@@ -123,6 +124,7 @@ def build_status(
         blocked_layer_count=state.published.blocked_layer_count,
         member_id=None,
         member_count=count_members(snapshot),
+        refused_member_count=snapshot.count(keys.REFUSALS) if is_administrator else None,
         settings=state.settings.model_dump(),
         deployment_id=get_deployment_id(node.config),
         coordinator=None if coordinator_index is None else servers[coordinator_index].name,

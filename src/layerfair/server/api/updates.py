@@ -1,9 +1,11 @@
 """The routes that members write to: updates, their receipts, and evaluations."""
 
 import re
+import time
 from dataclasses import replace
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from layerfair._support.concurrency import PrioritySemaphore
 from layerfair.errors import RequestError
@@ -13,8 +15,9 @@ from layerfair.rounds import keys
 from layerfair.rounds.evaluations import record_evaluation
 from layerfair.rounds.members import confirm_member
 from layerfair.rounds.records import OpenRound, get_record
+from layerfair.rounds.refusals import Refusal, RefusedUpload
 from layerfair.server.admission import Submission, check_admissible, match_duplicate
-from layerfair.server.api.access import CALLER, get_member_id
+from layerfair.server.api.access import CALLER, get_member_id, parse_authorization
 from layerfair.server.api.parsing import (
     parse_evaluation,
     parse_integer,
@@ -22,7 +25,8 @@ from layerfair.server.api.parsing import (
     parse_update_id,
     read_json_object,
 )
-from layerfair.server.api.served_model import get_model_context
+from layerfair.server.api.problems import find_problem
+from layerfair.server.api.served_model import get_model_context, get_served_model
 from layerfair.server.ingest import UpdateStream, ensure_disk_space, ingest_update, open_update_file
 from layerfair.server.node import NODE
 from layerfair.server.spool import Extent, get_upload_path, get_upload_size, open_spool
@@ -31,6 +35,7 @@ from layerfair.tensors.update_file import get_max_file_size
 INGEST_SLOTS = web.AppKey("ingest_slots", PrioritySemaphore)
 # aiohttp's default pattern for a path parameter excludes braces, and proxies decode slashes.
 _UPDATE_PATH = r"/v1/updates/{update_id:[\s\S]+}"
+_MAX_REFUSAL_DETAIL_LENGTH = 300
 routes = web.RouteTableDef()
 
 
@@ -98,6 +103,27 @@ async def put_update(request: web.Request) -> web.Response:
             outcome = await context.lookup.find_outcome(member_id, submission.update_id) or outcome
             receipt = match_duplicate(outcome, digest)
     return web.json_response(vars(receipt))
+
+
+@web.middleware
+async def record_refusals(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Record each refused upload for the operator. This must precede `report_problems`."""
+    response = await handler(request)
+    if request.match_info.handler is not put_update or not (problem := find_problem(response)):
+        return response
+    if problem.code == "unavailable" and request.transport is None:
+        return response  # The connection was lost.
+    try:
+        update_id = _get_update_id(request)
+    except RequestError:
+        update_id = ""
+    # The detail can quote the member's text, and is printed on the operator's terminal.
+    detail = problem.detail[:_MAX_REFUSAL_DETAIL_LENGTH]
+    detail = "".join(character if character.isprintable() else "?" for character in detail)
+    upload = RefusedUpload(update_id, Refusal(problem.code, detail, time.time()))
+    _, credential_hash = parse_authorization(request)
+    get_served_model(request).refusals.record_upload(credential_hash, upload, CALLER in request)
+    return response
 
 
 @routes.get(_UPDATE_PATH)
