@@ -227,6 +227,11 @@ def write_archive(name, write_files, *arguments):
 
 if __name__ == "__main__":
     certificates.AUTHORITY_VALIDITY_DAYS = certificates.SERVER_VALIDITY_DAYS = 1000 * 365
+    if RELEASE >= "0.4.0":
+        from layerfair.cluster import ports
+
+        # `support/released.py` replaces the ports inside binary files, so they need five digits.
+        ports.BASE_PORTS = [port for port in ports.BASE_PORTS if port >= 10_000]
     write_archive("aggregator", write_aggregator)
     for count in (1, 3):
         write_archive(f"servers-{count}", write_deployment, count)
