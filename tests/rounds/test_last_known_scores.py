@@ -8,7 +8,6 @@ from statistics import fmean
 import pytest
 from support.cluster import create_small_weights, start_cluster, wait_until
 from support.commands import run_command
-from support.known_issues import check_promise, mark_known_issue
 from support.metadata_cluster import read_metadata
 from support.raw_api import RawApi, connect_members
 
@@ -198,7 +197,6 @@ def test_member_with_rows_of_one_class_can_be_behind(driver):
     assert driver.commit_round()["behind_member_ids"] == [driver.others[-1].member_id]
 
 
-@mark_known_issue("a commit stores no last known scores of revoked members")
 def test_member_that_is_added_again_has_its_last_known_scores_in_a_revision(driver):
     kit, member_id = driver.cluster.admin_kit, driver.others[0].member_id
     driver.others[0].put_evaluation(driver.model, accuracy=0.4)
@@ -208,7 +206,9 @@ def test_member_that_is_added_again_has_its_last_known_scores_in_a_revision(driv
     run_command(kit, "member", "add", member_id)
     RawApi(driver.cluster.member_kits[member_id]).put_evaluation(model, accuracy=None)
     entry = driver.admin.get_json("/v1/reports/1")["members"][member_id]
-    check_promise(entry.get("last_known_accuracy") == 0.4, f"round 1 lists {entry}")
+    assert entry.get("last_known_accuracy") == 0.4
+    driver.publish_version()
+    assert driver.commit_round()["members"][member_id]["last_known_accuracy"] == 0.4
 
 
 def test_member_that_is_added_again_is_not_also_counted_as_revoked(driver):

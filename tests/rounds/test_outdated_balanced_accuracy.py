@@ -1,4 +1,4 @@
-"""A member's headline value comes from its newest evaluation that has an accuracy."""
+"""In a report without a primary metric, the headline has each member's newest accuracy."""
 
 from itertools import permutations
 
@@ -25,10 +25,10 @@ def test_newer_accuracy_replaces_the_balanced_accuracy(accuracy, expected_value,
         last_known = {}
         for entry in arrivals:
             last_known = merge_evaluations(last_known, [entry])
-        table = build_score_table(current, last_known)
+        table = build_score_table(current, last_known, primary_metric=None)
         headline = table.summarize_headline()
         assert headline["all_members"]["worst_decile"] == expected_value
-        assert table.list_behind_members(headline) == (["a"] if accuracy else [])
+        assert table.list_behind_members(table) == (["a"] if accuracy else [])
         assert table.summarize_scores()["recall"]["all_members"]["member_count"] == 2
         member = describe_member(newest if is_present else None, last_known["a"])
         assert member["last_known_recall"] == 0.8

@@ -1,17 +1,32 @@
-"""An anonymous report discloses no row counts, and its fairness score can be recomputed."""
+"""An anonymous report is a function of the reader's entries and the published scores alone."""
 
+import random
 from dataclasses import replace
 from fractions import Fraction
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from support.committed_rounds import create_round
-from support.known_issues import check_promise, mark_known_issue
+from support.committed_rounds import (
+    commit_evaluations,
+    create_fraud_evaluation,
+    create_round,
+    store_evaluations,
+)
 
-from layerfair.rounds.records import LastKnownScores
-from layerfair.rounds.reports import build_report
+from layerfair import Evaluation
+from layerfair.aggregation.releases import PairedEvaluation, ReleaseState, decide_candidate
+from layerfair.rounds.releases.records import (
+    Candidate,
+    CandidateResults,
+    EvaluationPair,
+    Release,
+    ReleaseResults,
+)
+from layerfair.rounds.releases.reports import CandidateReporter, Reader, ReleaseReporter
+from layerfair.rounds.reports import build_report, summarize_round
 from layerfair.rounds.visibility import anonymize_report, anonymize_summary
 from layerfair.server.api.report_csv import format_csv
 
@@ -22,10 +37,10 @@ def check_other_accuracies(accuracies):
     others = anonymous["other_accuracies"]
     assert others == pytest.approx(sorted(accuracies[1:]), abs=0.0005001)
     assert all(0 <= accuracy <= 1 for accuracy in others)
-    values = np.array([accuracies[0], *others])
+    values = np.array([round(100 * accuracies[0], 1) / 100, *others])
     jain_index = values.mean() ** 2 / np.square(values).mean() if values.any() else 1
     assert others == [round(accuracy, 3) for accuracy in others]
-    if others == sorted(accuracies[1:]):
+    if sorted(values) == sorted(accuracies):
         assert anonymous["fairness_score"] == report["fairness_score"]
     assert jain_index == pytest.approx(anonymous["fairness_score"], abs=1e-13)
     assert jain_index == pytest.approx(np.cos(anonymous["fairness_angle"]) ** 2, abs=1e-13)
@@ -49,184 +64,108 @@ def test_other_accuracies_do_not_have_row_counts_as_denominators(member_count, s
     assert not denominators & set(row_counts)
 
 
-def create_round_with_recalls(recalls, committed_count):
-    committed = create_round(recalls, committed_count)
-    evaluations = [
-        replace(
-            entry,
-            balanced_accuracy=value,
-            recall=value,
-            precision=value,
-            metrics={"auc": value, "val_Recall": value},
-        )
-        for entry, value in zip(committed.evaluations, recalls, strict=True)
-    ]
-    return replace(committed, evaluations=evaluations)
+def draw_evaluation(public, private, metric):
+    """Draw the published scores and the state from `public`, and all else from `private`."""
 
+    def draw_score():
+        return public.randint(400, 999) / 1000 + private.uniform(-4e-4, 4e-4)
 
-def list_numbers(value):
-    if isinstance(value, dict):
-        return [number for item in value.values() for number in list_numbers(item)]
-    return [value] if isinstance(value, float) else []
-
-
-def test_difference_of_two_revisions_does_not_give_the_late_members_scores():
-    late_recall = 3210 / 4321
-    committed = create_round_with_recalls([*np.linspace(0.5, 1, 100).tolist(), late_recall], 100)
-    before, after = (
-        np.array(list_numbers(anonymize_report(build_report(committed, {}, revision), "m0")))
-        for revision in (1, 2)
+    state = public.choices(["evaluated", "unscored", "failed", "absent"], [16, 1, 1, 3])[0]
+    names = ["auc", "average_precision", "recall_at_0.01", "val_recall", "accuracy", "f1"]
+    metrics = {name: private.random() for name in private.sample(names, 3) if name != metric}
+    matrix = [[private.randint(1, 10**4) for _ in range(2)] for _ in range(2)]
+    evaluation = Evaluation(
+        loss=None if state == "failed" else private.random(),
+        accuracy=draw_score(),
+        sample_count=private.randint(1, 10**5),
+        confusion_matrix=None if metric == "balanced_accuracy" else private.choice([matrix, None]),
+        metrics=metrics if state == "unscored" else metrics | {metric: draw_score()},
     )
-    assert np.abs(101 * after - 100 * before - late_recall).min() > 1e-4
+    return None if state == "absent" else evaluation
 
 
-@pytest.mark.parametrize("member_count", [1, 2, 3, 10, 11])
-def test_statistics_of_few_members_do_not_give_one_members_recall(member_count):
-    """With the exact accuracy, one member's recall and precision give its positive rows."""
-    committed = create_round_with_recalls([0.9, *[7 / 13] * (member_count - 1)], member_count)
-    report = anonymize_report(build_report(committed, {}), "m0")
-    is_disclosed = member_count in (1, 11)
-    for name in ("recall", "precision"):
-        assert (name in report["scores"]) == is_disclosed
-        assert (report[f"worst_decile_{name}"] is not None) == is_disclosed
-    assert ("val_Recall" in report["metrics"]) == is_disclosed
-    assert ("auc" in report["metrics"]) == (member_count != 2)
-    assert "metric:auc" in format_csv(report, has_text_ids=False)
-    assert report["headline"]["evaluated"]["worst_decile"] == (0.538 if member_count > 1 else 0.9)
+def list_release_views(committed, earlier, reader):
+    metric, last_known = committed.record.primary_metric, committed.record.commitment.last_known
+    releases = {entry.member_id: entry for entry in store_evaluations(earlier, 4)}
+    pairs = [
+        EvaluationPair(e, releases[e.member_id])
+        for e in committed.evaluations
+        if e.member_id in releases
+    ]
+    summaries = {
+        p.candidate.member_id: PairedEvaluation(p.candidate.summarize(), p.release.summarize())
+        for p in pairs
+    }
+    options = {"age": 9, "interval": 2, "has_release": True, "active_count": len(pairs)}
+    reason = decide_candidate(ReleaseState(), summaries, summaries, **options)[0].reason
+    model = SimpleNamespace(digest="digest")
+    release = Release(1, model, 4, 0.0, "comparison", reason)
+    reporters = [
+        ReleaseReporter(
+            ReleaseResults(release, committed.evaluations, (), last_known, None, metric)
+        )
+    ]
+    for outcome in ("won", "lost"):
+        candidate = Candidate(2, model, 5, 0.0, 5, release, outcome=outcome, reason=reason)
+        reporters.append(
+            CandidateReporter(CandidateResults(candidate, pairs, (), last_known, {}, metric))
+        )
+    return [reporter.build_report(reader) for reporter in reporters]
 
 
-@pytest.mark.parametrize("member_count", [2, 3, 10, 11, 600])
-def test_no_figure_depends_on_other_members_unrounded_accuracies(member_count):
-    def list_figures(other_accuracy):
-        accuracies = [7 / 9, *[other_accuracy] * (member_count - 1)]
-        report = build_report(create_round(accuracies, member_count), {})
-        summary = anonymize_summary(report, {"accuracy": 7 / 9}, ())
-        return list_numbers(anonymize_report(report, "m0")) + list_numbers(summary)
-
-    assert list_figures(36 / 43) == list_figures(36 / 43 + 1e-8)
-
-
-def test_accuracies_that_need_no_rounding_keep_their_exact_statistics():
-    report = build_report(create_round([7 / 9, 0.837, 0.9], 3), {})
-    for name in ("fairness_score", "fairness_angle", "mean_accuracy", "headline"):
-        assert anonymize_report(report, "m0")[name] == report[name]
-    # A summary lacks the individual accuracies, so it is always rounded.
-    assert anonymize_summary(report, {"accuracy": 7 / 9}, ())["mean_accuracy"] == 0.838
-
-
-def test_accuracies_whose_sums_look_rounded_are_still_rounded():
-    report = build_report(create_round([0.9, 57 / 80, 1761 / 2000, 333 / 400, 363 / 400], 5), {})
-    for form in (anonymize_report(report, "m0"), anonymize_summary(report, {"accuracy": 0.9}, ())):
-        assert (form["worst_decile_accuracy"], form["mean_accuracy"]) == (0.712, 0.847)
+def list_views(member_count, metric, public_seed, private_seed):
+    """Return everything that m0 can read, and then the administrator's report."""
+    public, private = random.Random(public_seed), random.Random(private_seed)
+    own = create_fraud_evaluation(3 / 7, 0.9, **{metric: 5 / 7})
+    earlier, current = (
+        # With two constant evaluations, most members always report `metric`.
+        [own, own, *(draw_evaluation(public, private, metric) for _ in range(member_count - 2))]
+        for _ in range(2)
+    )
+    committed = commit_evaluations(current, earlier, metric, late_count=1)
+    reports = [anonymize_report(build_report(committed, {}, number), "m0") for number in (1, 2)]
+    assert reports[1]["headline"]["metric"] == metric
+    return [
+        *reports,
+        *(format_csv(report, has_text_ids=False) for report in reports),
+        anonymize_summary(summarize_round(committed)),
+        *list_release_views(committed, earlier, Reader("m0", is_anonymous=True)),
+        build_report(committed, {}),
+    ]
 
 
-def test_named_score_of_one_member_is_omitted_whatever_its_name():
-    committed = create_round([0.9, 0.8, 0.7], 3)
-    *others, last = committed.evaluations
-    last = replace(last, metrics={"balanced_accuracy": 0.61237, "accuracy": 0.5})
-    report = build_report(replace(committed, evaluations=(*others, last)), {})
-    assert anonymize_report(report, "m0")["metrics"] == {}
+@pytest.mark.parametrize("member_count", [3, 6, 12, 60])
+@pytest.mark.parametrize(
+    "metric", ["auc", "average_precision", "recall_at_0.02", "balanced_accuracy", "accuracy"]
+)
+def test_unpublished_values_of_other_members_change_nothing(member_count, metric):
+    """Those are confusion matrices, losses, named scores, row counts and further digits."""
+    changed_count = 0
+    for seed in range(10):
+        first, second = (list_views(member_count, metric, seed, 100 * seed + i) for i in (1, 2))
+        assert first[:-1] == second[:-1]
+        changed_count += first[-1] != second[-1]
+    assert changed_count >= 9
 
 
-@pytest.mark.parametrize(("absent_count", "is_disclosed"), [(0, True), (1, False), (11, False)])
-def test_difference_of_groups_does_not_give_absent_members_recall(absent_count, is_disclosed):
-    committed = create_round_with_recalls([0.9] * 12, 12)
-    absent = {f"a{i}": LastKnownScores(4, 0.8, 9, 0.6, 0.3, 0.4) for i in range(absent_count)}
-    commitment = replace(committed.record.commitment, last_known=absent)
-    committed = replace(committed, record=replace(committed.record, commitment=commitment))
-    recall = anonymize_report(build_report(committed, {}), "m0")["scores"]["recall"]
-    assert recall["all_members"]["member_count"] == 12 + absent_count
-    assert (recall["evaluated"] is not None) == is_disclosed
+@pytest.mark.parametrize("primary_metric", ["auc", "average_precision", "accuracy", None])
+def test_balanced_accuracy_is_not_published_as_a_substitute(primary_metric):
+    """With rare positives, recall = 2 * balanced accuracy - accuracy."""
+    evaluations = [create_fraud_evaluation(recall, 0.98) for recall in np.linspace(0.9, 0.3, 20)]
+    report = build_report(commit_evaluations(evaluations, (), primary_metric), {})
+    anonymous = anonymize_report(report, "m0")
+    assert anonymous["headline"]["metric"] == anonymous["fairness_metric"] == "accuracy"
+    assert (anonymous["scores"].keys(), anonymous["mean_balanced_accuracy"]) == ({"accuracy"}, None)
+    assert anonymous["members"]["m0"]["balanced_accuracy"] == pytest.approx(0.94)
 
 
-@pytest.mark.parametrize(("evaluator_count", "is_disclosed"), [(1, False), (2, False), (11, True)])
-def test_difference_of_two_rounds_does_not_give_a_few_members_scores(evaluator_count, is_disclosed):
-    """The absent members' scores are also in the previous report."""
-    committed = create_round_with_recalls([0.9] * evaluator_count, evaluator_count)
-    absent = {f"a{i}": LastKnownScores(4, 0.8, 9, 0.6, 0.3, 0.4, {"auc": 0.5}) for i in range(12)}
-    commitment = replace(committed.record.commitment, last_known=absent)
-    committed = replace(committed, record=replace(committed.record, commitment=commitment))
-    report = anonymize_report(build_report(committed, {}), "m0")
-    assert ("recall" in report["scores"]) == ("auc" in report["metrics"]) == is_disclosed
-    assert report["scores"]["accuracy"]["all_members"]["member_count"] == 12 + evaluator_count
-
-
-def test_a_late_reader_does_not_take_the_only_other_score_for_its_own():
-    report = anonymize_report(build_report(create_round_with_recalls([0.3, 0.9], 1), {}), "m1")
-    assert (report["scores"].keys(), report["metrics"]) == ({"accuracy", "balanced_accuracy"}, {})
-
-
-def test_a_version_with_earlier_weights_has_no_class_scores():
-    committed = create_round_with_recalls([0.9] * 12, 12)
-    assert "recall" in anonymize_report(build_report(committed, {}), "m0")["scores"]
-    publication = replace(committed.record.publication, updates=(), restored_version=1)
+def test_restore_reason_omits_how_many_losses_rose():
+    outcome = "the weights of version 2 were restored"
+    reason = f"of 3 evaluations up to version 4, 0 failed and 2 had a higher loss; {outcome}"
+    committed = create_round([0.9, 0.8], 2)
+    publication = replace(
+        committed.record.publication, restore_reason=reason, rejections={"m0": reason}
+    )
     committed = replace(committed, record=replace(committed.record, publication=publication))
     report = anonymize_report(build_report(committed, {}), "m0")
-    assert (report["scores"].keys(), report["metrics"]) == ({"accuracy", "balanced_accuracy"}, {})
-    assert report["mean_recall"] is None
-
-
-@pytest.mark.parametrize(("initial_count", "expected_counts"), [(12, [12, 23]), (2, [11, 22])])
-def test_late_evaluations_enter_class_scores_only_in_groups(initial_count, expected_counts):
-    committed = create_round_with_recalls(np.linspace(0.3, 0.9, 30).tolist(), initial_count)
-    counts = {"recall": set(), "auc": set()}
-    for revision in range(1, 32 - initial_count):
-        report = build_report(committed, {}, revision)
-        for form in (anonymize_report(report, "other"), anonymize_summary(report, {}, ())):
-            assert (
-                form["scores"]["accuracy"]["evaluated"]["member_count"]
-                == report["evaluation_count"]
-            )
-            assert form["delayed_statistics"] is None
-            for name, groups in (form["scores"] | form["metrics"]).items():
-                counts.get(name, set()).add(groups["all_members"]["member_count"])
-    assert sorted(counts["recall"]) == expected_counts
-    assert set(np.diff(sorted(counts["auc"]))) == {3}
-
-
-@pytest.mark.parametrize("member_count", [5, 6, 7, 8])
-def test_mean_minus_the_five_largest_does_not_give_the_smallest_members_score(member_count):
-    report = build_report(create_round_with_recalls([0.9] * member_count, member_count), {})
-    for statistics in anonymize_report(report, "m0")["metrics"]["auc"].values():
-        assert statistics["mean"] == 0.9
-        assert statistics["largest_members"] == (None if member_count in (6, 7) else 0.9)
-    assert report["metrics"]["auc"]["all_members"]["largest_members"] == 0.9
-
-
-@pytest.mark.parametrize("omitted_field", ["metrics", "recall"])
-@pytest.mark.parametrize(("omitted_count", "is_disclosed"), [(0, True), (1, False), (11, True)])
-def test_named_recall_minus_recall_does_not_give_a_members_recall(
-    omitted_field, omitted_count, is_disclosed
-):
-    committed = create_round_with_recalls([0.9] * 24, 24)
-    evaluations = [
-        replace(entry, **{omitted_field: None}) if index < omitted_count else entry
-        for index, entry in enumerate(committed.evaluations)
-    ]
-    report = anonymize_report(build_report(replace(committed, evaluations=evaluations), {}), "m23")
-    assert "recall" in report["scores"]
-    assert ("val_Recall" in report["metrics"]) == is_disclosed
-
-
-@mark_known_issue("a late group can change only one of the five largest members")
-def test_largest_members_of_two_revisions_do_not_give_a_late_members_recall():
-    recalls = np.linspace(0.9, 0.3, 23).tolist()
-    committed = create_round_with_recalls(recalls, 12)
-    # The last member is the largest, and displaces the fifth largest, which is the reader.
-    sample_counts = [*range(1000, 978, -1), 2000]
-    evaluations = [
-        replace(evaluation, sample_count=sample_count)
-        for evaluation, sample_count in zip(committed.evaluations, sample_counts, strict=True)
-    ]
-    committed, reader = replace(committed, evaluations=evaluations), evaluations[4]
-    first, last = (
-        anonymize_report(build_report(committed, {}, revision), reader.member_id)["scores"][
-            "recall"
-        ]["all_members"]["largest_members"]
-        for revision in (1, 12)
-    )
-    derived_recall = reader.recall + 5 * (last - first)
-    check_promise(
-        abs(derived_recall - evaluations[-1].recall) > 0.01,
-        f"the reader derives the late member's recall of {derived_recall:.2f}",
-    )
+    assert report["restore_reason"] == report["rejected_updates"][0]["reason"] == outcome
