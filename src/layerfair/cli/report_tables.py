@@ -233,13 +233,14 @@ def _print_members(
     """Print the `limit` members with the lowest headline value, absent ones included."""
     metric = report["headline"]["metric"] if report["headline"] else "accuracy"
 
-    def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, float, float]:
+    def get_sort_key(item: tuple[str, MemberResult]) -> tuple[bool, bool, bool, float, float]:
         member_id, member = item
         value, loss = get_member_score(metric, member), member.get("loss")
         value = get_last_known_score(metric, member) if value is None else value
         return (
             member.get("state") != "failed",
-            value is None and member_id not in behind_ids,
+            member_id not in behind_ids,
+            value is None,
             value or 0,
             math.inf if loss is None else -loss,
         )
