@@ -51,8 +51,9 @@ def test_confusion_matrix_gives_balanced_accuracy_recall_and_precision(matrix, e
     assert (stored.balanced_accuracy, stored.recall, stored.precision) == pytest.approx(expected)
 
 
-def test_member_without_a_confusion_matrix_stays_in_the_headline():
+def test_report_of_an_earlier_format_keeps_its_mixed_headline():
     committed = create_round([0.4, 0.99], 2)
+    committed = replace(committed, record=replace(committed.record, primary_metric=None))
     first, second = committed.evaluations
     evaluations = (first, replace(second, balanced_accuracy=0.7))
     headline = build_report(replace(committed, evaluations=evaluations), {})["headline"]

@@ -12,6 +12,7 @@ from layerfair.client.random_state import preserve_random_state
 from layerfair.client.update_builder import Arrays
 from layerfair.errors import ConfigurationError, LayerfairError
 from layerfair.protocol.evaluation import Evaluation
+from layerfair.protocol.primary_metric import get_requested_metric, request_metric
 from layerfair.torch.local_model import ModuleState, TorchModel
 from layerfair.torch.state_dict import load_arrays
 
@@ -57,11 +58,15 @@ class DistributedModel(TorchModel):
                 self._settings.update(default_settings)
 
     def evaluate_weights(self) -> Evaluation:
-        self._send_command("evaluate", self.state.copy_tensors(), self._settings)
+        self._send_command(
+            "evaluate", self.state.copy_tensors(), self._settings, get_requested_metric()
+        )
         return super().evaluate_weights()
 
     def evaluate_other_weights(self, model: Model, local_weights: Arrays) -> Evaluation:
-        self._send_command("evaluate_other", dict(model.published_weights), local_weights)
+        self._send_command(
+            "evaluate_other", dict(model.published_weights), local_weights, get_requested_metric()
+        )
         return super().evaluate_other_weights(model, local_weights)
 
     def get_base_arrays(self) -> Arrays:
@@ -79,16 +84,18 @@ class DistributedModel(TorchModel):
             messages: list[Any] = [None]
             distributed.broadcast_object_list(messages, src=0, group=self._group)
             match messages[0]:
-                case ("evaluate", arrays, settings):
+                case ("evaluate", arrays, settings, metric):
                     load_arrays(self.state.module, arrays)
                     self._received_arrays = arrays
                     self._settings.clear()
                     self._settings.update(settings)
-                    self.call_evaluate()
+                    with request_metric(metric):
+                        self.call_evaluate()
                     self.state.restore_tensors(arrays)
-                case ("evaluate_other", published, local_weights):
+                case ("evaluate_other", published, local_weights, metric):
                     with (
                         preserve_random_state(),
+                        request_metric(metric),
                         self.state.substitute_weights(published, local_weights),
                     ):
                         self.call_evaluate()
