@@ -178,6 +178,7 @@ def test_responses_of_every_route_match_the_description(cluster):
     object_id = admin.request("PUT", "/v1/admin/backups/b").json["objects"][0]["object_id"]
     admin.request("GET", f"/v1/admin/backups/b/objects/{object_id}?offset=1")
     admin.request("DELETE", "/v1/admin/backups/b")
+    admin.request("POST", "/v1/admin/servers/server-1/generations?serial=1f&min_generation=2")
     for state in ("copying", "abandoned"):
         change = {"state": state, "server_urls": admin.kit.server_urls}
         admin.send_json("PUT", "/v1/admin/moves/m", change)

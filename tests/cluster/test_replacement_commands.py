@@ -3,6 +3,7 @@
 from contextlib import ExitStack, closing
 
 import pytest
+import tomlkit
 from support.backups import restore_cluster
 from support.cluster import copy_deployment, edit_file, start_cluster, wait_until
 from support.commands import add_credential, read_json, run_command
@@ -150,6 +151,9 @@ def test_cancellation_undoes_a_replacement_that_0_3_prepared(tmp_path, monkeypat
     with start_cluster(tmp_path / "running", server_count=3) as cluster:
         deployment = copy_deployment(cluster, tmp_path / "operator")
         addresses = deployment.list_addresses()
+        for path in deployment.servers_directory.glob("*/layerfair.toml"):
+            del (document := tomlkit.parse(path.read_text()))["rounds"]  # 0.3 lacks some settings.
+            path.write_text(tomlkit.dumps(document))
         ((port, reservation),) = reserve_free_blocks(1).items()
         with reservation, monkeypatch.context() as context:
             context.setenv("PYTHONPATH", extract_release("0.3.0", tmp_path / "old")["PYTHONPATH"])

@@ -1,6 +1,6 @@
-"""Replacements that are prepared without a status, prepared in advance, or cancelled."""
+"""Replacements that are prepared in advance, from older copies of the directory, or cancelled."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 from cryptography import x509
@@ -14,6 +14,7 @@ from layerfair.cluster.local import LocalServer
 from layerfair.cluster.maintenance import replace_machine
 from layerfair.cluster.ports import reserve_free_blocks
 from layerfair.protocol.kit import load_kit
+from layerfair.tls.certificates import read_serial
 
 UNUSED_HOST = "127.0.0.3"
 
@@ -128,3 +129,39 @@ def test_unused_replacement_with_the_running_generation_can_be_cancelled(tmp_pat
         run_command(None, "cluster", "replace", *arguments)
     assert unused.list_addresses()[2].url == new.url
     assert load_kit(unused.admin_kit).server_urls == load_kit(used.admin_kit).server_urls
+
+
+def test_replacement_without_a_majority_changes_nothing(tmp_path):
+    def read_files():
+        paths = deployment.directory.rglob("[!.]*")
+        return {path: path.read_bytes() for path in paths if path.is_file()}
+
+    with closing(start_cluster(tmp_path / "stopped", server_count=3)) as cluster:
+        deployment = copy_deployment(cluster, tmp_path / "operator")
+        run_command(deployment.admin_kit, "cluster", "wait", "--timeout=0", expected_code=1)
+        files = read_files()
+        arguments = ("server-3", "--directory", deployment.directory, "--timeout", 0)
+        error = run_command(None, "cluster", "replace", *arguments, expected_code=1)
+    assert "needs a majority" in error
+    assert read_files() == files
+
+
+def test_replacement_from_an_older_copy_supersedes_every_earlier_one(tmp_path):
+    def replace_server(deployment):
+        arguments = ("server-3", "--directory", deployment.directory, "--timeout", 120)
+        run_command(None, "cluster", "replace", *arguments)
+        return deployment.load_server_configs()[2]
+
+    with start_cluster(tmp_path / "running", server_count=3) as cluster:
+        copies = [copy_deployment(cluster, tmp_path / name) for name in "abc"]
+        started = replace_server(copies[0])
+        cluster.servers[2].kill()
+        cluster.servers.append(server := LocalServer(started, tmp_path / "new.log"))
+        server.start()
+        run_command(copies[0].admin_kit, "cluster", "wait", "--timeout", 300)
+        unused, latest = map(replace_server, copies[1:])
+        assert [config.address.generation for config in (started, unused, latest)] == [1, 2, 3]
+        serials = {f"{read_serial(config.identity_path):x}" for config in (started, unused)}
+        assert serials <= set(latest.address.revoked_serials)
+        error = run_command(copies[2].admin_kit, "cluster", "wait", "--timeout=2", expected_code=1)
+        assert "the new machine of server-3" in error

@@ -37,7 +37,7 @@ from layerfair.client.call import Call
 from layerfair.client.errors import RequestTimeoutError
 from layerfair.client.state import lock_file
 from layerfair.client.transport import Transport
-from layerfair.cluster.activation import activate_cluster
+from layerfair.cluster.activation import ActivationTimeoutError, activate_cluster
 from layerfair.cluster.locks import lock_directory
 from layerfair.cluster.maintenance import check_deployment_id
 from layerfair.cluster.provisioning import Deployment, stage_deployment
@@ -290,7 +290,12 @@ def finish_move(
         )
     source = Deployment((deployment.directory / os.fsdecode(source_path.read_bytes())).resolve())
     copied = None
-    activate_cluster(deployment, timeout, lambda problem: on_step(f"Waiting: {problem}"))
+    try:  # Whatever its history, an empty cluster of this deployment serves nothing.
+        activate_cluster(
+            deployment, timeout, lambda text: on_step(f"Waiting: {text}"), is_unused=True
+        )
+    except ActivationTimeoutError as error:
+        raise _create_timeout_error(error.problem) from None
     with open_session(kit_directory, timeout) as target:
         target.transport.pool.probe_path = "/healthz"  # An empty deployment is not ready.
         try:
@@ -299,14 +304,14 @@ def finish_move(
                 on_step("Activated. Opening the new deployment.")
                 target.transport.request_json("POST", "/move/open")
         except RequestTimeoutError as error:
-            raise _create_timeout_error(error) from None
+            raise _create_timeout_error(str(error)) from None
     with open_session(deployment.admin_kit, timeout) as session:
         save_access_list(session)  # This also waits until the new deployment answers.
     return copied
 
 
-def _create_timeout_error(error: RequestTimeoutError) -> UnavailableError:
-    causes = str(error).replace("; https://", "\n  https://")
+def _create_timeout_error(problem: str) -> UnavailableError:
+    causes = problem.replace("; https://", "\n  https://")
     remedy = "The move needs a majority of the old and of the new servers. Start them"
     if "disk space" in causes:
         remedy = "Free disk space on these servers"

@@ -1,11 +1,11 @@
-"""Audit the changes that an operator makes in the servers' files. They have no credential."""
+"""Record the servers' machines, and audit what an operator changes in the servers' files."""
 
 import uuid
 from collections import defaultdict
 from dataclasses import dataclass
 
 from layerfair._support.serialization import decode_json, encode_json
-from layerfair.admin_actions.audit import Change, Origin, add_audit_entry
+from layerfair.admin_actions.audit import Action, Change, Origin, add_audit_entry
 from layerfair.config import RoundSettings, ServerAddress
 from layerfair.metadata import MetadataStore, Snapshot, Transaction
 from layerfair.rounds import keys
@@ -13,6 +13,7 @@ from layerfair.rounds.records import find_record, get_revisions
 
 _AUDIT_KEYS = (keys.AUDIT_COUNT, keys.PUBLISHED, keys.SEAL)
 _MACHINE_PREFIX = "cluster/machine/"  # _Machine, by server name
+_GENERATION_PREFIX = "cluster/generation/"  # The highest that was allocated, by server name
 
 
 @dataclass(frozen=True)
@@ -60,10 +61,36 @@ async def record_machine(metadata: MetadataStore, address: ServerAddress, serial
     return await metadata.commit(transaction) is not None
 
 
+def allocate_generation(server_name: str, serial: str, min_generation: int) -> Action:
+    """Give a new machine a generation that no other has, and record its certificate's `serial`.
+
+    The details list the server's other certificates, which that machine revokes when it joins.
+    """
+    key = _GENERATION_PREFIX + server_name
+
+    def plan_allocation(snapshot: Snapshot) -> Change:
+        generation = max(min_generation, (find_record(snapshot, key, int) or 0) + 1)
+        earlier_serials = sorted(set(_group_serials(snapshot).get(server_name, ())) - {serial})
+        puts = {key: encode_json(generation), keys.CERTIFICATES + serial: server_name.encode()}
+        details = {
+            "name": server_name,
+            "generation": generation,
+            "certificate_serial": serial,
+            "earlier_serials": earlier_serials,
+        }
+        return Change(Transaction(get_revisions(snapshot, key), puts), details)
+
+    ranges = (key, keys.build_range(keys.CERTIFICATES))
+    return Action("server.prepare", [server_name, serial], ranges, plan_allocation)
+
+
 async def read_used_serials(metadata: MetadataStore) -> dict[str, tuple[str, ...]]:
-    """Return the serial numbers of the certificates that each server has used, by its name."""
+    """Return the serial numbers of each server's used and prepared certificates, by its name."""
+    return _group_serials(await metadata.read(keys.build_range(keys.CERTIFICATES)))
+
+
+def _group_serials(snapshot: Snapshot) -> dict[str, tuple[str, ...]]:
     serials_by_name: dict[str, tuple[str, ...]] = defaultdict(tuple)
-    snapshot = await metadata.read(keys.build_range(keys.CERTIFICATES))
     for entry in snapshot.list(keys.CERTIFICATES):
         serials_by_name[entry.value.decode()] += (keys.parse_last_part(entry.key),)
     return dict(serials_by_name)

@@ -57,8 +57,6 @@ def _check_single_server_is_stopped(
     from layerfair.cluster.provisioning import Deployment, parse_address
     from layerfair.cluster.replacements import read_replacements
 
-    if len(configs[0].servers) > 1:
-        return
     old = configs[0].address
     new = old if host is None else parse_address(old.name, host, default_port=old.base_port)
     replacement = read_replacements(Deployment(directory).admin_kit).get(old.name)
@@ -68,6 +66,59 @@ def _check_single_server_is_stopped(
             f"the only server still runs at {url}, and has no peer that could retire it, so both "
             "machines would acknowledge updates. Stop it permanently first"
         )
+
+
+def _prepare_replacement(
+    name: str, host: str | None, directory: Path, timeout: float
+) -> "ServerConfig":
+    from layerfair.admin.health import fetch_status
+    from layerfair.admin.settings import fetch_configured_settings
+    from layerfair.client.errors import ApiError, AuthenticationError
+    from layerfair.cluster.maintenance import replace_machine
+    from layerfair.cluster.provisioning import Deployment
+
+    def allocate_generation(name: str, serial: str, min_generation: int) -> tuple[int, list[str]]:
+        path = f"/v1/admin/servers/{name}/generations"
+        with (
+            connect(deployment.admin_kit, timeout) as session,
+            session.start_action() as request_id,
+        ):
+            query = {"request_id": request_id, "serial": serial, "min_generation": min_generation}
+            try:
+                reply = session.transport.request_json("POST", path, query=query)
+            except ApiError as error:
+                if error.code != "not_found":
+                    raise
+                raise ConfigurationError(
+                    "the servers run an earlier release; run this command with that release, or "
+                    "upgrade them first"
+                ) from None
+        return reply["generation"], reply["earlier_serials"]
+
+    deployment = Deployment(directory)
+    try:
+        with connect(deployment.admin_kit, timeout) as session:
+            status, round_settings = fetch_status(session), fetch_configured_settings(session)
+    except LayerfairError as error:
+        is_refused, configs = (
+            isinstance(error, AuthenticationError),
+            deployment.load_server_configs(),
+        )
+        if len(configs[0].servers) > 1:
+            remedy = f"\nCopy an administrator's current credential into {deployment.admin_kit}."
+            raise ConfigurationError(
+                "a replacement needs a majority of the servers, which records the new machine's "
+                f"certificate, so nothing was changed: {error}{remedy if is_refused else ''}"
+            ) from None
+        _check_single_server_is_stopped(configs, directory, host)
+        problem = "refuses the kit" if is_refused else "does not answer"
+        typer.echo(
+            f"The deployment {problem}, so compare [rounds] and [[servers]] in the new "
+            f"directory's layerfair.toml with the machine's file: {str(error).splitlines()[0]}",
+            err=True,
+        )
+        return replace_machine(deployment, name, host)
+    return replace_machine(deployment, name, host, status, round_settings, allocate_generation)
 
 
 def replace_server(
@@ -83,32 +134,15 @@ def replace_server(
     ] = False,
 ) -> None:
     """Prepare a server directory for a new machine. Starting it retires the old one for good."""
-    from layerfair.admin.health import fetch_status
-    from layerfair.admin.settings import fetch_configured_settings
-    from layerfair.client.errors import AuthenticationError
-    from layerfair.cluster.maintenance import replace_machine
     from layerfair.cluster.provisioning import Deployment
 
-    deployment, status, round_settings = Deployment(directory), None, None
-    configs = deployment.load_server_configs()  # Names a mistyped directory, not its missing kit.
+    Deployment(directory).load_server_configs()  # Names a mistyped directory, not its missing kit.
     if cancel:
         if host is not None:
             raise typer.BadParameter("--cancel takes no --host")
         _cancel_replacement(name, directory, timeout)
         return
-    try:
-        with connect(deployment.admin_kit, timeout) as session:
-            status = fetch_status(session)
-            round_settings = fetch_configured_settings(session)
-    except LayerfairError as error:
-        _check_single_server_is_stopped(configs, directory, host)
-        problem = "refuses the kit" if isinstance(error, AuthenticationError) else "does not answer"
-        typer.echo(
-            f"The deployment {problem}, so compare [rounds] and [[servers]] in the new "
-            f"directory's layerfair.toml with the machines' files: {str(error).splitlines()[0]}",
-            err=True,
-        )
-    config = replace_machine(deployment, name, host, status, round_settings)
+    config = _prepare_replacement(name, host, directory, timeout)
     _record_certificates(directory, [config])
     typer.echo(
         f"Copy {config.directory} to {config.address.host} "

@@ -35,6 +35,15 @@ _POLL_SECONDS = 0.1
 _ABSENT_SERVER_TIMEOUT_SECONDS = 3.0
 
 
+class ActivationTimeoutError(UnavailableError):
+    def __init__(self, timeout: float, problem: str) -> None:
+        super().__init__(
+            f"no cluster after {timeout:g} s: {problem}. Start a majority of the servers with "
+            "`layerfair server DIRECTORY`, and run this command again"
+        )
+        self.problem = problem
+
+
 def choose_founders(
     record: ActivationRecord, states: Collection[ActivationState], server_count: int
 ) -> list[ActivationState] | None:
@@ -152,7 +161,7 @@ def activate_cluster(
     """Return once the cluster exists, which needs a majority of its servers. It may not be ready.
 
     This can be repeated, also after an interruption. Raises ConfigurationError instead of creating
-    a second cluster, and UnavailableError after `timeout` seconds.
+    a second cluster, and ActivationTimeoutError after `timeout` seconds.
     """
     activator, start_time, last_problem = Activator(deployment, is_unused), time.monotonic(), None
     while True:
@@ -161,10 +170,7 @@ def activate_cluster(
         if (problem := activator.advance(None if awaits_all else ())) is None:
             return
         if elapsed_seconds >= timeout:
-            raise UnavailableError(
-                f"no cluster after {timeout:g} s: {problem}. Start a majority of the servers with "
-                "`layerfair server DIRECTORY`, and run this command again"
-            )
+            raise ActivationTimeoutError(timeout, problem)
         if problem != last_problem and not awaits_all:
             on_wait(last_problem := problem)
         time.sleep(_POLL_SECONDS)

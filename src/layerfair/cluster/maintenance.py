@@ -3,12 +3,13 @@
 import ipaddress
 import logging
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 import tomlkit
+from cryptography import x509
 
 from layerfair._support.files import replace_file
 from layerfair.cluster.activation_record import get_activation_path, record_running_cluster
@@ -28,9 +29,13 @@ from layerfair.errors import ConfigurationError
 from layerfair.protocol.kit import load_kit, write_kit_urls
 from layerfair.protocol.status import ServerStatus, Status
 from layerfair.supervisor.address_hints import read_address_hints, write_address_hints
-from layerfair.tls.certificates import read_serial
+from layerfair.tls.certificates import issue_identity, read_serial
 
 logger = logging.getLogger(__name__)
+
+GenerationAllocator = Callable[[str, str, int], tuple[int, Iterable[str]]]
+"""Maps a server name, a new certificate's serial number and a minimum generation to the new
+machine's generation and the serial numbers of the server's earlier certificates."""
 
 
 def _find_server(configs: Sequence[ServerConfig], server_name: str) -> ServerConfig:
@@ -177,14 +182,18 @@ def replace_machine(
     host: str | None,
     status: Status | None = None,
     round_settings: Mapping[str, Any] | None = None,
+    allocate_generation: GenerationAllocator | None = None,
 ) -> ServerConfig:
     """Prepare the directory of `server_name` for a new machine, at HOST[:PORT] if given.
 
-    Nothing is sent to the cluster. The new machine announces its address when it joins, with a
-    higher generation and the serial numbers of the old machine's certificates. No other server's
-    configuration gets that generation, because starting it would retire the old machine. For the
-    same reason, this one gets only those of other servers that the running `status` confirms. The
-    directories of all replacements get the unconfirmed addresses as hints.
+    Without `allocate_generation`, only this directory decides the generation, and another copy
+    of it can choose the same. That suffices for a single server, which has no peer to refuse one.
+
+    The new machine announces its address when it joins, with its generation and the serial numbers
+    of the old machine's certificates. No other server's configuration gets that generation, because
+    starting it would retire the old machine. For the same reason, this one gets only those of other
+    servers that the running `status` confirms. The directories of all replacements get the
+    unconfirmed addresses as hints.
 
     It also gets the deployment's `round_settings`, which may have been edited only on the machines.
     Otherwise they would revert with the last replacement.
@@ -192,7 +201,9 @@ def replace_machine(
     with _lock_deployment(deployment):
         if status:
             check_deployment_id(deployment, status)
-        return _replace_machine(deployment, server_name, host, status, round_settings or {})
+        return _replace_machine(
+            deployment, server_name, host, status, round_settings or {}, allocate_generation
+        )
 
 
 def _replace_machine(
@@ -201,6 +212,7 @@ def _replace_machine(
     host: str | None,
     status: Status | None,
     round_settings: Mapping[str, Any],
+    allocate_generation: GenerationAllocator | None,
 ) -> ServerConfig:
     configs = deployment.load_server_configs()
     target = _find_server(configs, server_name)
@@ -220,9 +232,14 @@ def _replace_machine(
             "or stop it permanently first"
         )
     serials = list_serials(deployment, target).union(*(item.revoked_serials for item in previous))
-    if status:  # Another directory may have renewed the certificate.
+    addresses[index] = address
+    _render_replacement(target, addresses, round_settings)  # Refuses an invalid address first.
+    identity = issue_identity(authority, address.host)
+    if allocate_generation:  # Another directory may have prepared or renewed a certificate.
+        serial = f"{x509.load_pem_x509_certificate(identity).serial_number:x}"
+        generation, earlier_serials = allocate_generation(server_name, serial, generation)
         others = (list_serials(deployment, config) for config in configs if config is not target)
-        serials |= set(status.used_serials.get(server_name, ())).difference(*others)
+        serials |= set(earlier_serials).difference(*others)
     addresses[index] = address = address.model_copy(
         update={"generation": generation, "revoked_serials": tuple(sorted(serials))}
     )
@@ -237,7 +254,7 @@ def _replace_machine(
     _record_replacement(deployment, target, address, {item.url for item in previous})
     replace_file(target.directory / CONFIG_FILE_NAME, content, 0o644)
     replacement = load_server_config(target.directory)
-    write_identity(replacement, authority)
+    replace_file(replacement.identity_path, identity)
     return replacement
 
 

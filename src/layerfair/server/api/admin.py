@@ -22,8 +22,9 @@ from layerfair.admin_actions.audit import (
 )
 from layerfair.admin_actions.member_settings import change_member_settings
 from layerfair.admin_actions.releases import release_candidate, release_version
+from layerfair.admin_actions.server_changes import allocate_generation
 from layerfair.archive.last_known_lookup import read_candidate_scores, read_last_known
-from layerfair.config import parse_settings
+from layerfair.config import SERIAL_PATTERN, parse_settings
 from layerfair.errors import RequestError
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
@@ -383,6 +384,24 @@ async def request_rollback(request: web.Request) -> web.Response:
 async def reject_round(request: web.Request) -> web.Response:
     number = parse_integer("closed_round", request.match_info["closed_round"])
     return await _apply_model_action(request, round_control.reject_round(number))
+
+
+@routes.post("/v1/admin/servers/{server_name}/generations")
+async def post_generation(request: web.Request) -> web.Response:
+    node, origin = request.app[NODE], _parse_origin(request)
+    name, serial = request.match_info["server_name"], request.query.get("serial", "")
+    generations = {server.name: server.generation for server in node.config.servers}
+    if name not in generations:
+        raise RequestError("not_found", f"there is no server named {name!r:.80}")
+    if not re.fullmatch(SERIAL_PATTERN, serial):
+        raise RequestError(
+            "invalid_request", f"serial must match {SERIAL_PATTERN}, received {serial!r:.80}"
+        )
+    # Releases before 0.5 allocated no generation, so a running machine's may be higher.
+    min_generation = max(generations[name] + 1, get_query_integer(request, "min_generation") or 0)
+    await apply_action(node.metadata, allocate_generation(name, serial, min_generation), origin)
+    details = (await read_request_entry(node.metadata, origin.request_id)).details
+    return web.json_response({key: details[key] for key in ("generation", "earlier_serials")})
 
 
 @routes.get("/v1/admin/audit")

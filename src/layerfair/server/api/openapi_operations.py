@@ -119,6 +119,7 @@ PATH_PARAMETERS: dict[str, Schema] = {
     "backup_id": TOKEN,
     "move_id": TOKEN,
     "object_id": TOKEN,
+    "server_name": STRING,
 }
 
 _MEMBER_OPERATIONS = (
@@ -404,6 +405,21 @@ _ADMINISTRATOR_OPERATIONS = (
     Operation(
         "DELETE /v1/admin/backups/{backup_id}", "endBackup", "administrator", "Release the hold",
         _NO_CONTENT,
+    ),
+    Operation(
+        "POST /v1/admin/servers/{server_name}/generations", "allocateGeneration", "administrator",
+        "Register the certificate of a new machine, for `layerfair cluster replace`",
+        {
+            200: _as_json(
+                create_object({"generation": COUNT, "earlier_serials": create_array(STRING)})
+            )
+        },
+        ["not_found"],
+        [
+            _REQUEST_ID,
+            Parameter("query", "serial", STRING, "In lowercase hexadecimal.", is_required=True),
+            Parameter("query", "min_generation", COUNT, "The lowest generation to allocate."),
+        ],
     ),
     Operation(
         "PUT /v1/admin/moves/{move_id}", "changeMove", "administrator",
