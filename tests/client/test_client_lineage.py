@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from layerfair._support.ranges import join_ranges
 from layerfair.client import Model
 from layerfair.client.lineage import read_lineage, record_update_round
 from layerfair.client.member import LocalModel
 from layerfair.client.outbox import get_update_id
 from layerfair.client.version_tensors import track_local_tensors
-from layerfair.rounds.discarded_versions import join_ranges
 
 STEP_COUNT = 40
 

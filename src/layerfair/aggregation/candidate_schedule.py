@@ -6,7 +6,6 @@ The regression guard's unpaired losses only propose a version. The paired compar
 from dataclasses import dataclass, replace
 
 from layerfair.aggregation.policies.losses import RECENT_ROUND_COUNT
-from layerfair.aggregation.policies.regression import is_discarded
 from layerfair.aggregation.records import AggregatorState
 
 
@@ -50,8 +49,8 @@ def choose_candidate_version(
     if not schedule.is_due(state.version, interval) and (has_release or not has_declined):
         return None
     # Between frequent restores, the latest version and the average are often broken.
-    restore_count = sum(last >= schedule.start_version for _, last in state.discarded_versions)
-    is_unstable = restore_count > 1 or is_discarded(state, schedule.start_version)
+    restore_count = sum(version > schedule.start_version for version, _ in state.lineage.restores)
+    is_unstable = restore_count > 1 or state.lineage.is_discarded(schedule.start_version)
     schedule = replace(schedule, start_version=state.version)
     is_preferred = is_unstable or has_declined or (state.rise_count and not has_release)
     if is_preferred and good_version != schedule.lost_version:

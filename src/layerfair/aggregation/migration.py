@@ -1,9 +1,10 @@
-"""Converts aggregator settings and state of formats 1 to 3 to the current format."""
+"""Converts aggregator settings and state of formats 1 to 4 to the current format."""
 
 from dataclasses import replace
 from typing import Any
 
 from layerfair.aggregation.settings import AggregationSettings
+from layerfair.protocol.lineage import Lineage
 
 _CHANGED_DEFAULTS = {
     "initial_step_size": 1.0,
@@ -24,11 +25,11 @@ def migrate_state(fields: Any) -> Any:
     """Convert the decoded JSON of an older `AggregatorState`. Return other values unchanged."""
     if not isinstance(fields, dict):
         return fields
-    if fields.get("format_version") == 1:
-        fields = _convert_format_1(fields)
-    if fields.get("format_version") == 2:
-        fields = _convert_format_2(fields)
-    return _convert_format_3(fields) if fields.get("format_version") == 3 else fields
+    converters = (_convert_format_1, _convert_format_2, _convert_format_3, _convert_format_4)
+    for format_version, convert_fields in enumerate(converters, start=1):
+        if fields.get("format_version") == format_version:
+            fields = convert_fields(fields)
+    return fields
 
 
 def _convert_format_1(fields: dict[str, Any]) -> dict[str, Any]:
@@ -84,6 +85,14 @@ def _convert_format_3(fields: dict[str, Any]) -> dict[str, Any]:
             name: {"member_norms": [(member_id, norm) for member_id in member_ids]}
             for name, norm in fields.get("buffer_norms", {}).items()
         },
+    }
+
+
+def _convert_format_4(fields: dict[str, Any]) -> dict[str, Any]:
+    restores = Lineage.from_ranges(fields.get("discarded_versions", ())).restores
+    return _remove_fields(fields, "discarded_versions") | {
+        "format_version": 5,
+        "lineage": {"entries": [[*pair, "restore"] for pair in restores]},
     }
 
 

@@ -23,7 +23,6 @@ from layerfair.aggregation.policies.norms import (
 from layerfair.aggregation.policies.regression import (
     check_latest_version,
     discard_versions,
-    is_discarded,
 )
 from layerfair.aggregation.policies.step_size import (
     adapt_momentum,
@@ -195,7 +194,7 @@ def _find_rejection(
         return f"member {update.member_id!r} was removed"
     if not 0 <= update.base_version <= state.version:
         return f"base_version must be in [0, {state.version}], received {update.base_version}"
-    if is_discarded(state, update.base_version):
+    if state.lineage.is_discarded(update.base_version):
         return (
             f"base_version {update.base_version} was discarded when earlier weights were restored"
         )

@@ -11,6 +11,7 @@ from layerfair._support.json_arrays import JsonFloat64Array
 from layerfair.aggregation.migration import migrate_state
 from layerfair.aggregation.settings import AggregationSettings
 from layerfair.errors import ConfigurationError
+from layerfair.protocol.lineage import Lineage
 
 FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
@@ -19,7 +20,7 @@ RowKind = Literal["live", "stored", "direction"]
 # update. "blocked": no nonzero direction could be verified. "frozen": every live update is zero.
 SolverStatus = Literal["solved", "fallback", "blocked", "frozen"]
 
-STATE_FORMAT_VERSION = 4
+STATE_FORMAT_VERSION = 5
 
 
 @dataclass(frozen=True)
@@ -213,8 +214,8 @@ class AggregatorState:
     has_blocking_suspect: bool = False
     # By member, the layers that its update blocked, or would have, in the last round.
     blocked_layers: dict[str, tuple[str, ...]] = field(default_factory=dict)
-    # Inclusive (first, last) ranges of the versions that the most recent restores discarded.
-    discarded_versions: tuple[tuple[int, int], ...] = ()
+    # The restores that this model's rounds have made.
+    lineage: Lineage = field(default_factory=Lineage)
     # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
     regression_excess: float = 0.0
     # How many versions since the good one were worse, and the mean of their log loss ratios to it.

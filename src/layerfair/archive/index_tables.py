@@ -12,11 +12,11 @@ from dataclasses import dataclass
 from pydantic_core import from_json, to_json
 from xxhash import xxh3_64, xxh3_64_digest
 
+from layerfair._support.ranges import join_ranges
 from layerfair._support.serialization import decode_json, encode_json
 from layerfair.archive.frames import ArchivedRound, decode_content
 from layerfair.protocol.receipts import Receipt
 from layerfair.protocol.report import OwnResults, Summary
-from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.receipts import UpdateOutcome
 from layerfair.rounds.records import CommittedRound
 from layerfair.rounds.reports import describe_own_results, summarize_round

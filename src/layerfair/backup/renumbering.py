@@ -15,8 +15,8 @@ from layerfair.aggregation.settings import POLICY_VERSION
 from layerfair.config import RoundSettings
 from layerfair.coordinator.archiving import encode_rounds
 from layerfair.metadata import Snapshot
+from layerfair.protocol.lineage import Lineage, LineageEntry
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.last_known import LastKnownByVersion, collect_last_known, find_lineage_version
 from layerfair.rounds.records import (
     ArchiveSegment,
@@ -76,14 +76,14 @@ def renumber_rounds(
     segment = ArchiveSegment(first_version - 1, create_reference("archive", len(frames)))
     encoded = encode_json(replace(checkpoint, state=_shift_state(checkpoint.state, offset)))
     checkpoint_reference = create_reference("checkpoint", len(encoded))
-    lost_versions = (published.version + 1, first_version - 1)
     restored = replace(
         published,
         version=first_version,
         published_at=now,
         checkpoint=checkpoint_reference,
-        discarded_versions=join_ranges([*published.discarded_versions, lost_versions]),
-        restores=published.append_restore(first_version, published.version),
+        lineage=published.lineage.add_entries(
+            LineageEntry(first_version, published.version, "backup")
+        ),
     )
     values = _shift_records(snapshot, set(archived_keys), published.version, offset)
     if committed_version == published.version:
@@ -171,6 +171,11 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
     An earlier last good version stays retained under its own number. Discarded ranges are
     clipped to the skipped numbers, since an old one would land on versions that were published.
     """
+    entries = tuple(
+        LineageEntry(version + offset, max(restored_version + offset, state.version), "restore")
+        for version, restored_version in state.lineage.restores
+        if version - 1 + offset > state.version
+    )
     is_good = state.last_good_version == state.version
     return replace(
         state,
@@ -192,11 +197,7 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
             member_id: replace(stored, base_version=stored.base_version + offset)
             for member_id, stored in state.history.items()
         },
-        discarded_versions=tuple(
-            (max(first + offset, state.version + 1), last + offset)
-            for first, last in state.discarded_versions
-            if last + offset > state.version
-        ),
+        lineage=Lineage(entries),
     )
 
 

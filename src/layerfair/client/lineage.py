@@ -8,14 +8,14 @@ from pathlib import Path
 from typing import Any
 
 from layerfair.client.state import StateFile
-from layerfair.protocol.lineage import list_ancestor_ranges
+from layerfair.protocol.lineage import Lineage
 
 _FILE_NAME = "late-updates.json"
 _MAX_LATE_UPDATE_COUNT = 500
 
 
 @dataclass(frozen=True)
-class Lineage:
+class TrainingLineage:
     version: int
     ranges: list[range]
     """`version` and its ancestors. The first of a range is version 0, or a restored version."""
@@ -62,8 +62,8 @@ def record_update_round(
             state["rounds"] = [*entries, [base_version, round_number]][-_MAX_LATE_UPDATE_COUNT:]
 
 
-def read_lineage(directory: Path, version: int, status: Mapping[str, Any]) -> Lineage:
+def read_lineage(directory: Path, version: int, status: Mapping[str, Any]) -> TrainingLineage:
     discarded_versions, restores = status.get("discarded_versions", ()), status.get("restores", ())
-    ranges = list_ancestor_ranges(version, discarded_versions, restores)
+    ranges = Lineage.from_ranges(discarded_versions, restores).list_ancestor_ranges(version)
     late_rounds = dict(StateFile(directory, _FILE_NAME).read().get("rounds", ()))
-    return Lineage(version, ranges, late_rounds)
+    return TrainingLineage(version, ranges, late_rounds)

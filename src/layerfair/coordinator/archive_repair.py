@@ -9,6 +9,7 @@ import logging
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
+from layerfair._support.ranges import join_ranges
 from layerfair._support.serialization import encode_json
 from layerfair._support.text import format_ranges
 from layerfair.archive.frames import find_intact_frames, join_frames
@@ -17,7 +18,6 @@ from layerfair.coordinator.fenced_term import Term
 from layerfair.coordinator.lost_records import drop_lost_records
 from layerfair.metadata import Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import Archive, find_record, get_record, get_revisions
 from layerfair.storage.catalog import declare_intent
 from layerfair.storage.confirmation import confirm_snapshot

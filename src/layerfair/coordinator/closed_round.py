@@ -85,7 +85,9 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
         checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
         record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
-    if record.is_closed_by_guard or any(previous.is_discarded(u.base_version) for u in updates):
+    if record.is_closed_by_guard or any(
+        previous.lineage.is_discarded(u.base_version) for u in updates
+    ):
         # An update or a revocation since the guard's check may have cancelled the restore. Updates
         # of discarded versions count toward the close, because their members may wait for it.
         remaining = _remove_members(record, removal_reasons.keys())

@@ -32,7 +32,7 @@ async def recover_applied_versions(
             if source is None or source.record.publication is None:
                 break
             # Earlier releases kept some updates of discarded rounds. Their bound stays.
-            bound = state.version if published.is_discarded(version) else version
+            bound = state.version if published.lineage.is_discarded(version) else version
             bounds = dict.fromkeys(source.record.publication.participant_ids, bound) | bounds
             version -= 1
             if state.history.keys() <= bounds.keys():

@@ -6,11 +6,11 @@ Until then, every read of all metadata fails, and with it archiving, backups and
 import logging
 from dataclasses import replace
 
+from layerfair._support.ranges import join_ranges
 from layerfair._support.serialization import encode_json
 from layerfair.coordinator.fenced_term import Term
 from layerfair.metadata import Entry, MetadataStore, Snapshot, Transaction
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import find_record, get_archive, get_revisions
 from layerfair.rounds.releases.records import (
     CandidateResults,

@@ -26,8 +26,8 @@ from layerfair.coordinator.history_migration import recover_applied_versions
 from layerfair.coordinator.restore_effects import plan_restore_effects
 from layerfair.metadata import Snapshot, Transaction
 from layerfair.protocol.encodings import STEP_BIT_COUNTS, StepEncoding, get_direction_encoding
+from layerfair.protocol.lineage import Lineage
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import join_ranges
 from layerfair.rounds.records import (
     Checkpoint,
     LocalBuffers,
@@ -137,7 +137,7 @@ async def _read_base_model(term: Term, state: RoundState, plan: RoundPlan) -> St
 
 async def _read_repeatable_digests(term: Term, published: Published) -> list[str]:
     """After a restore, deterministic training can produce a retained version again."""
-    if not published.lineage_version:
+    if not published.lineage.restart_version:
         return []
     snapshot = await term.metadata.read(keys.build_range(keys.VERSIONS))
     return [entry.model.digest for entry in list_records(snapshot, keys.VERSIONS, RetainedVersion)]
@@ -174,14 +174,23 @@ def _build_version(
         published_at=publication.published_at,
         participant_count=len(publication.participant_ids),
         blocked_layer_count=sum(layer.status == "blocked" for layer in publication.layers),
-        lineage_version=number if plan.restore_reason else previous.lineage_version,
-        schema_version=previous.schema_version,
-        discarded_versions=join_ranges(previous.discarded_versions + plan.state.discarded_versions),
+        lineage=_advance_lineage(previous.lineage, plan),
         steps=() if plan.restore_reason else append_step(previous.steps, step, stored.model),
-        restores=previous.append_restore(number, plan.base_version)
-        if plan.restore_reason
-        else previous.restores,
     )
+
+
+def _advance_lineage(lineage: Lineage, plan: RoundPlan) -> Lineage:
+    """Add the restore of `plan`, and those that only the aggregator recorded before format 3."""
+    entries = (
+        entry
+        for entry in plan.state.lineage.entries
+        if entry.version > plan.state.version
+        or (
+            entry.restored_version != entry.version - 1
+            and not lineage.is_discarded(entry.version - 1)
+        )
+    )
+    return lineage.add_entries(*entries)
 
 
 def _build_publication(

@@ -9,6 +9,7 @@ from layerfair.aggregation import POLICY_VERSION, AggregatorState
 from layerfair.coordinator.fenced_term import Term
 from layerfair.deployment_identity import DeploymentIdentity
 from layerfair.metadata import Snapshot
+from layerfair.protocol.lineage import LineageEntry
 from layerfair.rounds import keys
 from layerfair.rounds.records import (
     Checkpoint,
@@ -43,6 +44,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
     snapshot = await term.metadata.read(round_key, rejections_key, admissions, keys.DEPLOYMENT)
     updates = tuple(list_records(snapshot, admissions.key, Update))
     identity = get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
+    lineage = get_record(state_snapshot, keys.PUBLISHED, Published).lineage
     content = encode_json(Checkpoint(AggregatorState(version=version, last_good_version=version)))
     checkpoint = create_reference("checkpoint", len(content))
     async with declare_intent(term.metadata, checkpoint) as intent:
@@ -52,9 +54,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
             replacement.model,
             time.time(),
             checkpoint=checkpoint,
-            lineage_version=version,
-            schema_version=version,
-            restores=get_record(state_snapshot, keys.PUBLISHED, Published).restores,
+            lineage=lineage.add_entries(LineageEntry(version, None, "replacement")),
         )
         publication = Publication(
             digest=replacement.model.digest,

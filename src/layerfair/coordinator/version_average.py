@@ -77,7 +77,7 @@ class VersionAverage:
         """Add `published`, with the weight of all versions since the last call."""
         if published.version == self._version:
             return
-        count = self._version_count if self._version >= published.lineage_version else 0
+        count = self._version_count if self._version >= published.lineage.restart_version else 0
         counts = range(count, count + (published.version - self._version if count else 1))
         weight = 1 - math.prod(1 - compute_average_weight(n, interval) for n in counts)
         self._version = -1  # After a failure, only some tensors include this version.

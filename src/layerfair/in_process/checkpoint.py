@@ -64,6 +64,6 @@ def _bound_applied_versions(state: AggregatorState, max_staleness: int) -> Aggre
     for member_id, stored in state.history.items():
         bound = min(stored.applied_version, stored.base_version + 1 + max_staleness)
         # Earlier releases kept some updates of discarded rounds. Their bound stays.
-        if not any(stored.base_version < first <= bound for first, _ in state.discarded_versions):
+        if not any(stored.base_version <= parent < bound for _, parent in state.lineage.restores):
             history[member_id] = replace(stored, applied_version=bound)
     return replace(state, history=history)

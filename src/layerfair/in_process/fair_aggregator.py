@@ -20,7 +20,6 @@ from layerfair.aggregation import (
     RoundPlan,
     UpdateSummary,
 )
-from layerfair.aggregation.policies.failures import is_discarded
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.settings import Strategy
 from layerfair.in_process.checkpoint import CheckpointHeader, read_checkpoint, write_checkpoint
@@ -346,7 +345,7 @@ class FairAggregator:
         }
         self._versions[self.version] = weights
         if (version := inputs.restore_version) is not None:
-            self.releases.apply_rollback(version, weights, is_discarded(self.state, version))
+            self.releases.apply_rollback(version, weights, self.state.lineage.is_discarded(version))
         self.releases.add_version(plan, self.state, self._versions, self.encodings)
         rejections = {
             member_id: reason

@@ -15,7 +15,6 @@ from layerfair.aggregation.candidate_schedule import (
     choose_candidate_version,
     compute_average_weight,
 )
-from layerfair.aggregation.policies.regression import is_discarded
 from layerfair.aggregation.records import ReleaseReference
 from layerfair.aggregation.release_lifecycle import (
     CandidateDecided,
@@ -222,7 +221,7 @@ class ReleaseTracker:
         )
         if plan.restore_reason:
             record.averaged_count = 0
-            if is_discarded(state, record.candidate_version):
+            if state.lineage.is_discarded(record.candidate_version):
                 record.apply_event(CandidateDiscarded())
                 self._models.pop("candidate", None)
         if "candidate" in self._models:

@@ -77,7 +77,7 @@ def find_version_before_abort(snapshot: Snapshot, published: Published) -> int:
     return max(
         retained.version
         for retained in list_records(snapshot, keys.VERSIONS, RetainedVersion)
-        if not retained.is_aborted and not published.is_discarded(retained.version)
+        if not retained.is_aborted and not published.lineage.is_discarded(retained.version)
     )
 
 

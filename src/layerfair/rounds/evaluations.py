@@ -66,7 +66,10 @@ def plan_evaluation(snapshot: Snapshot, bound: BoundEvaluation) -> Transaction:
     if stored.sample_count and (
         latest is None
         or latest.version < bound.version
-        or (published.is_discarded(latest.version) and not published.is_discarded(bound.version))
+        or (
+            published.lineage.is_discarded(latest.version)
+            and not published.lineage.is_discarded(bound.version)
+        )
     ):
         puts[latest_key] = puts[evaluation_key]
     return Transaction(get_revisions(snapshot, digest_key, evaluation_key, latest_key), puts)

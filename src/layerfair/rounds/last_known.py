@@ -210,7 +210,9 @@ class ScoreLineage:
         lineage_version = find_lineage_version(snapshot, version)
         if lineage_version < version or last_version is not None:
             parent = version - 1
-            if lineage_version > published.lineage_version:  # It may lack what that discarded.
+            if (
+                lineage_version > published.lineage.restart_version
+            ):  # It may lack what that discarded.
                 self._min_trusted_version = lineage_version
         source = restored.record if restored else None
         if source:  # The restore of a backup may have renumbered it.
@@ -235,7 +237,7 @@ class ScoreLineage:
                 number: _UNKNOWN_COUNT
                 for number in _list_tracked_versions(parent or 0)
                 if number >= first_version
-                and (includes_discarded or not published.is_discarded(number))
+                and (includes_discarded or not published.lineage.is_discarded(number))
             }
         self._parent = parent
         self._counts = {} if parent is None else counts | {parent: _UNKNOWN_COUNT}
@@ -271,7 +273,7 @@ class ScoreLineage:
             entry
             for entry in list_latest_evaluations(self._snapshot)
             if entry.version >= self._first_version
-            and not published.is_discarded(entry.version)
+            and not published.lineage.is_discarded(entry.version)
             and not (entry.version < self._min_trusted_version and entry.member_id in inherited)
         ]
         # An evaluation can arrive between the last commit and the archiving of its version.
@@ -283,7 +285,8 @@ class ScoreLineage:
             covered_ids |= {
                 entry.member_id
                 for entry in list_records(self._snapshot, keys.LATEST_EVALUATIONS, StoredEvaluation)
-                if entry.version > self._last_version or published.is_discarded(entry.version)
+                if entry.version > self._last_version
+                or published.lineage.is_discarded(entry.version)
             }
         covered_ids &= inherited.keys()
         return [

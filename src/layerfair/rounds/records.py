@@ -6,7 +6,7 @@ from functools import lru_cache
 from operator import not_
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 
-from pydantic import Field
+from pydantic import Field, model_validator
 
 from layerfair._support.serialization import decode_json
 from layerfair.aggregation import AggregatorState, EvaluationSummary, LayerReport
@@ -17,13 +17,12 @@ from layerfair.errors import UnavailableError
 from layerfair.metadata import Snapshot
 from layerfair.protocol.encodings import Encoding, StepEncoding
 from layerfair.protocol.evaluation import Evaluation
-from layerfair.protocol.lineage import list_ancestor_ranges
+from layerfair.protocol.lineage import Lineage, LineageEntry
 from layerfair.protocol.policy import Strategy
 from layerfair.protocol.primary_metric import resolve_metric_name
 from layerfair.protocol.report import EvaluationState
 from layerfair.protocol.update_direction import UpdateDirection
 from layerfair.rounds import keys
-from layerfair.rounds.discarded_versions import subtract_ranges
 from layerfair.storage.layout import ObjectReference, StoredModel
 
 T = TypeVar("T")
@@ -96,32 +95,42 @@ class Published:
     direction: ObjectReference | None = None
     steps: tuple[StoredStep, ...] = ()
     """The consecutive steps that lead to this version, oldest first."""
-    lineage_version: int = 0
-    """The latest version since format 3 that restored earlier weights or replaced the model."""
-    schema_version: int = 0
-    """The latest version since format 3 that replaced the model."""
-    discarded_versions: tuple[tuple[int, int], ...] = ()
+    lineage: Lineage = field(default_factory=Lineage)
     blocked_layer_count: int = 0
     format_version: Literal[1, 2, 3] = 3
-    restores: Annotated[tuple[tuple[int, int], ...], _OMITTED_IF_EMPTY] = ()
-    """(version, restored version) of the restores and rollbacks, oldest first."""
     is_aborted: Annotated[bool, _OMITTED_IF_EMPTY] = False
     """Whether an abort has rejected updates that the weights include. No round builds on them."""
 
-    def append_restore(self, version: int, restored_version: int) -> tuple[tuple[int, int], ...]:
-        """Return the `restores` of `version`, which has the weights of `restored_version`."""
-        return (*self.restores, (version, restored_version))
+    @model_validator(mode="before")
+    @classmethod
+    def _migrate_fields(cls, fields: Any) -> Any:
+        """Convert the decoded JSON of formats 1 to 4, whose four fields `lineage` replaces."""
+        if not isinstance(fields, dict) or "lineage" in fields:
+            return fields
+        fields = dict(fields)
+        lineage = Lineage.from_ranges(
+            fields.pop("discarded_versions", ()), fields.pop("restores", ())
+        )
+        if version := fields.pop("lineage_version", 0):
+            restored_version = dict(lineage.restores).get(version, version - 1)
+            lineage = lineage.add_entries(LineageEntry(version, restored_version, "restore"))
+        if version := fields.pop("schema_version", 0):
+            lineage = lineage.add_entries(LineageEntry(version, None, "replacement"))
+        return fields | {"lineage": {"entries": [list(entry) for entry in lineage.entries]}}
+
+    @property
+    def restores(self) -> tuple[tuple[int, int], ...]:
+        return self.lineage.restores
+
+    @property
+    def schema_version(self) -> int:
+        return self.lineage.schema_version
 
     def list_discarded_ranges(self) -> tuple[tuple[int, int], ...]:
-        """Return `discarded_versions`, except those that a later rollback has recovered."""
-        ancestors = list_ancestor_ranges(self.version, self.discarded_versions, self.restores)
-        return subtract_ranges(self.discarded_versions, ancestors)
+        return self.lineage.list_discarded_ranges(self.version)
 
     def is_discarded(self, version: int) -> bool:
-        """Return whether a restore or a model replacement has discarded `version`."""
-        return version < self.schema_version or any(
-            first <= version <= last for first, last in self.discarded_versions
-        )
+        return self.lineage.is_discarded(version)
 
 
 @dataclass(frozen=True)

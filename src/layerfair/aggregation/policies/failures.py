@@ -11,10 +11,6 @@ from layerfair.aggregation.ranks import compute_outlier_limit, compute_quorum
 from layerfair.aggregation.records import AggregatorState, MemberFailure
 
 
-def is_discarded(state: AggregatorState, version: int) -> bool:
-    return any(first <= version <= last for first, last in state.discarded_versions)
-
-
 @dataclass(frozen=True)
 class FailureCounts:
     """Of the reports after the good version: those of the latest version, or up to a quorum."""
@@ -48,7 +44,7 @@ class FailureCounts:
             len(member_ids & exempt_ids),
             compute_outlier_limit(len(versions)),
             any(
-                version > state.last_good_version or is_discarded(state, version)
+                version > state.last_good_version or state.lineage.is_discarded(version)
                 for version in (failure.first_version for failure in failures)
             ),
         )
@@ -88,7 +84,9 @@ def exempt_lasting_failures(state: AggregatorState) -> AggregatorState:
     """
 
     def count_failed_versions(failure: MemberFailure) -> int:
-        last_version = failure.version if is_discarded(state, failure.version) else state.version
+        last_version = (
+            failure.version if state.lineage.is_discarded(failure.version) else state.version
+        )
         return last_version - failure.first_version
 
     failures = {

@@ -111,7 +111,7 @@ def record_reports(
 ) -> dict[str, MemberLoss]:
     """Return `state.losses` with `reports`. The first loss after a restore is a new reference."""
     recorded = record_losses(state.losses, reports)
-    first_discarded, last_discarded = (state.discarded_versions or [(0, -1)])[-1]
+    discarded = state.lineage.last_discarded_versions
     for member_id, (version, loss) in reports.items():
         previous = state.losses.get(member_id)
         if member_id not in recorded or (previous and version <= previous.version):
@@ -119,14 +119,14 @@ def record_reports(
         is_comparable = (
             previous is not None
             and previous.good_loss is not None
-            and previous.version > last_discarded
+            and previous.version >= discarded.stop
             and version != state.last_good_version
         )
         score = None
         if evaluation := evaluations.get(member_id):
             score = evaluation.balanced_accuracy if evaluation.auc is None else evaluation.auc
         record = recorded[member_id]
-        if previous and loss is not None and first_discarded <= previous.version <= last_discarded:
+        if previous and loss is not None and discarded.start <= previous.version < discarded.stop:
             record = replace(record, smoothed=loss)  # Discarded weights give no priority.
         recorded[member_id] = replace(
             record,

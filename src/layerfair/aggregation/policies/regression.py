@@ -15,7 +15,6 @@ from layerfair.aggregation.policies.failures import (
     exempt_lasting_failures,
     record_failures,
 )
-from layerfair.aggregation.policies.failures import is_discarded as is_discarded
 from layerfair.aggregation.policies.good_losses import (
     LossComparison,
     record_reports,
@@ -32,6 +31,7 @@ from layerfair.aggregation.policies.step_size import shrink_step
 from layerfair.aggregation.ranks import compute_outlier_limit
 from layerfair.aggregation.records import AggregatorState, RoundInputs
 from layerfair.aggregation.settings import AggregationSettings
+from layerfair.protocol.lineage import LineageEntry
 
 # Any version within the tolerance replaces a good version of this age: the data may have changed
 # since, and its losses may have been low by chance.
@@ -161,7 +161,7 @@ def _reset_rises(state: AggregatorState) -> AggregatorState:
 
 def discard_versions(state: AggregatorState, restore_version: int) -> AggregatorState:
     """Drop the updates that the rounds after `restore_version` applied, their norms and harm."""
-    discarded = (*state.discarded_versions, (restore_version + 1, state.version))
+    entry = LineageEntry(state.version + 1, restore_version, "restore")
     state = replace(
         _reset_rises(state),
         history={
@@ -171,6 +171,6 @@ def discard_versions(state: AggregatorState, restore_version: int) -> Aggregator
         },
         losses={key: replace(loss, is_comparable=False) for key, loss in state.losses.items()},
         suspects=discard_harm_counts(state.suspects, state.version - restore_version),
-        discarded_versions=discarded,
+        lineage=state.lineage.add_entries(entry),
     )
     return restore_norms(state, restore_version)

@@ -65,7 +65,7 @@ class Candidate:
 
     def is_discarded(self, published: Published) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""
-        return published.is_discarded(self.version)
+        return published.lineage.is_discarded(self.version)
 
 
 @dataclass(frozen=True)

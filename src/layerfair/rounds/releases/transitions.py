@@ -384,7 +384,7 @@ def discard_later_versions(
             current.version,
             retained.version,
             is_release_from_rollback=current.is_from_rollback,
-            is_restored_version_discarded=published.is_discarded(retained.version),
+            is_restored_version_discarded=published.lineage.is_discarded(retained.version),
         )
     ):
         return change.add_release(retained, evaluations, "rollback", reason)

@@ -1,4 +1,4 @@
-"""The versions that restores have discarded, which members must not deploy."""
+"""Sets of integers as inclusive (first, last) ranges."""
 
 from collections.abc import Iterable
 

@@ -1,4 +1,4 @@
-from layerfair.rounds.discarded_versions import join_ranges
+from layerfair._support.ranges import join_ranges
 
 
 def test_overlapping_ranges_merge_and_empty_ones_are_dropped():
