@@ -16,7 +16,7 @@ from scipy.linalg import cholesky, solve_triangular
 from scipy.optimize import lsq_linear, nnls
 
 from layerfair import aggregation
-from layerfair.aggregation.records import MemberLoss, StoredUpdate
+from layerfair.aggregation.records import GuardState, HistoryState, MemberLoss, StoredUpdate
 from layerfair.aggregation.solvers import box_qp
 from layerfair.in_process.threads import open_thread_pool
 
@@ -44,9 +44,9 @@ def create_plan(strategy, live_count, absent_count, generator):
     absent_ids = [f"absent-{index}" for index in range(absent_count)]
     state = aggregation.AggregatorState(
         version=1,
-        last_good_version=1,
+        guard=GuardState(last_good_version=1),
         losses=dict.fromkeys(absent_ids, MemberLoss(0.5, 0.5, 0)),
-        history=dict.fromkeys(absent_ids, StoredUpdate(0)),
+        history=HistoryState(dict.fromkeys(absent_ids, StoredUpdate(0))),
     )
     updates = tuple(
         aggregation.UpdateSummary(f"live-{index}", generator.uniform(0.3, 0.7), 100, 1)

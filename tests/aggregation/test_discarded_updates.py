@@ -57,7 +57,7 @@ def test_norms_of_discarded_rounds_do_not_loosen_the_bound_on_a_lone_member(max_
     for scale in (10, 100, 1000):
         aggregator.aggregate(create_updates(range(6), scale * HONEST_DELTA))
     base = aggregator.aggregate([], restore_version=4).weights["w"]
-    assert aggregator.state.peak_norm == pytest.approx(0.1)
+    assert aggregator.state.norms.peak_norm == pytest.approx(0.1)
     for _ in range(5):
         weights = aggregator.aggregate(create_updates([0], 1000 * FAULTY_DELTA)).weights["w"]
         assert 0 < np.linalg.norm(weights - base) < 0.3

@@ -56,7 +56,7 @@ def test_members_that_failed_on_the_good_version_too_cause_no_restore():
     aggregator = create_aggregator()
     for failed_count in (0, 0, 0, 2, 2):
         assert not run_round(aggregator, range(40), range(failed_count)).restore_reason
-    assert aggregator.state.last_good_version == 4
+    assert aggregator.state.guard.last_good_version == 4
     assert not run_round(aggregator, range(3), range(2)).restore_reason
 
 
@@ -82,7 +82,7 @@ def test_group_that_always_fails_and_never_evaluates_a_good_version_stops_causin
     aggregator, groups = create_aggregator(), np.arange(12).reshape(4, 3).tolist()
     results = [run_round(aggregator, group, groups[-1]) for group in groups * 15]
     assert not any(result.restore_reason for result in results[20:])
-    assert aggregator.state.last_good_version > 55
+    assert aggregator.state.guard.last_good_version > 55
 
 
 @pytest.mark.parametrize("absent_round_count", [3, 9, 15])
@@ -93,7 +93,7 @@ def test_members_that_failed_on_a_discarded_version_count_when_they_return(absen
     assert run_round(aggregator, range(10), range(10)).restore_reason
     for _ in range(absent_round_count):
         assert not run_round(aggregator, range(3)).restore_reason
-    good_version = aggregator.state.last_good_version
+    good_version = aggregator.state.guard.last_good_version
     result = run_round(aggregator, range(3, 10), range(3, 10))
     assert (bool(result.restore_reason), result.base_version) == (True, good_version)
 

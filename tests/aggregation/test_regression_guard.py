@@ -62,7 +62,7 @@ def test_majority_that_yields_to_a_minority_after_its_data_shifted_causes_no_res
     for minority, majority in [(0.3, 0.2)] * 3 + [(1.5, 0.2)] + [(0.6, 0.28)] * 20:
         result = run_round(aggregator, range(30), [minority] * 10 + [majority] * 20)
         assert not result.restore_reason
-    assert aggregator.state.last_good_version == aggregator.version - 1
+    assert aggregator.state.guard.last_good_version == aggregator.version - 1
 
 
 def test_lasting_jump_of_every_loss_by_less_than_the_ratio_is_restored():

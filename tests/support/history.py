@@ -158,7 +158,7 @@ async def write_history(config, source):
                 frames.clear()
         if number > min(watermark, last_round - config.rounds.retained_versions):
             await metadata.commit(Transaction(puts=puts))
-    state = AggregatorState(version=last_round, last_good_version=last_round)
+    state = AggregatorState.create(last_round)
     content = encode_json(records.Checkpoint(state))
     checkpoint = await store_object(metadata, network, "checkpoint", content)
     values = {

@@ -47,7 +47,7 @@ def assess_round(plan: RoundPlan, summary: SymmetricMatrix) -> Assessment:
     """Weight the rows of `plan`, given the sum of `summarize_layers` over all partitions."""
     settings, state = plan.settings, plan.state
     if not plan.rows:
-        return Assessment(update_norms=state.update_norms, suspects=state.suspects)
+        return Assessment(update_norms=state.norms.update_norms, suspects=state.suspects)
     rows = summarize_rows(plan, summary)
     update_norms = record_norms(plan, rows.norms)
     if settings.strategy == "average":

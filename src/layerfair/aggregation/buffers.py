@@ -85,7 +85,7 @@ def _record_norms(
         latest = dict.fromkeys(latest, reference)
     reference = min(reference, get_lower_median(np.array(list(latest.values()))))
     # The only member confirms a change by repeating it, with a plausible update of the weights.
-    is_confirmed = len(latest) > 1 or (buffer.member_norms and plan.state.update_norms)
+    is_confirmed = len(latest) > 1 or (buffer.member_norms and plan.state.norms.update_norms)
     # A variance has the square of the unit of other values.
     if not is_confirmed and reference > MAX_UNCONFIRMED_NORM**2:
         reference = 0.0

@@ -39,20 +39,22 @@ def choose_candidate_version(
 
     Call this while no candidate is open. After None, a due candidate is the moving average.
     """
-    good_version = state.last_good_version
-    if has_release and state.has_loss_doubled and good_version != schedule.checked_version:
+    good_version = state.guard.last_good_version
+    if has_release and state.guard.has_loss_doubled and good_version != schedule.checked_version:
         return state.version, replace(schedule, checked_version=good_version)
     # The guard may replace a good version after `RECENT_ROUND_COUNT` rises, so before the first
     # release, that version cannot wait for a longer interval.
     min_rise_count = interval if has_release else RECENT_ROUND_COUNT
-    has_declined = state.rise_count >= min_rise_count and good_version != schedule.proposed_version
+    has_declined = (
+        state.guard.rise_count >= min_rise_count and good_version != schedule.proposed_version
+    )
     if not schedule.is_due(state.version, interval) and (has_release or not has_declined):
         return None
     # Between frequent restores, the latest version and the average are often broken.
     restore_count = sum(version > schedule.start_version for version, _ in state.lineage.restores)
     is_unstable = restore_count > 1 or state.lineage.is_discarded(schedule.start_version)
     schedule = replace(schedule, start_version=state.version)
-    is_preferred = is_unstable or has_declined or (state.rise_count and not has_release)
+    is_preferred = is_unstable or has_declined or (state.guard.rise_count and not has_release)
     if is_preferred and good_version != schedule.lost_version:
         return good_version, replace(schedule, proposed_version=good_version)
     return None if has_release else (state.version, schedule)

@@ -13,6 +13,26 @@ _CHANGED_DEFAULTS = {
     "momentum": 0.7,
     "max_priority_ratio": 10.0,
 }
+# The fields of format 4 that format 5 groups into records.
+_GUARD_FIELDS = (
+    "last_good_version",
+    "good_version_count",
+    "restore_count",
+    "regression_excess",
+    "rise_count",
+    "mean_rise",
+    "has_loss_doubled",
+    "failures",
+)
+_NORM_FIELDS = (
+    "update_norms",
+    "peak_norm",
+    "peak_member_count",
+    "version_norms",
+    "step_norm",
+    "is_step_long",
+    "unconfirmed_step_norm",
+)
 
 
 def migrate_settings(settings: AggregationSettings) -> AggregationSettings:
@@ -90,8 +110,15 @@ def _convert_format_3(fields: dict[str, Any]) -> dict[str, Any]:
 
 def _convert_format_4(fields: dict[str, Any]) -> dict[str, Any]:
     restores = Lineage.from_ranges(fields.get("discarded_versions", ())).restores
-    return _remove_fields(fields, "discarded_versions") | {
+    moved_names = ("discarded_versions", "has_direction", *_GUARD_FIELDS, *_NORM_FIELDS)
+    return _remove_fields(fields, *moved_names) | {
         "format_version": 5,
+        "guard": {name: fields[name] for name in _GUARD_FIELDS if name in fields},
+        "norms": {name: fields[name] for name in _NORM_FIELDS if name in fields},
+        "history": {
+            "updates": fields.get("history", {}),
+            "has_direction": fields.get("has_direction", False),
+        },
         "lineage": {"entries": [[*pair, "restore"] for pair in restores]},
     }
 

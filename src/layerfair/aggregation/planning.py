@@ -33,6 +33,7 @@ from layerfair.aggregation.policies.step_size import (
 from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
+    HistoryState,
     LayerSolution,
     RoundInputs,
     RoundOutcome,
@@ -61,16 +62,16 @@ def plan_round(
             updates.append(update)
 
     reports = _collect_reports(state, updates, inputs)
-    if state.restore_count and state.rise_count >= RECENT_ROUND_COUNT:
+    if state.guard.restore_count and state.guard.rise_count >= RECENT_ROUND_COUNT:
         # The same decline has already followed a restore, so another would only repeat it.
         inputs = replace(inputs, restore_release=None)
     state, regression = confirm_steps(settings, state)
     # These norms refuted a lone member's step. Without them, it could repeat that step.
-    kept_norms = state.update_norms if regression else {}
+    kept_norms = state.norms.update_norms if regression else {}
     if (regression or inputs.restore_release) and state.step:
         state = replace(state, step=shrink_step(state.step))
     if inputs.restore_version is not None or inputs.restore_release:
-        state = replace(state, restore_count=0)
+        state = replace(state, guard=replace(state.guard, restore_count=0))
     elif not regression:
         state, regression = check_latest_version(settings, state, reports, inputs)
 
@@ -85,7 +86,7 @@ def plan_round(
             "rows; the weights of that release were restored"
         )
     elif regression:
-        base_version, restore_reason = state.last_good_version, regression
+        base_version, restore_reason = state.guard.last_good_version, regression
     else:
         settings = adapt_momentum(settings, state.step)
         rows = _select_rows(settings, state, updates)
@@ -93,7 +94,8 @@ def plan_round(
 
     rejections.update({update.member_id: restore_reason for update in updates})
     state = discard_versions(state, base_version)
-    state = replace(state, update_norms=kept_norms | state.update_norms)
+    norms = replace(state.norms, update_norms=kept_norms | state.norms.update_norms)
+    state = replace(state, norms=norms)
     return RoundPlan(
         settings, state, (), (), base_version, rejections, restore_reason, restored_release
     )
@@ -116,19 +118,23 @@ def finish_round(
     unconfirmed_norm = step_norm * (len(assessment.update_norms) == 1)
     buffer_outlier_ids = collect_buffer_outliers(plan, assessment, solutions)
     _, buffer_rounds = compute_buffer_weights(plan, assessment)
-    state = replace(
-        advance_buffers(record_peak_norm(plan, assessment), solutions),
-        version=version,
-        last_good_version=version if plan.restore_reason else plan.state.last_good_version,
+    norms = replace(
+        record_peak_norm(plan, assessment),
         update_norms=assessment.update_norms,
-        unconfirmed_step_norm=max(plan.state.unconfirmed_step_norm, unconfirmed_norm),
+        unconfirmed_step_norm=max(plan.state.norms.unconfirmed_step_norm, unconfirmed_norm),
         step_norm=step_norm,
-        is_step_long=bool(step_norm > 2 * plan.state.step_norm),
+        is_step_long=bool(step_norm > 2 * plan.state.norms.step_norm),
         version_norms=record_version_norms(plan.state),
+    )
+    guard = plan.state.guard
+    state = replace(
+        advance_buffers(plan.state, solutions),
+        version=version,
+        guard=replace(guard, last_good_version=version) if plan.restore_reason else guard,
+        norms=norms,
         buffer_rounds=buffer_rounds,
         step=step,
-        has_direction=bool(plan.rows),
-        history=advance_history(plan, assessment),
+        history=HistoryState(advance_history(plan, assessment), has_direction=bool(plan.rows)),
         blocked_layers=collect_blocked_layers(trainable),
         has_blocking_suspect=assessment.has_blocking_suspect,
         suspects=record_alignments(assessment.suspects, solutions),
@@ -177,12 +183,13 @@ def _remove_members(
     def filter_members(values: dict[str, T]) -> dict[str, T]:
         return {key: value for key, value in values.items() if key not in revoked_ids}
 
+    updates = {key: row for key, row in state.history.updates.items() if key not in removed_ids}
     return replace(
         state,
         losses=filter_members(state.losses),
-        failures=filter_members(state.failures),
-        history={key: row for key, row in state.history.items() if key not in removed_ids},
-        update_norms=filter_members(state.update_norms),
+        guard=replace(state.guard, failures=filter_members(state.guard.failures)),
+        history=replace(state.history, updates=updates),
+        norms=replace(state.norms, update_norms=filter_members(state.norms.update_norms)),
         suspects=filter_members(state.suspects),
     )
 
@@ -209,6 +216,6 @@ def _select_rows(
         return tuple(rows)
     stored_ids = select_stored_members(settings, state, {update.member_id for update in updates})
     rows += [Row("stored", member_id) for member_id in stored_ids]
-    if state.has_direction:
+    if state.history.has_direction:
         rows.append(Row("direction"))
     return tuple(rows)

@@ -1,7 +1,7 @@
 """Inputs, intermediate results and state of a round. Every record round-trips through JSON."""
 
-from dataclasses import dataclass, field
-from typing import Any, Literal
+from dataclasses import dataclass, field, replace
+from typing import Any, Literal, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -198,24 +198,15 @@ class Suspect:
 
 
 @dataclass(frozen=True)
-class AggregatorState:
-    """The scalar state after `version` was computed. The default is the state at version 0."""
+class GuardState:
+    """What the regression guard knows about its good version, and the versions after it."""
 
-    format_version: int = STATE_FORMAT_VERSION
-    version: int = 0
-    # The version that the regression guard would restore. Its weights must be retained.
+    # The version that the guard would restore. Its weights must be retained.
     last_good_version: int = 0
-    step: StepState | None = None
-    has_direction: bool = False
-    losses: dict[str, MemberLoss] = field(default_factory=dict)
-    failures: dict[str, MemberFailure] = field(default_factory=dict)
-    history: dict[str, StoredUpdate] = field(default_factory=dict)
-    # Whether a few updates blocked the last round, with no proof yet that they are outliers.
-    has_blocking_suspect: bool = False
-    # By member, the layers that its update blocked, or would have, in the last round.
-    blocked_layers: dict[str, tuple[str, ...]] = field(default_factory=dict)
-    # The restores that this model's rounds have made.
-    lineage: Lineage = field(default_factory=Lineage)
+    # How many versions the guard has accepted as good.
+    good_version_count: int = 0
+    # How often the guard has restored the weights of `last_good_version`.
+    restore_count: int = 0
     # Sum over recent versions of the log loss ratio to the good version, less a tolerance.
     regression_excess: float = 0.0
     # How many versions since the good one were worse, and the mean of their log loss ratios to it.
@@ -223,15 +214,13 @@ class AggregatorState:
     mean_rise: float = 0.0
     # Whether most losses exceed `regression_loss_ratio` times those on the good version.
     has_loss_doubled: bool = False
-    # The norm of the step that gave `version`, and whether it was over twice the previous step's.
-    step_norm: float = 0.0
-    is_step_long: bool = False
-    # How many versions the guard has accepted as good.
-    good_version_count: int = 0
-    # How often the guard has restored the weights of `last_good_version`.
-    restore_count: int = 0
-    # The longest step since the last good version for which only one member's norm was known.
-    unconfirmed_step_norm: float = 0.0
+    failures: dict[str, MemberFailure] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class NormState:
+    """The norms of earlier updates and steps, which bound the next ones."""
+
     # By member, the clipped norm of its latest nonzero update, over the trainable layers.
     update_norms: dict[str, float] = field(default_factory=dict)
     # The largest typical update norm on a good version, and how many members' norms gave it.
@@ -239,6 +228,38 @@ class AggregatorState:
     peak_member_count: int = 0
     # Those of the good version and the recent ones, in order.
     version_norms: tuple[VersionNorms, ...] = ()
+    # The norm of the latest step, and whether it was over twice the previous step's.
+    step_norm: float = 0.0
+    is_step_long: bool = False
+    # The longest step since the last good version for which only one member's norm was known.
+    unconfirmed_step_norm: float = 0.0
+
+
+@dataclass(frozen=True)
+class HistoryState:
+    """Describes the rows that the caller stores for the next round."""
+
+    updates: dict[str, StoredUpdate] = field(default_factory=dict)
+    has_direction: bool = False
+
+
+@dataclass(frozen=True)
+class AggregatorState:
+    """The scalar state after `version` was computed. The default is the state at version 0."""
+
+    format_version: int = STATE_FORMAT_VERSION
+    version: int = 0
+    # The restores that this model's rounds have made.
+    lineage: Lineage = field(default_factory=Lineage)
+    guard: GuardState = field(default_factory=GuardState)
+    norms: NormState = field(default_factory=NormState)
+    history: HistoryState = field(default_factory=HistoryState)
+    step: StepState | None = None
+    losses: dict[str, MemberLoss] = field(default_factory=dict)
+    # Whether a few updates blocked the last round, with no proof yet that they are outliers.
+    has_blocking_suspect: bool = False
+    # By member, the layers that its update blocked, or would have, in the last round.
+    blocked_layers: dict[str, tuple[str, ...]] = field(default_factory=dict)
     # By layer name.
     buffers: dict[str, BufferState] = field(default_factory=dict)
     # The rounds that gave `version` and the versions before it, newest first, since any restore.
@@ -257,15 +278,24 @@ class AggregatorState:
                 f"expected 1 to {STATE_FORMAT_VERSION}"
             )
 
+    @classmethod
+    def create(cls, version: int) -> Self:
+        """Return the state of a model whose first version is `version`."""
+        return cls(version=version, guard=GuardState(last_good_version=version))
+
+    def drop_direction(self) -> Self:
+        """Return the state in which the next round has no momentum."""
+        return replace(self, history=replace(self.history, has_direction=False))
+
     @property
     def has_migrated_history(self) -> bool:
         """Whether each `applied_version` is only an upper bound. Rounds record `version_norms`."""
-        return bool(self.history) and not self.version_norms
+        return bool(self.history.updates) and not self.norms.version_norms
 
     @property
     def stored_member_ids(self) -> tuple[str, ...]:
         """Members whose last committed update must be kept."""
-        return tuple(sorted(self.history))
+        return tuple(sorted(self.history.updates))
 
 
 @dataclass(frozen=True)

@@ -64,7 +64,7 @@ def summarize_rows(plan: RoundPlan, gram: SymmetricMatrix) -> RowSummary:
         if row.kind == "live":
             base_versions.append(plan.updates[live_indices[row.member_id]].base_version)
         else:
-            base_versions.append(state.history[row.member_id].base_version)
+            base_versions.append(state.history.updates[row.member_id].base_version)
     norms = compute_norms(gram.diagonal(), size=1)
     is_direction = np.array([row.kind == "direction" for row in plan.rows])
     return RowSummary(

@@ -176,27 +176,32 @@ def _shift_state(state: AggregatorState, offset: int) -> AggregatorState:
         for version, restored_version in state.lineage.restores
         if version - 1 + offset > state.version
     )
-    is_good = state.last_good_version == state.version
-    return replace(
-        state,
-        version=state.version + offset,
-        last_good_version=state.last_good_version + (offset if is_good else 0),
+    is_good = state.guard.last_good_version == state.version
+    guard = replace(
+        state.guard,
+        last_good_version=state.guard.last_good_version + (offset if is_good else 0),
         failures={
             member_id: replace(
                 failure,
                 first_version=failure.first_version + offset,
                 version=failure.version + offset,
             )
-            for member_id, failure in state.failures.items()
+            for member_id, failure in state.guard.failures.items()
         },
+    )
+    updates = {
+        member_id: replace(stored, base_version=stored.base_version + offset)
+        for member_id, stored in state.history.updates.items()
+    }
+    return replace(
+        state,
+        version=state.version + offset,
+        guard=guard,
         losses={
             member_id: replace(loss, version=loss.version + offset)
             for member_id, loss in state.losses.items()
         },
-        history={
-            member_id: replace(stored, base_version=stored.base_version + offset)
-            for member_id, stored in state.history.items()
-        },
+        history=replace(state.history, updates=updates),
         lineage=Lineage(entries),
     )
 

@@ -82,7 +82,7 @@ async def read_closed_round(term: Term, state: RoundState) -> ClosedRound:
     if state.releases.restore_round != number:  # An administrator may have cancelled it.
         record = replace(record, restore_release=None)
     if previous.direction and _is_lost(term, previous.direction):
-        checkpoint = replace(checkpoint, state=replace(checkpoint.state, has_direction=False))
+        checkpoint = replace(checkpoint, state=checkpoint.state.drop_direction())
         record = replace(record, is_direction_dropped=True)
     record = _apply_revocations(snapshot, record, checkpoint, updates)
     if record.is_closed_by_guard or any(

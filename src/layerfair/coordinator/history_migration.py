@@ -25,7 +25,7 @@ async def recover_applied_versions(
     state = checkpoint.state
     if not state.has_migrated_history:
         return checkpoint
-    version = max(stored.applied_version for stored in state.history.values())
+    version = max(stored.applied_version for stored in state.history.updates.values())
     bounds: dict[str, int] = {}
     try:
         async for source in _iterate_rounds_backward(lookup, network, version):
@@ -35,7 +35,7 @@ async def recover_applied_versions(
             bound = state.version if published.lineage.is_discarded(version) else version
             bounds = dict.fromkeys(source.record.publication.participant_ids, bound) | bounds
             version -= 1
-            if state.history.keys() <= bounds.keys():
+            if state.history.updates.keys() <= bounds.keys():
                 break
     except UnavailableError as error:
         logger.warning(
@@ -45,9 +45,11 @@ async def recover_applied_versions(
         )
     history = {
         key: replace(stored, applied_version=min(stored.applied_version, bounds.get(key, version)))
-        for key, stored in state.history.items()
+        for key, stored in state.history.updates.items()
     }
-    return replace(checkpoint, state=replace(state, history=history))
+    return replace(
+        checkpoint, state=replace(state, history=replace(state.history, updates=history))
+    )
 
 
 async def _iterate_rounds_backward(

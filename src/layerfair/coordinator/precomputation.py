@@ -42,7 +42,7 @@ async def _precompute_open_round(term: Term, job: RoundJob, state: RoundState) -
     returning_ids = heapq.nlargest(
         state.settings.min_updates - len(updates),
         absent_ids,
-        key=lambda member_id: checkpoint.state.history[member_id].base_version,
+        key=lambda member_id: checkpoint.state.history.updates[member_id].base_version,
     )
     deferred_ids = {checkpoint.history[member_id].object_id for member_id in returning_ids}
     row_ids = list_row_ids(plan, updates, checkpoint, state.published)

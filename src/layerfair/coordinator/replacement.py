@@ -45,7 +45,7 @@ async def publish_replacement(term: Term, state_snapshot: Snapshot) -> None:
     updates = tuple(list_records(snapshot, admissions.key, Update))
     identity = get_record(snapshot, keys.DEPLOYMENT, DeploymentIdentity)
     lineage = get_record(state_snapshot, keys.PUBLISHED, Published).lineage
-    content = encode_json(Checkpoint(AggregatorState(version=version, last_good_version=version)))
+    content = encode_json(Checkpoint(AggregatorState.create(version)))
     checkpoint = create_reference("checkpoint", len(content))
     async with declare_intent(term.metadata, checkpoint) as intent:
         await write_object(term.network, checkpoint, create_memory_source(content))

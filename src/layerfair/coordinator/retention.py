@@ -50,7 +50,7 @@ async def expire_versions(term: Term) -> NextWork:
     )
     published = get_record(snapshot, keys.PUBLISHED, Published)
     required_versions = {
-        (await term.load_checkpoint(published)).state.last_good_version,
+        (await term.load_checkpoint(published)).state.guard.last_good_version,
         find_record(snapshot, keys.ROLLBACK, int),
         get_record(snapshot, keys.OPEN_ROUND, OpenRound).restoring_version,
     }

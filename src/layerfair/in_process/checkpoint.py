@@ -60,10 +60,10 @@ def read_checkpoint(path: Path) -> tuple[CheckpointHeader, Weights]:
 
 def _bound_applied_versions(state: AggregatorState, max_staleness: int) -> AggregatorState:
     """Lower each `applied_version` by `max_staleness`, which is constant for an aggregator."""
-    history = dict(state.history)
-    for member_id, stored in state.history.items():
+    history = dict(state.history.updates)
+    for member_id, stored in state.history.updates.items():
         bound = min(stored.applied_version, stored.base_version + 1 + max_staleness)
         # Earlier releases kept some updates of discarded rounds. Their bound stays.
         if not any(stored.base_version <= parent < bound for _, parent in state.lineage.restores):
             history[member_id] = replace(stored, applied_version=bound)
-    return replace(state, history=history)
+    return replace(state, history=replace(state.history, updates=history))

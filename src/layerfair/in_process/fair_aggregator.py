@@ -142,7 +142,7 @@ class FairAggregator:
         self._thread_count = validate_count("thread_count", thread_count, 1)
         self.encodings = encodings
         initial_version = validate_count("initial_version", initial_version, 0)
-        self.state = AggregatorState(version=initial_version, last_good_version=initial_version)
+        self.state = AggregatorState.create(initial_version)
         self._versions = {initial_version: copy_weights(initial_weights)}
         self._copy_updates = copy_updates
         # Each member's stored update, and the previous direction under the key None.
@@ -208,7 +208,7 @@ class FairAggregator:
             has_paired_evaluations=has_paired_evaluations,
         )
         if is_direction_dropped:
-            self.state = replace(self.state, has_direction=False)
+            self.state = self.state.drop_direction()
         return self._run_round(update_list, read_delta, evaluations, inputs, restore_release)
 
     def aggregate_matrix(
@@ -296,7 +296,7 @@ class FairAggregator:
         aggregator._versions = versions
         record = header.releases or aggregator.releases.record
         aggregator.releases = ReleaseTracker(aggregator.schema, record, arrays, names)
-        keys = [*header.state.stored_member_ids, *[None] * header.state.has_direction]
+        keys = [*header.state.stored_member_ids, *[None] * header.state.history.has_direction]
         aggregator._stored_rows = {key: arrays[_get_row_key(key)].copy() for key in keys}
         return aggregator
 
@@ -341,7 +341,7 @@ class FairAggregator:
             version: retained
             for version, retained in self._versions.items()
             if version > self.version - self._retained_count
-            or version in (self.state.last_good_version, *self._pinned_versions)
+            or version in (self.state.guard.last_good_version, *self._pinned_versions)
         }
         self._versions[self.version] = weights
         if (version := inputs.restore_version) is not None:
@@ -372,12 +372,14 @@ class FairAggregator:
         live_rows: Mapping[str | None, RowData],
         map_tasks: MapFunction,
     ) -> None:
-        new_ids = [update.member_id for update in plan.updates if update.member_id in state.history]
+        new_ids = [
+            update.member_id for update in plan.updates if update.member_id in state.history.updates
+        ]
         new_rows: Iterable[RowData] = [live_rows[member_id] for member_id in new_ids]
         if self._copy_updates:
             new_rows = map_tasks(copy_row, new_rows, map(self._stored_rows.get, new_ids))
         rows = self._stored_rows | dict(zip(new_ids, new_rows, strict=True))
-        self._stored_rows = {member_id: rows[member_id] for member_id in state.history}
+        self._stored_rows = {member_id: rows[member_id] for member_id in state.history.updates}
 
     def _solve_round(
         self, plan: RoundPlan, rows: Sequence[RowData], map_tasks: MapFunction

@@ -26,25 +26,27 @@ class FailureCounts:
     def from_state(cls, state: AggregatorState) -> Self:
         """All counts are 0 without a quorum of the members that reported recently."""
         versions = {key: loss.version for key, loss in state.losses.items() if not loss.has_failed}
-        versions |= {key: failure.version for key, failure in state.failures.items()}
-        exempt_ids = {key for key, failure in state.failures.items() if failure.is_exempt}
+        versions |= {key: failure.version for key, failure in state.guard.failures.items()}
+        exempt_ids = {key for key, failure in state.guard.failures.items() if failure.is_exempt}
         active = [
             version
             for member_id, version in versions.items()
             if member_id not in exempt_ids and version > state.version - RECENT_ROUND_COUNT
         ]
-        later = sorted((item for item in active if item > state.last_good_version), reverse=True)
+        later = sorted(
+            (item for item in active if item > state.guard.last_good_version), reverse=True
+        )
         if len(later) < (quorum := compute_quorum(len(active))):
             return cls()
         member_ids = {key for key, version in versions.items() if version >= later[quorum - 1]}
-        failures = [state.failures[key] for key in member_ids & state.failures.keys()]
+        failures = [state.guard.failures[key] for key in member_ids & state.guard.failures.keys()]
         return cls(
             len(member_ids),
             len(failures),
             len(member_ids & exempt_ids),
             compute_outlier_limit(len(versions)),
             any(
-                version > state.last_good_version or state.lineage.is_discarded(version)
+                version > state.guard.last_good_version or state.lineage.is_discarded(version)
                 for version in (failure.first_version for failure in failures)
             ),
         )
@@ -63,18 +65,18 @@ class FailureCounts:
 
 def record_failures(state: AggregatorState, reports: Reports) -> AggregatorState:
     """Return `state` with the failures in `reports`. Call this before recording their losses."""
-    failures = dict(state.failures)
+    failures = dict(state.guard.failures)
     for member_id, (version, loss) in reports.items():
         failure = failures.get(member_id)
         if (previous := failure or state.losses.get(member_id)) and version <= previous.version:
             continue
         if loss is None:
             failure = failure or MemberFailure(version, version)
-            is_exempt = failure.is_exempt or version == state.last_good_version
+            is_exempt = failure.is_exempt or version == state.guard.last_good_version
             failures[member_id] = replace(failure, version=version, is_exempt=is_exempt)
         elif failure:
             del failures[member_id]
-    return replace(state, failures=failures)
+    return replace(state, guard=replace(state.guard, failures=failures))
 
 
 def exempt_lasting_failures(state: AggregatorState) -> AggregatorState:
@@ -91,7 +93,7 @@ def exempt_lasting_failures(state: AggregatorState) -> AggregatorState:
 
     failures = {
         member_id: replace(failure, is_exempt=True)
-        for member_id, failure in state.failures.items()
+        for member_id, failure in state.guard.failures.items()
         if count_failed_versions(failure) >= RECENT_ROUND_COUNT
     }
-    return replace(state, failures=state.failures | failures)
+    return replace(state, guard=replace(state.guard, failures=state.guard.failures | failures))

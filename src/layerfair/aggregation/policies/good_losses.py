@@ -120,7 +120,7 @@ def record_reports(
             previous is not None
             and previous.good_loss is not None
             and previous.version >= discarded.stop
-            and version != state.last_good_version
+            and version != state.guard.last_good_version
         )
         score = None
         if evaluation := evaluations.get(member_id):
@@ -154,6 +154,6 @@ def select_comparable_members(state: AggregatorState) -> dict[str, MemberLoss]:
     quorum = compute_quorum(len(active))
     comparable = {key: loss for key, loss in active.items() if loss.is_comparable}
     versions = sorted((loss.version for loss in comparable.values()), reverse=True)
-    if len(versions) < quorum or not state.last_good_version < versions[0] == state.version:
+    if len(versions) < quorum or not state.guard.last_good_version < versions[0] == state.version:
         return {}
     return {key: loss for key, loss in comparable.items() if loss.version >= versions[quorum - 1]}

@@ -39,7 +39,7 @@ def record_progress(
     history = {}
     for row, is_absent, change in zip(plan.rows, rows.is_absent, changes.tolist(), strict=True):
         if is_absent and row.member_id is not None:
-            stored = plan.state.history[row.member_id]
+            stored = plan.state.history.updates[row.member_id]
             history[row.member_id] = replace(stored, progress=stored.progress + change)
     return history
 
@@ -85,7 +85,9 @@ def select_stored_members(
     usable_ids = [
         member_id
         for member_id in state.stored_member_ids
-        if compute_decay_weight(settings, state.version - state.history[member_id].base_version)
+        if compute_decay_weight(
+            settings, state.version - state.history.updates[member_id].base_version
+        )
     ]
     absent_ids = [member_id for member_id in usable_ids if member_id not in live_ids]
     if not state.has_blocking_suspect:
@@ -97,7 +99,7 @@ def select_stored_members(
 
 def advance_history(plan: RoundPlan, assessment: Assessment) -> dict[str, StoredUpdate]:
     """Return the history of the next round. An outlier's update is not kept."""
-    history = plan.state.history | assessment.absent_history
+    history = plan.state.history.updates | assessment.absent_history
     version = plan.state.version + 1
     for update in plan.updates:
         history[update.member_id] = StoredUpdate(update.base_version, applied_version=version)

@@ -22,7 +22,7 @@ def compute_layer_scales(
     """
     moving = {report: solution for report, solution in solutions.items() if solution.length}
     scales = dict.fromkeys(solutions, 1.0)
-    if not moving or not plan.state.has_direction:
+    if not moving or not plan.state.history.has_direction:
         return scales
     model_norm = math.hypot(*(solution.update_norm for solution in moving.values()))
     model_size = sum(solution.size for solution in moving.values())

@@ -15,6 +15,7 @@ from layerfair.aggregation.records import (
     AggregatorState,
     Assessment,
     FloatArray,
+    NormState,
     RoundPlan,
     VersionNorms,
 )
@@ -42,7 +43,7 @@ def record_norms(plan: RoundPlan, norms: FloatArray) -> dict[str, float]:
             (live if row.kind == "live" else stored)[row.member_id] = norm
     # State of format 1 has stored updates but no norms.
     stored = {key: norm for key, norm in stored.items() if norm <= MAX_UNCONFIRMED_NORM}
-    earlier = stored | plan.state.update_norms
+    earlier = stored | plan.state.norms.update_norms
     extreme_ids = {key for key, norm in live.items() if norm > MAX_UNCONFIRMED_NORM}
     if len(extreme_ids) <= max(1, len(plan.updates) // 2):
         live = {key: norm for key, norm in live.items() if key in earlier or key not in extreme_ids}
@@ -69,16 +70,16 @@ def confirm_steps(
 
     Return the next state, and the reason to discard `state.version` or None.
     """
-    step_norm = state.unconfirmed_step_norm
-    if not step_norm or len(state.update_norms) < 2:
+    step_norm = state.norms.unconfirmed_step_norm
+    if not step_norm or len(state.norms.update_norms) < 2:
         return state, None
-    state = replace(state, unconfirmed_step_norm=0.0)
-    ratio = step_norm / get_ranked_value(np.array(list(state.update_norms.values())), 1)
+    state = replace(state, norms=replace(state.norms, unconfirmed_step_norm=0.0))
+    ratio = step_norm / get_ranked_value(np.array(list(state.norms.update_norms.values())), 1)
     if settings.strategy == "average" or ratio <= settings.max_step_ratio * settings.max_norm_ratio:
         return state, None
     return state, (
         f"a step that one member took alone was {ratio:.3g} times as long as the other members' "
-        f"updates; the weights of version {state.last_good_version} were restored"
+        f"updates; the weights of version {state.guard.last_good_version} were restored"
     )
 
 
@@ -117,29 +118,31 @@ def compute_typical_norm(
 
 def get_peak_norm(state: AggregatorState) -> float:
     """Return the peak, or 0 if dishonest members could have been most of those that gave it."""
-    is_trusted = state.peak_member_count >= 2 * compute_outlier_limit(len(state.losses))
-    return state.peak_norm if is_trusted else 0.0
+    is_trusted = state.norms.peak_member_count >= 2 * compute_outlier_limit(len(state.losses))
+    return state.norms.peak_norm if is_trusted else 0.0
 
 
-def record_peak_norm(plan: RoundPlan, assessment: Assessment) -> AggregatorState:
+def record_peak_norm(plan: RoundPlan, assessment: Assessment) -> NormState:
     """Raise the peak to this round's typical norm, unless the model may be diverging."""
     state, peak_norm = plan.state, get_peak_norm(plan.state)
-    is_good = state.last_good_version == state.version or not peak_norm
+    is_good = state.guard.last_good_version == state.version or not peak_norm
     if not is_good or assessment.typical_norm <= peak_norm:
-        return state
+        return state.norms
     member_count = len(assessment.update_norms)
-    return replace(state, peak_norm=assessment.typical_norm, peak_member_count=member_count)
+    return replace(state.norms, peak_norm=assessment.typical_norm, peak_member_count=member_count)
 
 
 def record_version_norms(state: AggregatorState) -> tuple[VersionNorms, ...]:
-    """Return `state.version_norms` with those of `state.version`."""
-    median_norm = _get_median_norm(state.update_norms)
-    latest = VersionNorms(state.version, median_norm, state.peak_norm, state.peak_member_count)
+    """Return `state.norms.version_norms` with those of `state.version`."""
+    median_norm = _get_median_norm(state.norms.update_norms)
+    latest = VersionNorms(
+        state.version, median_norm, state.norms.peak_norm, state.norms.peak_member_count
+    )
     min_version = state.version - DEFAULT_RETAINED_VERSIONS
     return tuple(
         norms
-        for norms in (*state.version_norms, latest)
-        if norms.version > min_version or norms.version == state.last_good_version
+        for norms in (*state.norms.version_norms, latest)
+        if norms.version > min_version or norms.version == state.guard.last_good_version
     )
 
 
@@ -149,19 +152,22 @@ def restore_norms(state: AggregatorState, restore_version: int) -> AggregatorSta
     Members get the median of that version, or of the next recorded one. Without any norm, a member
     that is alone in the next round would be its own reference.
     """
-    norms = next((item for item in state.version_norms if item.version >= restore_version), None)
+    norms = next(
+        (item for item in state.norms.version_norms if item.version >= restore_version), None
+    )
     if norms is None:
         return state
     update_norms = {
-        member_id: norm if member_id in state.history else norms.median_norm
-        for member_id, norm in state.update_norms.items()
+        member_id: norm if member_id in state.history.updates else norms.median_norm
+        for member_id, norm in state.norms.update_norms.items()
     }
-    return replace(
-        state,
+    restored = replace(
+        state.norms,
         update_norms={member_id: norm for member_id, norm in update_norms.items() if norm},
         peak_norm=norms.peak_norm,
         peak_member_count=norms.peak_member_count,
     )
+    return replace(state, norms=restored)
 
 
 def _compute_reference_norm(plan: RoundPlan, update_norms: dict[str, float]) -> float:

@@ -45,7 +45,7 @@ def detect_outliers(plan: RoundPlan, rows: RowSummary) -> tuple[BoolArray, BoolA
     is_constraint = rows.is_update & ~is_outlier & (rows.norms > 0)
     max_count = rows.max_relaxed_count - int(is_outlier.sum())
     # An outlier's update and norm are not kept, so the others are new or were outliers last time.
-    proven_ids = plan.state.update_norms.keys() | plan.state.history.keys()
+    proven_ids = plan.state.norms.update_norms.keys() | plan.state.history.updates.keys()
     is_unproven = np.array([row.member_id not in proven_ids for row in plan.rows])
     is_negated = compare_with_others(rows.cosines, rows.norms * is_constraint) < -DUPLICATE_COSINE
     is_suspect = is_negated if is_negated[is_constraint].any() else is_unproven
