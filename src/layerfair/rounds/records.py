@@ -118,20 +118,6 @@ class Published:
             lineage = lineage.add_entries(LineageEntry(version, None, "replacement"))
         return fields | {"lineage": {"entries": [list(entry) for entry in lineage.entries]}}
 
-    @property
-    def restores(self) -> tuple[tuple[int, int], ...]:
-        return self.lineage.restores
-
-    @property
-    def schema_version(self) -> int:
-        return self.lineage.schema_version
-
-    def list_discarded_ranges(self) -> tuple[tuple[int, int], ...]:
-        return self.lineage.list_discarded_ranges(self.version)
-
-    def is_discarded(self, version: int) -> bool:
-        return self.lineage.is_discarded(version)
-
 
 @dataclass(frozen=True)
 class RetainedVersion:

@@ -82,7 +82,9 @@ def _check_final_base(snapshot: Snapshot, base: BoundEvaluation) -> None:
     """Check a base whose report became final in a restore, or at a lower `max_staleness`."""
     retained = find_record(snapshot, keys.build_key(keys.VERSIONS, base.version), RetainedVersion)
     # The restores of 0.3 did not set `is_from_backup`.
-    is_discarded = get_record(snapshot, keys.PUBLISHED, Published).is_discarded(base.version)
+    is_discarded = get_record(snapshot, keys.PUBLISHED, Published).lineage.is_discarded(
+        base.version
+    )
     if retained is None or retained.is_from_backup or is_discarded:
         raise RequestError(
             "stale_update",
