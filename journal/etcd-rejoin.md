@@ -52,7 +52,7 @@ At start-up:
 
 | Disk | Action |
 |---|---|
-| Empty, with `first-start.marker` | Founds the cluster, unless a peer has seen this server run. The marker is deleted. |
+| Empty, and [activated](activation.md) | Founds the cluster, unless a peer has seen this server run. |
 | Empty, or without its Raft log or record | Rejoins. It never founds a cluster. |
 | Older than any reachable peer's record of it | Rejoins. |
 | Intact, and the others have a quorum | Commits one write through them, checks that it is still a member, and resumes. |

@@ -256,6 +256,7 @@ async def test_earlier_change_wakes_and_no_change_times_out(store):
 @pytest.mark.parametrize("server_count", [1, 3])
 async def test_stopped_backend_is_unavailable(tmp_path, server_count):
     cluster = create_metadata_cluster(tmp_path, server_count)
+    cluster.servers[0].wipe()  # SQLite needs no process, only its file.
     store = open_metadata_store(cluster.servers[0].config)
     for request in (store.read("t/a"), store.read(PREFIX), store.commit(Transaction())):
         with pytest.raises(UnavailableError):
