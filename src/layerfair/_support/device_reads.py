@@ -11,16 +11,28 @@ DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 _ALIGNMENT_BYTES = 64 * 1024
 
 
-def read_from_device(path: Path | str, offset: int, size: int) -> bytes:
-    """Return `size` bytes at `offset`, or fewer at the end of the file, bypassing the page cache.
+class DeviceReader:
+    """Reuses one buffer, since faulting in a new one costs more CPU time than the read."""
 
-    The kernel first writes the range's dirty pages. Cached and memory-mapped pages stay cached.
-    """
-    start = offset - offset % _ALIGNMENT_BYTES
-    length = (offset + size - start) // _ALIGNMENT_BYTES * _ALIGNMENT_BYTES + _ALIGNMENT_BYTES
-    with mmap.mmap(-1, length) as buffer, open(_open_uncached(path), "rb", buffering=0) as file:
-        byte_count = os.preadv(file.fileno(), [buffer], start)
-        return buffer[offset - start : min(byte_count, offset + size - start)]
+    def __init__(self) -> None:
+        self._buffer = memoryview(b"")
+
+    def read_range(self, path: Path | str, offset: int, size: int) -> memoryview:
+        """Return `size` bytes at `offset`, or fewer at the file's end, valid until the next call.
+
+        The kernel first writes the range's dirty pages. Cached and memory-mapped pages stay cached.
+        """
+        start = offset - offset % _ALIGNMENT_BYTES
+        length = (offset + size - start) // _ALIGNMENT_BYTES * _ALIGNMENT_BYTES + _ALIGNMENT_BYTES
+        if len(self._buffer) < length:
+            self._buffer = memoryview(mmap.mmap(-1, length))
+        with open(_open_uncached(path), "rb", buffering=0) as file:
+            byte_count = os.preadv(file.fileno(), [self._buffer[:length]], start)
+        return self._buffer[offset - start : min(byte_count, offset + size - start)]
+
+
+def read_from_device(path: Path | str, offset: int, size: int) -> bytes:
+    return bytes(DeviceReader().read_range(path, offset, size))
 
 
 def _open_uncached(path: Path | str) -> int:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from layerfair._support.concurrency import gather_or_cancel
+from layerfair._support.device_reads import DeviceReader
 from layerfair._support.task_failures import TaskFailures
 from layerfair.storage.layout import ObjectReference
 from layerfair.storage.network import ShardNetwork
@@ -14,6 +15,7 @@ from layerfair.storage.shards import ShardId, flatten_shards
 
 # See journal/shard-verification.md for the measurements behind these.
 _READER_COUNT = 4
+_READ_BYTES = 4 << 20
 _PERIODIC_BYTES_PER_SECOND = 50e6
 # While the server is busy, a reader pauses for this multiple of each read's duration.
 _BUSY_PAUSE_RATIO = 20
@@ -57,9 +59,12 @@ class ShardScrubber:
             return min(_BUSY_PAUSE_RATIO * seconds, _MAX_PAUSE_SECONDS) if self.is_busy() else 0
 
         async def verify_pending() -> None:
+            reader = DeviceReader()
             for shard_id in pending_ids:
                 request_number = self._unverified.get(shard_id)
-                is_intact = await self._read_shard(objects[shard_id[0]], shard_id[1], get_pause)
+                is_intact = await self._read_shard(
+                    reader, objects[shard_id[0]], shard_id[1], get_pause
+                )
                 if is_intact and self._unverified.get(shard_id) == request_number:
                     self._unverified.pop(shard_id, None)
 
@@ -69,22 +74,32 @@ class ShardScrubber:
         """Read every shard of `objects` slowly, to find damage that nothing has indicated."""
         with self.task_failures.track_disk_call("scrubbing"):
             shards = await asyncio.to_thread(self.network.local.list_shards)
+        reader = DeviceReader()
         for object_id, shard_index in flatten_shards(shards):
             if reference := objects.get(object_id):
                 await self._read_shard(
-                    reference, shard_index, lambda size, _: size / _PERIODIC_BYTES_PER_SECOND
+                    reader,
+                    reference,
+                    shard_index,
+                    lambda size, _: size / _PERIODIC_BYTES_PER_SECOND,
                 )
 
     async def _read_shard(
-        self, reference: ObjectReference, shard_index: int, get_pause: Callable[[int, float], float]
+        self,
+        reader: DeviceReader,
+        reference: ObjectReference,
+        shard_index: int,
+        get_pause: Callable[[int, float], float],
     ) -> bool:
         """Return whether the shard is intact. `get_pause` takes a read's size and duration."""
         layout = self.network.get_layout(reference)
-        for stripes in layout.list_batches():
+        read_stripe_count = max(1, _READ_BYTES // layout.record_size)
+        for start in range(0, layout.stripe_count, read_stripe_count):
+            stripes = range(start, min(start + read_stripe_count, layout.stripe_count))
             started_at = time.monotonic()
             with self.task_failures.track_disk_call("scrubbing"):
                 if not await asyncio.to_thread(
-                    self.network.local.scrub_records, reference, shard_index, stripes
+                    self.network.local.scrub_records, reader, reference, shard_index, stripes
                 ):
                     return False
             seconds = time.monotonic() - started_at

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
 
-from layerfair._support.device_reads import DAMAGE_ERRORS, read_from_device
+from layerfair._support.device_reads import DAMAGE_ERRORS, DeviceReader
 from layerfair._support.files import sync_path
 from layerfair.storage.codec import Buffer, unwrap_record
 from layerfair.storage.layout import Layout, ObjectReference
@@ -143,9 +143,9 @@ class ShardStore:
         """
         path = self._get_partial_path(write)
         name = f"{write.reference.object_id}.{write.shard_index}"
-        is_damaged = (self._damaged / name).exists()
+        is_damaged, reader = (self._damaged / name).exists(), DeviceReader()
         if (is_damaged or _has_hole(path)) and not all(
-            self._are_records_intact(path, write.reference, write.shard_index, stripes)
+            self._are_records_intact(reader, path, write.reference, write.shard_index, stripes)
             for stripes in write.reference.get_layout(self._server_count).list_batches()
         ):
             path.unlink(missing_ok=True)
@@ -200,7 +200,9 @@ class ShardStore:
             for span in parity:  # It would evict chunks from the page cache.
                 os.posix_fadvise(file.fileno(), span.start, len(span), os.POSIX_FADV_DONTNEED)
 
-    def scrub_records(self, reference: ObjectReference, shard_index: int, stripes: range) -> bool:
+    def scrub_records(
+        self, reader: DeviceReader, reference: ObjectReference, shard_index: int, stripes: range
+    ) -> bool:
         """Return whether these records are intact on the device.
 
         Mark a shard that is corrupt, and raise OSError if the mark cannot be written.
@@ -208,7 +210,7 @@ class ShardStore:
         object_id = reference.object_id
         try:
             path = self.get_path(object_id, shard_index)
-            if self._are_records_intact(path, reference, shard_index, stripes):
+            if self._are_records_intact(reader, path, reference, shard_index, stripes):
                 return True
         except FileNotFoundError:
             return False
@@ -218,13 +220,18 @@ class ShardStore:
         return False
 
     def _are_records_intact(
-        self, path: Path | str, reference: ObjectReference, shard_index: int, stripes: range
+        self,
+        reader: DeviceReader,
+        path: Path | str,
+        reference: ObjectReference,
+        shard_index: int,
+        stripes: range,
     ) -> bool:
         layout = reference.get_layout(self._server_count)
         size = layout.record_size
         stripe_by_offset = {layout.get_record_offset(shard_index, i): i for i in stripes}
         for span in merge_ranges(stripe_by_offset, size):
-            content = memoryview(read_from_device(path, span.start, len(span)))
+            content = reader.read_range(path, span.start, len(span))
             if len(content) < len(span):
                 return False
             for offset in span[::size]:
