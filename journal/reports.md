@@ -74,3 +74,8 @@ P1. It is committed without evaluations instead, and its scores are null.
 A stored pointer would have to be revised by late evaluations, rollbacks and restores from backup. The
 best version is instead derived from the retained versions' summaries, and retention skips it. By
 induction the best so far is always retained, and deployments of the first release need no migration.
+
+## Later changes
+
+Release 0.5 replaced the headline's metric by a [primary metric](primary-metric.md), and the rules for small groups by
+[statistics of the published scores](anonymous-reports.md).

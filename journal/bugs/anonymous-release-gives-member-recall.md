@@ -10,4 +10,5 @@
 - **Cost:** Members read these statistics of the first release in its round's report. Of a comparison by `auc`, they see the
   candidate's statistics, their own two scores and the reason, but not the release's statistics on the same rows. Single-version
   releases from before this change keep their statistics.
-- **Test:** `tests/rounds/test_release_visibility.py`.
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

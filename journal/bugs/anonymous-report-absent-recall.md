@@ -5,4 +5,5 @@
 - **Cause:** Only each group's size was checked.
 - **Fix:** `evaluated` is omitted if the difference is a small group.
 - **Cost:** Members often see only `all_members` of recall and precision.
-- **Test:** `tests/rounds/test_visibility.py`, `test_difference_of_groups_does_not_give_absent_members_recall`.
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

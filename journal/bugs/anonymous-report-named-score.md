@@ -5,4 +5,5 @@
 - **Cause:** The exemption for accuracies also applied to named scores.
 - **Fix:** It applies only to `scores`.
 - **Cost:** None.
-- **Test:** `tests/rounds/test_visibility.py`, `test_named_score_of_one_member_is_omitted_whatever_its_name`.
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

@@ -10,4 +10,5 @@
 - **Failed or rejected:** Omitting them when the set of members changes only delays the difference to the next report. If scores hardly change between versions,
   any mean without noise approximates the score of a member that joins or leaves. The manual says so.
 - **Cost:** Anonymous readers get no recall or precision in rounds that fewer than 11 members evaluate, and no named scores with fewer than 3.
-- **Test:** `tests/rounds/test_visibility.py`: `test_difference_of_two_rounds_does_not_give_a_few_members_scores` and the tests beside it.
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

@@ -11,4 +11,5 @@
 - **Failed or rejected:** Comparing digests with the version misses most cases, because the step is rounded. With the default interval, the second
   version has the weight 0.91, so a count of one is too narrow as well.
 - **Cost:** One more stored field, written only for such candidates. Earlier candidates keep their statistics.
-- **Test:** `tests/releases/test_release_privacy.py::test_average_of_one_version_has_no_named_scores`
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

@@ -10,4 +10,5 @@
 - **Rejected:** Repeating the round's choice of members in the release: every later difference between the two would disclose a member again.
 - **Cost:** For a release that an administrator made, approved or restored, members read these statistics in the round's or the candidate's
   report. Only the 20 latest candidates have one.
-- **Test:** `tests/releases/test_release_privacy.py::test_release_of_a_version_has_no_named_scores` and `tests/rounds/test_release_visibility.py`.
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

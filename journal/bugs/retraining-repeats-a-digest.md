@@ -8,4 +8,5 @@
 - **Failed or rejected:** The archive has no index by digest. Repeating a version that is no longer retained, or an average, remains a case of
   [equal scores](equal-scores-give-new-member-score.md).
 - **Cost:** One more metadata read per round in such deployments.
-- **Test:** `tests/releases/test_release_privacy.py::test_round_that_repeats_a_discarded_version_has_no_named_scores`
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

@@ -7,4 +7,5 @@
 - **Fix:** A named score's `largest_members` is null for 6 or 7 members. A named recall or precision is omitted if its count differs by 1 to 10 from that of the built-in score.
 - **Failed or rejected:** The servers cannot know that two arbitrary names, such as `auc` and `roc`, hold one quantity. Accuracies stay public.
 - **Cost:** Those figures, for anonymous readers.
-- **Test:** `tests/rounds/test_visibility.py`: `test_mean_minus_the_five_largest_does_not_give_the_smallest_members_score` and the one after it.
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.

@@ -5,4 +5,5 @@
 - **Cause:** Statistics were omitted by `update_count`, not by the digest.
 - **Fix:** The publication records `is_step_zero`, and the round's `delayed_statistics` are then empty.
 - **Cost:** One more stored field, written only in such rounds. Earlier rounds lack it, and keep their statistics.
-- **Test:** `tests/releases/test_release_privacy.py::test_round_whose_update_keeps_the_digest_has_no_named_scores`
+- **Replaced:** Since 0.5, [anonymous statistics](../anonymous-reports.md) use the published scores alone, and this rule is deleted.
+- **Test:** `tests/rounds/test_visibility.py::test_unpublished_values_of_other_members_change_nothing`.
