@@ -17,6 +17,7 @@ from layerfair.client.errors import (
 )
 from layerfair.client.progress import TransferProgress
 from layerfair.client.transport import Transport
+from layerfair.protocol.primary_metric import get_requested_metric
 from layerfair.protocol.receipts import Receipt
 
 if TYPE_CHECKING:
@@ -44,6 +45,7 @@ __all__ = [
     "TransferProgress",
     "Transport",
     "UpdateIdConflictError",
+    "get_requested_metric",
     "load_best_version",
 ]
 

@@ -126,8 +126,6 @@ async def _open_candidate(
             version=state.published.version,
             published_version=latest.version,
             now=time.time(),
-            is_single_version=model.digest == release.model.digest
-            or average.is_single_version(state.settings.release_interval),
         )
         await intent.commit(term.metadata, term.fence_transaction(transaction))
 

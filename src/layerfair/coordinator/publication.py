@@ -38,7 +38,6 @@ from layerfair.rounds.records import (
     UpdateInput,
     append_step,
     get_record,
-    list_records,
 )
 from layerfair.rounds.schedule import RoundState
 from layerfair.rounds.transitions import publish_round
@@ -57,7 +56,6 @@ class _ComputedRound:
     base: StoredModel
     step: StepDescription
     step_encoding: StepEncoding
-    earlier_digests: set[str]
 
 
 async def publish_closed_round(
@@ -117,13 +115,12 @@ async def _compute_round(
     read_at = time.monotonic()
     plan = plan_closed_round(closed.record, closed.checkpoint, closed.updates)
     base = await _read_base_model(term, state, plan)
-    earlier_digests = {base.digest, *await _read_repeatable_digests(term, state.published)}
     row_ids = list_row_ids(plan, closed.updates, closed.checkpoint, state.published)
     encoding = state.settings.step_encoding
     bit_counts = term.schema.list_bit_counts(STEP_BIT_COUNTS[encoding])
     job.timings |= {"read": read_at - started_at, "plan": time.monotonic() - read_at}
     outcome, step = await job.compute_step(plan, row_ids, bit_counts)
-    return _ComputedRound(closed, plan, outcome, base, step, encoding, earlier_digests)
+    return _ComputedRound(closed, plan, outcome, base, step, encoding)
 
 
 async def _read_base_model(term: Term, state: RoundState, plan: RoundPlan) -> StoredModel:
@@ -133,14 +130,6 @@ async def _read_base_model(term: Term, state: RoundState, plan: RoundPlan) -> St
         return state.published.model
     version_key = keys.build_key(keys.VERSIONS, plan.base_version)
     return get_record(await term.metadata.read(version_key), version_key, RetainedVersion).model
-
-
-async def _read_repeatable_digests(term: Term, published: Published) -> list[str]:
-    """After a restore, deterministic training can produce a retained version again."""
-    if not published.lineage.restart_version:
-        return []
-    snapshot = await term.metadata.read(keys.build_range(keys.VERSIONS))
-    return [entry.model.digest for entry in list_records(snapshot, keys.VERSIONS, RetainedVersion)]
 
 
 def _advance_checkpoint(computed: _ComputedRound) -> Checkpoint:
@@ -227,7 +216,6 @@ def _build_publication(
         step_bytes=stored.step.reference.size,
         stored_update_bytes=sum(update.reference.size for update in updates),
         local_buffers=_group_local_buffers(plan),
-        is_step_zero=bool(plan.updates) and stored.model.digest in computed.earlier_digests,
     )
 
 

@@ -25,7 +25,6 @@ from layerfair.tensors.step_file import PayloadLayout, StepRecord, encode_table
 
 _PUBLICATION_POLL_SECONDS = 0.02
 _COPY_BYTES = 4 << 20
-_MAX_LATEST_WEIGHT = 0.8
 
 
 _Checksums = dict[tuple[int, int], bytes]
@@ -54,9 +53,6 @@ class VersionAverage:
     cache: ModelCache
     _version: int = -1
     _version_count: int = 0
-    _digest: str = ""
-    _change_count: int = 0
-    """The versions after the average's first one that changed the weights."""
     _checksums: dict[int, bytes] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
@@ -93,15 +89,6 @@ class VersionAverage:
                     self._checksums,
                 )
         self._version, self._version_count = published.version, counts.stop
-        if not count:
-            self._change_count = 0
-        elif published.model.digest != self._digest:
-            self._change_count += len(counts)
-        self._digest = published.model.digest
-
-    def is_single_version(self, interval: int) -> bool:
-        """Return whether the average has so few versions that it is close to the latest one."""
-        return compute_average_weight(self._change_count, interval) > _MAX_LATEST_WEIGHT
 
     async def build_candidate(
         self, release: StoredModel, encoding: StepEncoding

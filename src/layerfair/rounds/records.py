@@ -252,7 +252,7 @@ class Publication:
     """If set, the weights are this release's, and `restored_version` is its version."""
     local_buffers: Annotated[tuple[LocalBuffers, ...], _OMITTED_IF_EMPTY] = ()
     is_step_zero: Annotated[bool, _OMITTED_IF_EMPTY] = False
-    """Whether the round applied updates, and still has the digest of an earlier version."""
+    """Unused. Records of format version 4 have it."""
 
     @property
     def participant_ids(self) -> set[str]:

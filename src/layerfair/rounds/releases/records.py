@@ -33,8 +33,8 @@ class Release:
     origin: ReleaseOrigin
     reason: str
     candidate_number: int | None = None
-    is_single_version: bool = False
-    """Whether its candidate was `version` itself, or an average that `is_single_version`."""
+    is_single_version: Annotated[bool, Field(exclude_if=not_)] = False
+    """Unused. Records of format version 4 have it."""
     is_restored_rollback: Annotated[bool, Field(exclude_if=not_)] = False
     """Whether its origin was "rollback" before the restore of a backup renumbered it."""
     is_aborted: Annotated[bool, Field(exclude_if=not_)] = False
@@ -61,7 +61,7 @@ class Candidate:
     reason: str = "members are evaluating it"
     decided_at: float | None = None
     is_single_version: Annotated[bool, Field(exclude_if=not_)] = False
-    """Whether the average in `step` hardly differs from one version, or equals the release."""
+    """Unused. Records of format version 4 have it."""
 
     def is_discarded(self, published: Published) -> bool:
         """Return whether a restore or a model replacement has discarded `version`."""
