@@ -34,7 +34,7 @@ def test_backups_and_archiving_continue_and_the_receipts_stay(tmp_path, monkeypa
         def check_answers(member):
             assert member.get_json("/v1/status")["lost_rounds"] == [[2, 2]]
             assert member.request("GET", "/v1/reports/2").problem == (404, "report_not_found")
-            summaries = member.get_json("/v1/report-summaries?first_round=1&limit=4")["summaries"]
+            summaries = member.get_json("/v1/report-summaries?first_round=1&limit=3")["summaries"]
             assert [summary["round_number"] for summary in summaries] == [1, 3, 4]
             assert member.get_receipt("based-on-1")["state"] == "committed"
 

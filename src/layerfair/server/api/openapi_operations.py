@@ -151,7 +151,9 @@ _MEMBER_OPERATIONS = (
             ),
             *_DOWNLOAD_PARAMETERS,
         ],
-        response_headers=_MODEL_HEADERS | {"Layerfair-Settings": STRING}, head_name="headModel",
+        response_headers=_MODEL_HEADERS
+        | {"Layerfair-Settings": STRING, "Layerfair-Primary-Metric": STRING},
+        head_name="headModel",
         optional_headers=_STEP_HEADERS | _NOTICE_HEADERS,
     ),
     Operation(
@@ -203,11 +205,12 @@ _MEMBER_OPERATIONS = (
     ),
     Operation(
         "GET /v1/report-summaries", "listReportSummaries", "any credential",
-        "List the summaries of reports", {200: _as_list("summaries", "ListedSummary")},
+        "List the summaries of reports",
+        {200: _as_list("summaries", "ListedSummary", next_round=allow_null(COUNT))},
         [],
         [
             Parameter("query", "first_round", COUNT, "By default, the latest rounds are listed."),
-            Parameter("query", "limit", COUNT | {"maximum": MAX_SUMMARY_COUNT}, "Round count."),
+            Parameter("query", "limit", COUNT | {"maximum": MAX_SUMMARY_COUNT}, "Report count."),
         ],
     ),
 )  # fmt: skip

@@ -56,10 +56,7 @@ async def list_report_summaries(request: web.Request) -> web.Response:
     lookup, member_id = get_model_context(request).lookup, request[CALLER].member_id
     limit = get_query_integer(request, "limit", MAX_SUMMARY_COUNT)
     limit = MAX_SUMMARY_COUNT if limit is None else limit
-    first_round = get_query_integer(request, "first_round")
-    stop = await lookup.get_committed_version() + 1
-    start = max(1, stop - limit if first_round is None else first_round)
-    numbers = range(start, min(stop, start + limit))
+    numbers, next_round = await lookup.select_page(get_query_integer(request, "first_round"), limit)
     is_anonymous = await find_restricted_member_id(request) is not None
     async with get_served_model(request).reports.pace_build():
         summaries: list[ListedSummary] = []
@@ -67,7 +64,7 @@ async def list_report_summaries(request: web.Request) -> web.Response:
             if is_anonymous:
                 summary = anonymize_summary(summary)
             summaries.append({**summary, **own})
-        body = to_json({"summaries": summaries})
+        body = to_json({"summaries": summaries, "next_round": next_round})
     response = web.Response(body=body, content_type="application/json")
     response.enable_compression()  # 1,000 summaries are 3 MB, or 12 s on a 2 Mbit/s link.
     return response
